@@ -1,0 +1,26 @@
+package io.stageflow.cluster.io;
+
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * The files of a node's data directory. Paths are relative, such as {@code log/00000001.segment}.
+ *
+ * <p>Every method blocks: call it from a blocking executor, or while the node starts. Thread-safe.
+ */
+public interface Disk {
+    /** Opens a file, creating it and its directory if needed. A new file is durable after {@link #syncDirectory}. */
+    DiskFile openFile(String path) throws IOException;
+
+    /** Returns the sorted file names in {@code directory}, or an empty list if it does not exist. */
+    List<String> listFiles(String directory) throws IOException;
+
+    /** Replaces {@code targetPath} atomically. Durable after {@link #syncDirectory}. */
+    void renameFile(String sourcePath, String targetPath) throws IOException;
+
+    void deleteFile(String path) throws IOException;
+
+    void syncDirectory(String directory) throws IOException;
+
+    long getFreeBytes() throws IOException;
+}

@@ -1,0 +1,32 @@
+package io.stageflow.cluster.io;
+
+import io.stageflow.core.graph.KeyValueReader;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sorted store that holds the state machines of a node. It has no write-ahead log of its own: after a crash it
+ * holds a prefix of the written batches that includes all batches before the last {@link #flush}. Thread-safe. A
+ * storage failure is an {@link java.io.UncheckedIOException}.
+ */
+public interface KeyValueStore extends KeyValueReader {
+    /** A write, or a deletion if {@code value} is null. */
+    record Mutation(byte[] key, byte @Nullable [] value) {}
+
+    /** A consistent view of the store. */
+    interface Snapshot extends KeyValueReader, AutoCloseable {
+        @Override
+        void close();
+    }
+
+    /** Applies {@code batch} atomically. */
+    void write(List<Mutation> batch);
+
+    /** Deletes the entries in {@code [startKey, endKey)}, as one batch. */
+    void deleteRange(byte[] startKey, byte[] endKey);
+
+    Snapshot openSnapshot();
+
+    /** Blocks until all earlier batches are durable. */
+    void flush();
+}

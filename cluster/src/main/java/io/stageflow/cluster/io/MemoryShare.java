@@ -1,0 +1,22 @@
+package io.stageflow.cluster.io;
+
+/** The division of a node's memory budget (I1). The percentages add up to 100. */
+public enum MemoryShare {
+    SOURCE_BODIES(30),
+    STAGE_QUEUES(8),
+    MESSAGE_LOG(15),
+    RAFT_LOGS(10),
+    TRANSPORT(12),
+    DEFERRED_STAGES(15),
+    APPLICATION(10);
+
+    private final int percent;
+
+    MemoryShare(int percent) {
+        this.percent = percent;
+    }
+
+    public long getBytes(NodeEnvironment environment) {
+        return environment.getMemoryBudgetBytes() * percent / 100;
+    }
+}

@@ -1,0 +1,42 @@
+package io.stageflow.cluster.io;
+
+import io.stageflow.core.metrics.Metrics;
+import io.stageflow.core.scheduler.EventLoop;
+import io.stageflow.core.scheduler.TaskExecutor;
+import java.util.random.RandomGenerator;
+
+/**
+ * Everything nondeterministic that a node uses. Production and the simulation each implement it; all other runtime code
+ * is the same in both.
+ */
+public interface NodeEnvironment {
+    int getNodeId();
+
+    EventLoop getEventLoop();
+
+    /** Returns the random source, for use on the event loop. */
+    RandomGenerator getRandom();
+
+    /** Returns the threads that all CPU-bound stages share: one per core. */
+    TaskExecutor getWorkers();
+
+    /**
+     * Creates a pool for blocking calls, whose threads start on demand. With {@code maxThreadCount} 1, tasks of one
+     * priority run and complete in submission order.
+     */
+    TaskExecutor createBlockingExecutor(String name, int maxThreadCount);
+
+    Transport getTransport();
+
+    Disk getDisk();
+
+    KeyValueStore getKeyValueStore();
+
+    /** Returns the bytes that all queues, buffers and caches of the node may hold together (I1). */
+    long getMemoryBudgetBytes();
+
+    Metrics getMetrics();
+
+    /** Stops the node at once, as a crash would, because an invariant is violated or its state cannot be trusted. */
+    void halt(Throwable cause);
+}

@@ -1,0 +1,18 @@
+package io.stageflow.cluster.keyed;
+
+import io.stageflow.core.graph.KeyedOutput;
+import java.util.List;
+
+/**
+ * The output sequences of the partitions that have a replica on this node. They hold committed outputs only, and may
+ * lag behind the leader. Owned by the event loop.
+ */
+public interface PartitionOutputs {
+    /** Returns the highest local output sequence, or 0 if there is none or this node has no complete replica. */
+    long getLastSequence(int partitionId);
+
+    /**
+     * Returns the local outputs in {@code [startSequence, endSequence)}. The caller keeps the range to a few hundred.
+     */
+    List<KeyedOutput> readOutputs(int partitionId, long startSequence, long endSequence);
+}

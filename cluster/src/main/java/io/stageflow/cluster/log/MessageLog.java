@@ -1,0 +1,57 @@
+package io.stageflow.cluster.log;
+
+import io.stageflow.core.graph.Body;
+import io.stageflow.core.graph.BodyReader;
+import io.stageflow.core.graph.BodyReference;
+import io.stageflow.core.graph.OverloadReason;
+import io.stageflow.core.scheduler.Priority;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicated log of request bodies, as seen from one node. Owned by the event loop, except for {@link #openBody}
+ * and the bodies that it returns.
+ */
+public interface MessageLog extends BodyReader {
+    /**
+     * An append in progress. {@code durable} completes after fsync on both members of a pair (I2). Late appends are
+     * hedged and retried without limit; {@code durable} fails only when the stream has been fenced.
+     */
+    record Append(MessageId messageId, CompletableFuture<BodyReference> durable) {}
+
+    /**
+     * Returns the stream that the next append uses, or null while none is open. It changes after a fence and after a
+     * change of this node's copysets.
+     */
+    @Nullable
+    StreamId getCurrentStream();
+
+    /** Returns why no pair can take appends now ({@code NOT_READY} or {@code STORAGE_FULL}), or null if one can. */
+    @Nullable
+    OverloadReason checkWritable();
+
+    /** Appends a record to the current stream, which must exist. Appends are batched. */
+    Append append(RecordContent content);
+
+    /** Stores one full chunk of a large body on a pair. Fails while no stream is open. */
+    CompletableFuture<BodyReference> appendChunk(byte[] chunk);
+
+    /** Reclaims the chunks of an aborted upload, which no record lists. */
+    void discardChunks(List<BodyReference> chunks);
+
+    /** Returns the body of {@code content} without reading its tail again. */
+    Body createBody(RecordContent content, Priority priority);
+
+    /**
+     * Adds a record to its stream's checkpoint, because it and all its predecessors are applied (I9). The writer and
+     * takeovers both call this. The log finishes chunks and records without an input by itself.
+     */
+    void markFinished(MessageId messageId);
+
+    /**
+     * Records that {@code key} no longer refers to {@code reference} (I5). Idempotent; the caller retries until it
+     * succeeds.
+     */
+    CompletableFuture<Void> releaseBody(BodyReference reference, String key);
+}

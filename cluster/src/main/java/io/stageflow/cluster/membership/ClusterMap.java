@@ -1,0 +1,56 @@
+package io.stageflow.cluster.membership;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * An immutable version of the cluster's placement.
+ *
+ * @param nodes by node id, in ascending order
+ * @param copysets indexed by copyset id
+ * @param partitionCopysetIds indexed by partition id; the partition count never changes
+ * @param mapCopysetId the copyset whose Raft group stores this map
+ */
+public record ClusterMap(
+        long epoch,
+        Map<Integer, NodeInfo> nodes,
+        List<Copyset> copysets,
+        List<Integer> partitionCopysetIds,
+        int mapCopysetId) {
+    /** The id of the Raft group that stores the map. The group id of a partition is its partition id. */
+    public static final int MAP_GROUP_ID = -1;
+
+    public int getPartitionCount() {
+        return partitionCopysetIds.size();
+    }
+
+    /** Returns the partition whose hash range contains {@code key}. The hash function is part of the stored format. */
+    public int findPartitionId(String key) {
+        java.util.zip.CRC32C checksum = new java.util.zip.CRC32C();
+        checksum.update(key.getBytes(UTF_8));
+        return (int) Math.unsignedMultiplyHigh(checksum.getValue() * 0x9E3779B97F4A7C15L, getPartitionCount());
+    }
+
+    /** Returns the copyset that should replicate Raft group {@code groupId}. */
+    public Copyset getGroupCopyset(int groupId) {
+        return copysets.get(groupId == MAP_GROUP_ID ? mapCopysetId : partitionCopysetIds.get(groupId));
+    }
+
+    public List<Copyset> listCopysets(int nodeId) {
+        return copysets.stream()
+                .filter(copyset -> copyset.nodeIds().contains(nodeId))
+                .toList();
+    }
+
+    /** Returns the other members of the copysets of {@code nodeId}, in ascending order. */
+    public List<Integer> listPartners(int nodeId) {
+        return listCopysets(nodeId).stream()
+                .flatMap(copyset -> copyset.nodeIds().stream())
+                .filter(memberId -> memberId != nodeId)
+                .distinct()
+                .sorted()
+                .toList();
+    }
+}

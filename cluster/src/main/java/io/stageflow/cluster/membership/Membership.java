@@ -1,0 +1,48 @@
+package io.stageflow.cluster.membership;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.time.Duration;
+import java.util.function.Consumer;
+
+/** A node's view of the cluster map and of its partners' liveness. Owned by the event loop. */
+public interface Membership {
+    /** The interval between heartbeats to each partner. */
+    Duration HEARTBEAT_INTERVAL = Duration.ofMillis(200);
+
+    /** The components that piggyback state on heartbeats. */
+    enum HeartbeatTopic {
+        MESSAGE_LOG,
+        RAFT,
+        EXECUTION,
+        DEFERRED,
+        APPLICATION
+    }
+
+    /** One component's part of the heartbeats between partners. */
+    interface HeartbeatExtension {
+        /** Returns the payload for the next heartbeat to {@code partnerNodeId}; an empty one is not delivered. */
+        ByteString createPayload(int partnerNodeId);
+
+        void onPayload(int partnerNodeId, ByteString payload) throws InvalidProtocolBufferException;
+    }
+
+    /** Returns the newest map that this node knows. Thread-safe. */
+    ClusterMap getMap();
+
+    /** Calls {@code listener} after each change of {@link #getMap}. */
+    void addMapListener(Consumer<ClusterMap> listener);
+
+    void registerHeartbeatExtension(HeartbeatTopic topic, HeartbeatExtension extension);
+
+    /**
+     * Returns the time since the last heartbeat of a partner, not counting pauses of this node. Returns 0 for this node
+     * and for nodes that are not partners.
+     */
+    long getSilenceNanos(int nodeId);
+
+    /** Whether a partner has missed three heartbeats. Suspicion affects routing only, never safety. */
+    default boolean isSuspected(int nodeId) {
+        return getSilenceNanos(nodeId) > 3 * HEARTBEAT_INTERVAL.toNanos();
+    }
+}

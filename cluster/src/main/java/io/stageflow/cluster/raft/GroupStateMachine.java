@@ -1,0 +1,15 @@
+package io.stageflow.cluster.raft;
+
+import io.stageflow.core.graph.KeyValueReader;
+import io.stageflow.core.graph.KeyValueTransaction;
+
+/**
+ * The deterministic state machine of Raft groups. It runs on the event loop and keeps all state in the group's entries,
+ * because state transfer may replace them between any two calls. Entry keys are private to the group.
+ */
+public interface GroupStateMachine {
+    /** Applies a committed operation on every member, and returns the result for the caller. */
+    byte[] applyOperation(int groupId, KeyValueTransaction state, byte[] operation);
+
+    byte[] runQuery(int groupId, KeyValueReader state, byte[] query);
+}

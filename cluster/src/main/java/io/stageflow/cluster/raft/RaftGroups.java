@@ -1,0 +1,41 @@
+package io.stageflow.cluster.raft;
+
+import io.stageflow.core.graph.KeyValueReader;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The Raft groups of the cluster, as seen from one node: it hosts the groups that the cluster map assigns to it, and
+ * routes requests to the leader of any group. Owned by the event loop.
+ */
+public interface RaftGroups {
+    /** The largest operation that {@link #replicate} takes. */
+    int MAX_OPERATION_SIZE_BYTES = 1 << 20;
+
+    /**
+     * Commits and applies {@code operation}, following leader changes until {@code timeout} expires, and then fails
+     * with {@link io.stageflow.core.graph.UnavailableException}. An operation may be applied more than once, also after
+     * the future has completed, so it must be idempotent.
+     */
+    CompletableFuture<byte[]> replicate(int groupId, byte[] operation, Duration timeout);
+
+    /** Runs a linearizable query on the leader (I8). Fails as {@link #replicate} does. */
+    CompletableFuture<byte[]> runQuery(int groupId, byte[] query, Duration timeout);
+
+    /** Returns the node that most probably leads the group. */
+    int getLeaderHint(int groupId);
+
+    boolean isLocalLeader(int groupId);
+
+    /** Returns the groups that have a replica on this node, in ascending order. */
+    List<Integer> listLocalGroups();
+
+    /**
+     * Returns the committed, possibly stale state of the local replica, or null if this node has no complete replica.
+     * The reader is valid during the current event loop task.
+     */
+    @Nullable
+    KeyValueReader getLocalState(int groupId);
+}

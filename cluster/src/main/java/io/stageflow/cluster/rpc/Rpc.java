@@ -1,0 +1,223 @@
+package io.stageflow.cluster.rpc;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.io.Transport;
+import io.stageflow.cluster.rpc.proto.RpcHeader;
+import io.stageflow.core.graph.UnavailableException;
+import io.stageflow.core.scheduler.EventLoop;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Typed requests and responses over a {@link Transport}. Owned by the event loop.
+ *
+ * <p>A request may be lost or handled twice, so handlers are idempotent. A request to the node itself skips the
+ * encoding.
+ */
+public final class Rpc implements Transport.Receiver {
+    /**
+     * Handles requests on the event loop. An {@link UnavailableException} or an I/O failure reaches the caller as an
+     * {@link UnavailableException}. Any other exception is a defect and stops this node.
+     */
+    public interface Handler<Q extends MessageLite, R extends MessageLite> {
+        CompletableFuture<Packet<R>> handleRequest(int senderNodeId, Packet<Q> request);
+    }
+
+    /** Handles one-way requests on the event loop. */
+    public interface Listener<Q extends MessageLite> {
+        void onRequest(int senderNodeId, Packet<Q> request);
+    }
+
+    private record Registration<Q extends MessageLite, R extends MessageLite>(
+            RpcMethod<Q, R> method, Handler<Q, R> handler) {}
+
+    private record PendingCall<R extends MessageLite>(
+            int nodeId, RpcMethod<?, R> method, CompletableFuture<Packet<R>> future, EventLoop.Timer timer) {}
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(Rpc.class);
+
+    private final NodeEnvironment environment;
+    private final EventLoop eventLoop;
+    private final Map<Integer, Registration<?, ?>> registrations = new HashMap<>();
+    private final Map<Long, PendingCall<?>> pendingCalls = new LinkedHashMap<>();
+    private long nextRequestId;
+
+    public Rpc(NodeEnvironment environment) {
+        this.environment = environment;
+        this.eventLoop = environment.getEventLoop();
+        // A random origin keeps a response to an earlier process of this node from matching a new request.
+        this.nextRequestId = environment.getRandom().nextLong(1, Long.MAX_VALUE / 2);
+        environment.getTransport().setReceiver(this);
+    }
+
+    public <Q extends MessageLite, R extends MessageLite> void registerHandler(
+            RpcMethod<Q, R> method, Handler<Q, R> handler) {
+        if (registrations.putIfAbsent(method.id(), new Registration<>(method, handler)) != null) {
+            throw new IllegalStateException("methodId=%d is registered twice".formatted(method.id()));
+        }
+    }
+
+    /** Registers the receiver of a method that is used with {@link #send}. */
+    public <Q extends MessageLite, R extends MessageLite> void registerListener(
+            RpcMethod<Q, R> method, Listener<Q> listener) {
+        registerHandler(method, (senderNodeId, request) -> {
+            listener.onRequest(senderNodeId, request);
+            return new CompletableFuture<>();
+        });
+    }
+
+    /** Sends a request that has no response. Returns false if the transport dropped it. */
+    public <Q extends MessageLite> boolean send(int nodeId, RpcMethod<Q, ?> method, Packet<Q> request) {
+        return sendRequest(nodeId, method, 0, request);
+    }
+
+    /**
+     * Sends a request. The future completes in a later event loop task, and fails only with
+     * {@link UnavailableException}.
+     */
+    public <Q extends MessageLite, R extends MessageLite> CompletableFuture<Packet<R>> call(
+            int nodeId, RpcMethod<Q, R> method, Packet<Q> request, Duration timeout) {
+        long requestId = nextRequestId++;
+        CompletableFuture<Packet<R>> future = new CompletableFuture<>();
+        EventLoop.Timer timer =
+                eventLoop.schedule(timeout.toNanos(), () -> failCall(requestId, "timeout=" + timeout + " expired"));
+        pendingCalls.put(requestId, new PendingCall<>(nodeId, method, future, timer));
+        if (!sendRequest(nodeId, method, requestId, request)) {
+            eventLoop.execute(() -> failCall(requestId, "the peer is unreachable or its backlog is full"));
+        }
+        return future;
+    }
+
+    @Override
+    public void onFrame(int senderNodeId, Transport.Frame frame) {
+        try {
+            RpcHeader header = RpcHeader.parseFrom(frame.header());
+            if (header.getMethodId() != 0) {
+                receiveRequest(senderNodeId, header, frame.attachments());
+            } else if (header.hasError()) {
+                failCall(header.getRequestId(), header.getError());
+            } else if (pendingCalls.get(header.getRequestId()) instanceof PendingCall<?> call) {
+                MessageLite response = call.method().responseParser().parseFrom(header.getMessage());
+                completeCall(header.getRequestId(), new Packet<>(response, frame.attachments()));
+            }
+        } catch (InvalidProtocolBufferException exception) {
+            LOGGER.warn("Dropped a malformed frame from nodeId={}: {}", senderNodeId, exception.getMessage());
+        }
+    }
+
+    @Override
+    public void onDisconnect(int nodeId) {
+        pendingCalls.entrySet().stream()
+                .filter(entry -> entry.getValue().nodeId() == nodeId)
+                .map(Map.Entry::getKey)
+                .toList()
+                .forEach(requestId -> failCall(requestId, "the connection was closed"));
+    }
+
+    private boolean sendRequest(int nodeId, RpcMethod<?, ?> method, long requestId, Packet<?> request) {
+        if (nodeId == environment.getNodeId()) {
+            eventLoop.execute(() -> dispatchRequest(nodeId, method.id(), requestId, request));
+            return true;
+        }
+        return sendPacket(
+                nodeId, RpcHeader.newBuilder().setMethodId(method.id()).setRequestId(requestId), request);
+    }
+
+    private boolean sendPacket(int nodeId, RpcHeader.Builder header, Packet<?> packet) {
+        byte[] encodedHeader =
+                header.setMessage(packet.message().toByteString()).build().toByteArray();
+        return environment.getTransport().send(nodeId, new Transport.Frame(encodedHeader, packet.attachments()));
+    }
+
+    private void receiveRequest(int senderNodeId, RpcHeader header, List<byte[]> attachments)
+            throws InvalidProtocolBufferException {
+        Registration<?, ?> registration = findRegistration(senderNodeId, header.getMethodId(), header.getRequestId());
+        if (registration != null) {
+            MessageLite request = registration.method().requestParser().parseFrom(header.getMessage());
+            dispatchRequest(
+                    senderNodeId, header.getMethodId(), header.getRequestId(), new Packet<>(request, attachments));
+        }
+    }
+
+    /** Returns the registration of {@code methodId}, or answers the request with an error and returns null. */
+    private @Nullable Registration<?, ?> findRegistration(int senderNodeId, int methodId, long requestId) {
+        Registration<?, ?> registration = registrations.get(methodId);
+        if (registration == null) {
+            sendError(senderNodeId, requestId, "methodId=" + methodId + " has no handler");
+        }
+        return registration;
+    }
+
+    @SuppressWarnings("unchecked") // A method id determines the request type.
+    private <Q extends MessageLite> void dispatchRequest(
+            int senderNodeId, int methodId, long requestId, Packet<Q> request) {
+        Registration<Q, ?> registration = (Registration<Q, ?>) findRegistration(senderNodeId, methodId, requestId);
+        if (registration == null) {
+            return;
+        }
+        try {
+            registration.handler().handleRequest(senderNodeId, request).whenComplete((response, failure) -> {
+                if (failure != null) {
+                    reportFailure(senderNodeId, requestId, failure);
+                } else if (senderNodeId == environment.getNodeId()) {
+                    completeCall(requestId, response);
+                } else if (requestId != 0) {
+                    sendPacket(senderNodeId, RpcHeader.newBuilder().setRequestId(requestId), response);
+                }
+            });
+        } catch (UnavailableException | UncheckedIOException failure) {
+            reportFailure(senderNodeId, requestId, failure);
+        }
+    }
+
+    private void reportFailure(int senderNodeId, long requestId, Throwable failure) {
+        Throwable cause = Futures.unwrapFailure(failure);
+        if (Futures.isOperatingError(cause)) {
+            sendError(senderNodeId, requestId, String.valueOf(cause.getMessage()));
+        } else {
+            environment.halt(cause);
+        }
+    }
+
+    private void sendError(int nodeId, long requestId, String error) {
+        if (nodeId == environment.getNodeId()) {
+            failCall(requestId, error);
+        } else if (requestId != 0) {
+            RpcHeader header = RpcHeader.newBuilder()
+                    .setRequestId(requestId)
+                    .setError(error)
+                    .build();
+            environment.getTransport().send(nodeId, new Transport.Frame(header.toByteArray(), List.of()));
+        }
+    }
+
+    @SuppressWarnings("unchecked") // A request id determines the response type.
+    private <R extends MessageLite> void completeCall(long requestId, Packet<R> response) {
+        PendingCall<R> call = (PendingCall<R>) pendingCalls.remove(requestId);
+        if (call != null) {
+            call.timer().cancel();
+            call.future().complete(response);
+        }
+    }
+
+    private void failCall(long requestId, String reason) {
+        PendingCall<?> call = pendingCalls.remove(requestId);
+        if (call != null) {
+            call.timer().cancel();
+            call.future()
+                    .completeExceptionally(new UnavailableException(
+                            call.method().name() + " to nodeId=" + call.nodeId() + " failed: " + reason));
+        }
+    }
+}

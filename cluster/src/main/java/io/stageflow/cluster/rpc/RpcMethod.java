@@ -1,0 +1,11 @@
+package io.stageflow.cluster.rpc;
+
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+
+/**
+ * A request type between nodes. {@code id} is part of the wire format. Ranges: membership 1-19, message log 20-49, Raft
+ * 50-79, graph execution 80-99, deferred stages 100-119, server 120-139.
+ */
+public record RpcMethod<Q extends MessageLite, R extends MessageLite>(
+        int id, String name, Parser<Q> requestParser, Parser<R> responseParser) {}

@@ -1,0 +1,25 @@
+package io.stageflow.core.graph;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The location of a body that was durable on two machines. It stays valid across node replacement and compaction.
+ * Applications store {@code encoded} and do not interpret it.
+ */
+public record BodyReference(byte[] encoded) {
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof BodyReference reference && Arrays.equals(encoded, reference.encoded);
+    }
+
+    @Override
+    public int hashCode() {
+        return Arrays.hashCode(encoded);
+    }
+
+    @Override
+    public String toString() {
+        return java.util.HexFormat.of().formatHex(encoded);
+    }
+}

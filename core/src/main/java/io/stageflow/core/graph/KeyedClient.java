@@ -1,0 +1,21 @@
+package io.stageflow.core.graph;
+
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Access to the state of any key from any node. Thread-safe. Futures complete on the node's event loop, and fail with
+ * {@link UnavailableException} while the key's partition has no majority.
+ */
+public interface KeyedClient {
+    /** Runs {@link KeyedStage#applyCommand}: exactly once if the future succeeds, at most once if it fails. */
+    CompletableFuture<byte[]> executeCommand(String key, byte[] command);
+
+    /** Runs {@link KeyedStage#runQuery} as a linearizable read. */
+    CompletableFuture<byte[]> runQuery(String key, byte[] query);
+
+    /**
+     * Completes when the result of {@code query} may differ from {@code knownResult}. It also completes spuriously, at
+     * least every 30 seconds, and never fails; the caller runs its query again.
+     */
+    CompletableFuture<Void> awaitChange(String key, byte[] query, byte[] knownResult);
+}

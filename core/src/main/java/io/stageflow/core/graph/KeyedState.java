@@ -1,0 +1,16 @@
+package io.stageflow.core.graph;
+
+/** The mutable entries of one key of a keyed stage. Valid during one call of the stage. */
+public interface KeyedState extends KeyedView, KeyValueTransaction {
+    /**
+     * Appends to the partition's output sequence, which the deferred stages follow. Returns the output's sequence
+     * number; these start at 1 and have no gaps within a partition.
+     */
+    long emitOutput(byte[] value, BodyReference body);
+
+    /**
+     * Declares that this key no longer refers to {@code body}. The body is reclaimed once all its keys have released
+     * it.
+     */
+    void releaseBody(BodyReference body);
+}

@@ -1,0 +1,19 @@
+package io.stageflow.core.graph;
+
+import org.jspecify.annotations.Nullable;
+
+/** The entry of a graph on one node: admission control, then storage on two machines. Thread-safe. */
+public interface Source<I> {
+    /**
+     * Returns the work in flight divided by the admission window, or infinity while nothing can be admitted. At 1 the
+     * node is saturated. Does not allocate, so an accept loop can call it for every connection.
+     */
+    double getLoad();
+
+    /** Returns why new requests for {@code key} are refused now, or null if they are admitted. */
+    @Nullable
+    OverloadReason checkKey(String key);
+
+    /** Opens an ordering key, such as one client connection. A session needs no closing. */
+    SourceSession<I> openSession();
+}

@@ -1,0 +1,31 @@
+package io.stageflow.core.graph;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** One admitted request whose body is being received. Futures complete on the node's event loop. */
+public interface Upload<I> {
+    /**
+     * Copies the remaining bytes of {@code bytes} to the body. The returned future is usually complete already;
+     * otherwise the caller stops reading from its client until it is. If it fails, the caller aborts and may refuse the
+     * request.
+     */
+    CompletableFuture<Void> writeBody(ByteBuffer bytes);
+
+    /**
+     * Stores the request on two machines and runs it through the graph, once for each distinct key. The future returns
+     * the request id, and the caller then acknowledges. If it fails, the request may still be applied: the caller must
+     * not report a refusal, and closes the connection instead (I3).
+     */
+    CompletableFuture<String> commit(List<String> keys, I input);
+
+    /**
+     * Stores the body on two machines for {@code key} without running the graph. The caller passes the reference to a
+     * command of that key.
+     */
+    CompletableFuture<BodyReference> storeBody(String key);
+
+    /** Discards the request. Has no effect after a commit, a store or an abort. */
+    void abort();
+}

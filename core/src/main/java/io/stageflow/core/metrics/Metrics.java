@@ -1,0 +1,29 @@
+package io.stageflow.core.metrics;
+
+import java.util.List;
+import java.util.function.DoubleSupplier;
+
+/**
+ * The metrics of one node. Components register suppliers at construction; the suppliers run on the event loop.
+ *
+ * <p>Names are in snake case and end with their unit ({@code log_append_bytes}); exporters add the prefix and the
+ * {@code _total} suffix. {@code labels} holds alternating names and values.
+ */
+public final class Metrics {
+    /** One time series. */
+    public record Metric(String name, String help, boolean isCounter, List<String> labels, DoubleSupplier supplier) {}
+
+    private final List<Metric> metrics = new java.util.concurrent.CopyOnWriteArrayList<>();
+
+    public void registerCounter(String name, String help, DoubleSupplier supplier, String... labels) {
+        metrics.add(new Metric(name, help, true, List.of(labels), supplier));
+    }
+
+    public void registerGauge(String name, String help, DoubleSupplier supplier, String... labels) {
+        metrics.add(new Metric(name, help, false, List.of(labels), supplier));
+    }
+
+    public List<Metric> listMetrics() {
+        return List.copyOf(metrics);
+    }
+}

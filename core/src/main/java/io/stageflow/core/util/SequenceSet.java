@@ -1,0 +1,129 @@
+package io.stageflow.core.util;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A set of sequence numbers, stored as sorted, disjoint, half-open ranges. Not thread-safe. */
+public final class SequenceSet {
+    /** Strictly increasing; even indexes start a range and odd indexes end one. */
+    private long[] bounds = new long[4];
+
+    private int boundCount;
+
+    /** The sequences in {@code [start, end)}. */
+    public record Range(long start, long end) {}
+
+    /** Decodes the result of {@link #toDeltas}. */
+    public static SequenceSet fromDeltas(List<Long> deltas) {
+        SequenceSet set = new SequenceSet();
+        long end = 0;
+        for (int index = 0; index + 1 < deltas.size(); index += 2) {
+            long start = end + deltas.get(index);
+            end = start + deltas.get(index + 1);
+            set.addRange(start, end);
+        }
+        return set;
+    }
+
+    /** Returns the differences between consecutive range bounds, for a {@code repeated uint64} field. */
+    public List<Long> toDeltas() {
+        List<Long> deltas = new ArrayList<>(boundCount);
+        for (int index = 0; index < boundCount; index++) {
+            deltas.add(bounds[index] - (index == 0 ? 0 : bounds[index - 1]));
+        }
+        return deltas;
+    }
+
+    public void add(long sequence) {
+        addRange(sequence, sequence + 1);
+    }
+
+    public void addRange(long start, long end) {
+        assignRange(start, end, 0);
+    }
+
+    public void removeRange(long start, long end) {
+        assignRange(start, end, 1);
+    }
+
+    public void addAll(SequenceSet other) {
+        other.listRanges().forEach(range -> addRange(range.start(), range.end()));
+    }
+
+    public boolean contains(long sequence) {
+        return countBoundsUpTo(sequence) % 2 == 1;
+    }
+
+    /** Returns the lowest sequence that is at least {@code start} and not in this set. */
+    public long findNextAbsent(long start) {
+        int index = countBoundsUpTo(start);
+        return index % 2 == 1 ? bounds[index] : start;
+    }
+
+    public boolean isEmpty() {
+        return boundCount == 0;
+    }
+
+    public List<Range> listRanges() {
+        List<Range> ranges = new ArrayList<>(boundCount / 2);
+        for (int index = 0; index < boundCount; index += 2) {
+            ranges.add(new Range(bounds[index], bounds[index + 1]));
+        }
+        return ranges;
+    }
+
+    public SequenceSet copy() {
+        SequenceSet copy = new SequenceSet();
+        copy.bounds = bounds.clone();
+        copy.boundCount = boundCount;
+        return copy;
+    }
+
+    /**
+     * Replaces the bounds in {@code [start, end]}. A new bound is needed where membership outside the range differs
+     * from membership inside, which is where the bound index has the given {@code parity}.
+     */
+    private void assignRange(long start, long end, int parity) {
+        if (start >= end) {
+            return;
+        }
+        int headCount = countBoundsUpTo(start - 1);
+        int tailIndex = countBoundsUpTo(end);
+        boolean needsStart = headCount % 2 == parity;
+        boolean needsEnd = tailIndex % 2 == parity;
+        int newTailIndex = headCount + (needsStart ? 1 : 0) + (needsEnd ? 1 : 0);
+        if (boundCount + 2 > bounds.length) {
+            bounds = Arrays.copyOf(bounds, bounds.length * 2);
+        }
+        System.arraycopy(bounds, tailIndex, bounds, newTailIndex, boundCount - tailIndex);
+        boundCount += newTailIndex - tailIndex;
+        if (needsStart) {
+            bounds[headCount] = start;
+        }
+        if (needsEnd) {
+            bounds[newTailIndex - 1] = end;
+        }
+    }
+
+    private int countBoundsUpTo(long sequence) {
+        int index = Arrays.binarySearch(bounds, 0, boundCount, sequence);
+        return index >= 0 ? index + 1 : -index - 1;
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof SequenceSet set && Arrays.equals(bounds, 0, boundCount, set.bounds, 0, set.boundCount);
+    }
+
+    @Override
+    public int hashCode() {
+        return listRanges().hashCode();
+    }
+
+    @Override
+    public String toString() {
+        return listRanges().toString();
+    }
+}
