@@ -1,0 +1,112 @@
+package io.stageflow.core.control;
+
+import java.time.Duration;
+
+/**
+ * Sizes a writer's admission window: the number of requests between admission and their last delivery.
+ *
+ * <p>The input is the completions of each {@link #UPDATE_INTERVAL}. By Little's law, {@code completionRate *
+ * targetDelay} requests drain within the target delay. The window shrinks to that value when most completions are late,
+ * and otherwise only grows to it, so an idle node remembers its capacity. Both directions move to the same fixed point,
+ * which does not depend on the window while the node is saturated; that is why the controller does not oscillate. Using
+ * the median keeps one slow partition from shrinking the window. Not thread-safe.
+ */
+public final class AdmissionController {
+    public static final Duration UPDATE_INTERVAL = Duration.ofMillis(50);
+    public static final int MIN_WINDOW_SIZE = 8;
+
+    static final int INITIAL_WINDOW_SIZE = 256;
+    static final long QUEUE_DELAY_TARGET_NANOS = Duration.ofMillis(200).toNanos();
+
+    private static final double RATE_TIME_CONSTANT_NANOS = 300e6;
+    private static final long BASE_LATENCY_PERIOD_NANOS = Duration.ofSeconds(10).toNanos();
+    private static final long MAX_BASE_LATENCY_NANOS = Duration.ofSeconds(5).toNanos();
+
+    private double windowSize = INITIAL_WINDOW_SIZE;
+    private double completionsPerNano;
+    private double meanReservationCount;
+    private long lastUpdateNanos;
+    private int completionCount;
+    private int onTimeCount;
+    private int lateCount;
+
+    /** The latency without queueing: the minimum of one period over requests that ran with the smallest window. */
+    private long baseLatencyNanos;
+
+    private long periodMinLatencyNanos = Long.MAX_VALUE;
+    private long periodStartNanos;
+
+    public AdmissionController(long nowNanos) {
+        lastUpdateNanos = nowNanos;
+        periodStartNanos = nowNanos;
+    }
+
+    public int getWindowSize() {
+        return (int) windowSize;
+    }
+
+    public long getTargetDelayNanos() {
+        return QUEUE_DELAY_TARGET_NANOS + 2 * baseLatencyNanos;
+    }
+
+    /**
+     * Records a request that was delivered {@code latencyNanos} after its commit, with {@code inFlightCount} others in
+     * the window.
+     */
+    public void recordCompletion(long latencyNanos, int inFlightCount) {
+        completionCount++;
+        if (latencyNanos > getTargetDelayNanos()) {
+            lateCount++;
+        } else {
+            onTimeCount++;
+        }
+        if (inFlightCount <= MIN_WINDOW_SIZE) {
+            periodMinLatencyNanos = Math.min(periodMinLatencyNanos, latencyNanos);
+        }
+        baseLatencyNanos = Math.min(baseLatencyNanos, latencyNanos);
+    }
+
+    /** Records a request that left the window undelivered, because its partition is slow. */
+    public void recordEviction() {
+        lateCount++;
+    }
+
+    /**
+     * Ends an interval.
+     *
+     * @param reservationCount admitted requests that hold the window while their bodies arrive
+     * @param serviceTimeNanos the time that a request waits for external services, which is not queueing
+     */
+    public void updateWindow(long nowNanos, int inFlightCount, int reservationCount, long serviceTimeNanos) {
+        double elapsedNanos = (double) Math.max(1, nowNanos - lastUpdateNanos);
+        double weight = 1 - Math.exp(-elapsedNanos / RATE_TIME_CONSTANT_NANOS);
+        completionsPerNano += weight * (completionCount / elapsedNanos - completionsPerNano);
+        meanReservationCount += weight * (reservationCount - meanReservationCount);
+        updateBaseLatency(nowNanos, serviceTimeNanos);
+
+        double drainableCount = completionsPerNano * (double) getTargetDelayNanos();
+        if (lateCount <= onTimeCount) {
+            double recoveredSize = Math.min(INITIAL_WINDOW_SIZE, windowSize + (lateCount == 0 ? onTimeCount : 0));
+            double neededSize = drainableCount + Math.min(drainableCount, meanReservationCount);
+            windowSize = Math.max(windowSize, Math.max(recoveredSize, neededSize));
+        } else if (inFlightCount + lateCount >= windowSize / 4) {
+            // Latency with an almost empty window is not caused by the window.
+            windowSize = Math.max(MIN_WINDOW_SIZE, Math.min(windowSize, drainableCount));
+        }
+        lastUpdateNanos = nowNanos;
+        completionCount = 0;
+        onTimeCount = 0;
+        lateCount = 0;
+    }
+
+    private void updateBaseLatency(long nowNanos, long serviceTimeNanos) {
+        if (nowNanos - periodStartNanos >= BASE_LATENCY_PERIOD_NANOS) {
+            if (periodMinLatencyNanos <= MAX_BASE_LATENCY_NANOS) {
+                baseLatencyNanos = periodMinLatencyNanos;
+            }
+            periodMinLatencyNanos = Long.MAX_VALUE;
+            periodStartNanos = nowNanos;
+        }
+        baseLatencyNanos = Math.max(baseLatencyNanos, Math.min(serviceTimeNanos, MAX_BASE_LATENCY_NANOS));
+    }
+}

@@ -1,0 +1,129 @@
+package io.stageflow.core.scheduler;
+
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The production {@link TaskExecutor}. Its daemon threads start on demand and exit when idle.
+ *
+ * <p>Cancelling the future of a running task frees its slot for a new thread, so that a hung task stops nothing else.
+ */
+public final class ThreadPool implements TaskExecutor {
+    private static final long IDLE_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
+
+    private final String name;
+    private final int maxThreadCount;
+    private final EventLoop eventLoop;
+    private final ReentrantLock lock = new ReentrantLock();
+    private final Condition taskAdded = lock.newCondition();
+    private final PriorityTaskQueue<Task<?>> queue = new PriorityTaskQueue<>();
+    private int threadCount;
+    private int idleThreadCount;
+
+    public ThreadPool(String name, int maxThreadCount, EventLoop eventLoop) {
+        this.name = name;
+        this.maxThreadCount = maxThreadCount;
+        this.eventLoop = eventLoop;
+    }
+
+    @Override
+    public <T> CompletableFuture<T> submit(Priority priority, Callable<T> callable) {
+        Task<T> task = new Task<>(callable);
+        lock.lock();
+        try {
+            queue.add(priority, task);
+            wakeThread();
+        } finally {
+            lock.unlock();
+        }
+        return task;
+    }
+
+    @Override
+    public int getThreadCount() {
+        return maxThreadCount;
+    }
+
+    private void wakeThread() {
+        if (queue.size() > idleThreadCount && threadCount < maxThreadCount) {
+            threadCount++;
+            Thread.ofPlatform().name(name).daemon().start(this::runTasks);
+        }
+        taskAdded.signal();
+    }
+
+    private void runTasks() {
+        Task<?> task = takeTask();
+        while (task != null) {
+            task.run();
+            task = task.holdsSlot.getAndSet(false) ? takeTask() : null;
+        }
+    }
+
+    /** Returns the next task, or gives up the thread's slot and returns null after the idle timeout. */
+    private @Nullable Task<?> takeTask() {
+        lock.lock();
+        try {
+            idleThreadCount++;
+            awaitTask();
+            idleThreadCount--;
+            Task<?> task = queue.poll();
+            if (task == null) {
+                threadCount--;
+            } else {
+                task.holdsSlot.set(true);
+            }
+            return task;
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private void awaitTask() {
+        long remainingNanos = IDLE_TIMEOUT_NANOS;
+        while (queue.size() == 0 && remainingNanos > 0) {
+            try {
+                remainingNanos = taskAdded.awaitNanos(remainingNanos);
+            } catch (InterruptedException _) {
+                return; // The previous task left the flag set; an idle thread may always exit.
+            }
+        }
+    }
+
+    private final class Task<T> extends CompletableFuture<T> {
+        private final Callable<T> callable;
+        private final AtomicBoolean holdsSlot = new AtomicBoolean();
+
+        Task(Callable<T> callable) {
+            this.callable = callable;
+        }
+
+        void run() {
+            try {
+                T result = callable.call();
+                eventLoop.execute(() -> complete(result));
+            } catch (Exception | Error failure) {
+                eventLoop.execute(() -> completeExceptionally(failure));
+            }
+        }
+
+        @Override
+        public boolean cancel(boolean mayInterruptIfRunning) {
+            if (holdsSlot.getAndSet(false)) {
+                lock.lock();
+                try {
+                    threadCount--;
+                    wakeThread();
+                } finally {
+                    lock.unlock();
+                }
+            }
+            return super.cancel(mayInterruptIfRunning);
+        }
+    }
+}

@@ -1,0 +1,101 @@
+package io.stageflow.core.stage;
+
+import io.stageflow.core.graph.Body;
+import io.stageflow.core.graph.StatelessStage;
+import io.stageflow.core.graph.UnavailableException;
+import io.stageflow.core.scheduler.Clock;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Items that one thread processes in order. The event loop may recall the items that have not started. */
+final class StageBatch<I, O> {
+    /** A queued item and the callback for its result. */
+    record Item<I, O>(I input, Body body, Consumer<StageResult<O>> callback) {
+        long getMemoryBytes() {
+            return Math.min(body.getSizeBytes(), Body.CHUNK_SIZE_BYTES);
+        }
+    }
+
+    private final StatelessStage<I, O> stage;
+    private final List<Item<I, O>> items;
+    private final Queue<StageResult<O>> results = new java.util.concurrent.ConcurrentLinkedQueue<>();
+    private final AtomicInteger nextIndex = new AtomicInteger();
+    private volatile @Nullable Thread thread;
+
+    // Owned by the event loop.
+    private int reportedCount;
+    private int retainedCount;
+    private int observedIndex;
+    private int stalledCheckCount;
+
+    StageBatch(StatelessStage<I, O> stage, List<Item<I, O>> items) {
+        this.stage = stage;
+        this.items = items;
+        this.retainedCount = items.size();
+    }
+
+    /** Runs on a worker thread and returns the service time in nanoseconds. */
+    long processItems(Clock clock) {
+        long startNanos = clock.getNanoTime();
+        thread = Thread.currentThread();
+        for (int index = nextIndex.getAndIncrement(); index < items.size(); index = nextIndex.getAndIncrement()) {
+            results.add(processItem(items.get(index)));
+        }
+        thread = null;
+        return clock.getNanoTime() - startNanos;
+    }
+
+    private StageResult<O> processItem(Item<I, O> item) {
+        try {
+            return new StageResult.Completed<>(stage.processItem(item.input(), item.body()));
+        } catch (UnavailableException _) {
+            return new StageResult.Unavailable<>();
+        } catch (Exception | StackOverflowError | AssertionError | LinkageError failure) {
+            // The exception's message may quote the body, which must stay out of logs.
+            return new StageResult.Failed<>(failure.getClass().getName() + " at "
+                    + Stream.of(failure.getStackTrace()).limit(3).toList());
+        }
+    }
+
+    /** Passes the results so far to their callbacks. */
+    void reportResults() {
+        while (reportedCount < retainedCount && !results.isEmpty()) {
+            items.get(reportedCount++).callback().accept(results.remove());
+        }
+    }
+
+    /** Returns the number of consecutive calls during which the same item was running. */
+    int countStalledChecks() {
+        int index = nextIndex.get();
+        stalledCheckCount = thread != null && index == observedIndex ? stalledCheckCount + 1 : 0;
+        observedIndex = index;
+        return stalledCheckCount;
+    }
+
+    /** Removes and returns the items that have not started. */
+    List<Item<I, O>> recallItems() {
+        retainedCount = Math.min(items.size(), nextIndex.getAndSet(items.size()));
+        return items.subList(retainedCount, items.size());
+    }
+
+    boolean isReported() {
+        return reportedCount == retainedCount;
+    }
+
+    long getRunningBodySizeBytes() {
+        return items.get(reportedCount).body().getSizeBytes();
+    }
+
+    /** Fails the running item and interrupts its thread, which has left its pool. */
+    void failRunningItem(String cause) {
+        items.get(reportedCount++).callback().accept(new StageResult.Failed<>(cause));
+        Thread runningThread = thread;
+        if (runningThread != null) {
+            runningThread.interrupt();
+        }
+    }
+}

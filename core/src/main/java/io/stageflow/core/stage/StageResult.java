@@ -1,0 +1,13 @@
+package io.stageflow.core.stage;
+
+/** The outcome of one attempt to run a stateless stage on one item. */
+public sealed interface StageResult<O> {
+    /** The stage returned {@code output}. */
+    record Completed<O>(O output) implements StageResult<O> {}
+
+    /** The stage threw an exception or hung; the item is suspect. */
+    record Failed<O>(String cause) implements StageResult<O> {}
+
+    /** The queue was full, or something that the stage needs did not answer; the item is not suspect. */
+    record Unavailable<O>() implements StageResult<O> {}
+}
