@@ -1,0 +1,221 @@
+package io.stageflow.cluster.io;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.CompressionType;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.IndexType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/**
+ * The production {@link KeyValueStore}: one RocksDB instance with one column family, so that memtables reach the disk
+ * in write order and a crash leaves a prefix of the batches.
+ */
+public final class RocksDbStore implements KeyValueStore, AutoCloseable {
+    private static final int MEMTABLE_COUNT = 3;
+    private static final long MAX_MEMTABLE_SIZE_BYTES = 64L << 20;
+    private static final int BLOOM_BITS_PER_KEY = 10;
+    private static final int CACHE_SHARD_BITS = 1;
+
+    private final LRUCache blockCache;
+    private final BloomFilter bloomFilter = new BloomFilter(BLOOM_BITS_PER_KEY);
+    private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+    private final Options options;
+    private final RocksDB database;
+    private final View currentView;
+
+    private RocksDbStore(Path directory, long memoryBytes) throws RocksDBException {
+        long memtableSizeBytes = Math.min(MAX_MEMTABLE_SIZE_BYTES, memoryBytes / 5);
+        blockCache = new LRUCache(memoryBytes - MEMTABLE_COUNT * memtableSizeBytes, CACHE_SHARD_BITS, false, 0.5);
+        options = new Options()
+                .setCreateIfMissing(true)
+                .setWriteBufferSize(memtableSizeBytes)
+                .setMaxWriteBufferNumber(MEMTABLE_COUNT)
+                .setAllowConcurrentMemtableWrite(false)
+                .setMemtablePrefixBloomSizeRatio(0.02)
+                .setMemtableWholeKeyFiltering(true)
+                .setCompressionType(CompressionType.LZ4_COMPRESSION)
+                .setMaxBackgroundJobs(2)
+                .setMaxFileOpeningThreads(1)
+                .setMaxOpenFiles(512)
+                .setStatsDumpPeriodSec(0)
+                .setStatsPersistPeriodSec(0)
+                .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+                .setKeepLogFileNum(2)
+                .setAllowFAllocate(false)
+                // Partitioned indexes and filters in the block cache keep memory flat as the data grows.
+                .setTableFormatConfig(new BlockBasedTableConfig()
+                        .setBlockCache(blockCache)
+                        .setFilterPolicy(bloomFilter)
+                        .setIndexType(IndexType.kTwoLevelIndexSearch)
+                        .setPartitionFilters(true)
+                        .setCacheIndexAndFilterBlocks(true)
+                        .setPinL0FilterAndIndexBlocksInCache(true));
+        database = RocksDB.open(options, directory.toString());
+        currentView = new View(null);
+    }
+
+    /**
+     * Opens or creates the store in {@code directory}. Memtables and the block cache share {@code memoryBytes} of
+     * native memory.
+     */
+    public static RocksDbStore open(Path directory, long memoryBytes) throws IOException {
+        RocksDB.loadLibrary();
+        Files.createDirectories(directory);
+        try {
+            return new RocksDbStore(directory, memoryBytes);
+        } catch (RocksDBException exception) {
+            throw new IOException(
+                    "Cannot open the store in directory=" + directory + ": " + exception.getMessage(), exception);
+        }
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] entryKey) {
+        return currentView.get(entryKey);
+    }
+
+    @Override
+    public void scan(byte[] startKey, byte[] endKey, EntryVisitor visitor) {
+        currentView.scan(startKey, endKey, visitor);
+    }
+
+    @Override
+    public void scanBackward(byte[] startKey, byte[] endKey, EntryVisitor visitor) {
+        currentView.scanBackward(startKey, endKey, visitor);
+    }
+
+    @Override
+    public void write(List<Mutation> batch) {
+        try (WriteBatch writeBatch = new WriteBatch()) {
+            for (Mutation mutation : batch) {
+                if (mutation.value() == null) {
+                    writeBatch.delete(mutation.key());
+                } else {
+                    writeBatch.put(mutation.key(), mutation.value());
+                }
+            }
+            database.write(writeOptions, writeBatch);
+        } catch (RocksDBException exception) {
+            throw convertFailure(exception);
+        }
+    }
+
+    @Override
+    public void deleteRange(byte[] startKey, byte[] endKey) {
+        try {
+            database.deleteRange(writeOptions, startKey, endKey);
+        } catch (RocksDBException exception) {
+            throw convertFailure(exception);
+        }
+    }
+
+    @Override
+    public Snapshot openSnapshot() {
+        return new View(database.getSnapshot());
+    }
+
+    @Override
+    public void flush() {
+        try (FlushOptions flushOptions = new FlushOptions().setWaitForFlush(true)) {
+            database.flush(flushOptions);
+        } catch (RocksDBException exception) {
+            throw convertFailure(exception);
+        }
+    }
+
+    /** Frees the native resources. No other thread may use the store during or after this call. */
+    @Override
+    public void close() {
+        currentView.close();
+        database.close();
+        options.close();
+        writeOptions.close();
+        bloomFilter.close();
+        blockCache.close();
+    }
+
+    private static UncheckedIOException convertFailure(RocksDBException exception) {
+        return new UncheckedIOException(new IOException("RocksDB failed: " + exception.getMessage(), exception));
+    }
+
+    /** Reads at {@code snapshot}, or the newest entries if it is null. */
+    private final class View implements Snapshot {
+        private final org.rocksdb.@Nullable Snapshot snapshot;
+        private final ReadOptions readOptions;
+
+        View(org.rocksdb.@Nullable Snapshot snapshot) {
+            this.snapshot = snapshot;
+            this.readOptions = new ReadOptions().setSnapshot(snapshot);
+        }
+
+        @Override
+        public byte @Nullable [] get(byte[] entryKey) {
+            try {
+                return database.get(readOptions, entryKey);
+            } catch (RocksDBException exception) {
+                throw convertFailure(exception);
+            }
+        }
+
+        @Override
+        public void scan(byte[] startKey, byte[] endKey, EntryVisitor visitor) {
+            iterateRange(startKey, endKey, visitor, RocksIterator::seekToFirst, RocksIterator::next);
+        }
+
+        @Override
+        public void scanBackward(byte[] startKey, byte[] endKey, EntryVisitor visitor) {
+            iterateRange(startKey, endKey, visitor, RocksIterator::seekToLast, RocksIterator::prev);
+        }
+
+        private void iterateRange(
+                byte[] startKey,
+                byte[] endKey,
+                EntryVisitor visitor,
+                Consumer<RocksIterator> seek,
+                Consumer<RocksIterator> advance) {
+            if (Arrays.compareUnsigned(startKey, endKey) >= 0) {
+                return;
+            }
+            try (Slice lowerBound = new Slice(startKey);
+                    Slice upperBound = new Slice(endKey);
+                    ReadOptions rangeOptions = new ReadOptions(readOptions)
+                            .setIterateLowerBound(lowerBound)
+                            .setIterateUpperBound(upperBound);
+                    RocksIterator iterator = database.newIterator(rangeOptions)) {
+                seek.accept(iterator);
+                while (iterator.isValid() && visitor.visitEntry(iterator.key(), iterator.value())) {
+                    advance.accept(iterator);
+                }
+                iterator.status();
+            } catch (RocksDBException exception) {
+                throw convertFailure(exception);
+            }
+        }
+
+        @Override
+        public void close() {
+            readOptions.close();
+            if (snapshot != null) {
+                database.releaseSnapshot(snapshot);
+            }
+        }
+    }
+}

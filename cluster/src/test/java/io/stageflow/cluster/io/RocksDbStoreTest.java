@@ -1,0 +1,72 @@
+package io.stageflow.cluster.io;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stageflow.core.graph.KeyValueReader;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RocksDbStoreTest {
+    private static final long MEMORY_BYTES = 16 << 20;
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void scansHalfOpenRangesInUnsignedOrder() throws IOException {
+        try (RocksDbStore store = RocksDbStore.open(directory, MEMORY_BYTES)) {
+            putKeys(store, 1, 2, 200, 201);
+            List<Integer> visitedKeys = new ArrayList<>();
+            store.scan(createKey(2), createKey(201), (key, value) -> visitedKeys.add(key[0] & 0xFF));
+            store.scanBackward(createKey(2), createKey(201), (key, value) -> visitedKeys.add(key[0] & 0xFF));
+            assertThat(visitedKeys).containsExactly(2, 200, 200, 2);
+        }
+    }
+
+    @Test
+    void snapshotIgnoresLaterWrites() throws IOException {
+        try (RocksDbStore store = RocksDbStore.open(directory, MEMORY_BYTES)) {
+            putKeys(store, 1, 2);
+            try (KeyValueStore.Snapshot snapshot = store.openSnapshot()) {
+                store.deleteRange(createKey(0), createKey(2));
+                putKeys(store, 3);
+                assertThat(listKeys(snapshot)).containsExactly(1, 2);
+                assertThat(listKeys(store)).containsExactly(2, 3);
+            }
+        }
+    }
+
+    @Test
+    void keepsFlushedBatchesAfterReopening() throws IOException {
+        try (RocksDbStore store = RocksDbStore.open(directory, MEMORY_BYTES)) {
+            putKeys(store, 1, 2);
+            store.write(List.of(new KeyValueStore.Mutation(createKey(1), null)));
+            store.flush();
+        }
+        try (RocksDbStore store = RocksDbStore.open(directory, MEMORY_BYTES)) {
+            assertThat(store.get(createKey(1))).isNull();
+            assertThat(store.get(createKey(2))).isEqualTo(createKey(2));
+        }
+    }
+
+    private static byte[] createKey(int value) {
+        return new byte[] {(byte) value};
+    }
+
+    private static void putKeys(KeyValueStore store, int... keys) {
+        store.write(IntStream.of(keys)
+                .mapToObj(key -> new KeyValueStore.Mutation(createKey(key), createKey(key)))
+                .toList());
+    }
+
+    private static List<Integer> listKeys(KeyValueReader reader) {
+        List<Integer> keys = new ArrayList<>();
+        reader.scan(new byte[0], createKey(255), (key, value) -> keys.add(key[0] & 0xFF));
+        return keys;
+    }
+}
