@@ -1,0 +1,228 @@
+package io.stageflow.cluster.keyed;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.keyed.proto.DeliveryBatch;
+import io.stageflow.cluster.keyed.proto.PartitionOperation;
+import io.stageflow.cluster.keyed.proto.StreamKey;
+import io.stageflow.cluster.log.MessageId;
+import io.stageflow.cluster.log.StreamId;
+import io.stageflow.cluster.membership.ClusterMap;
+import io.stageflow.cluster.membership.Membership;
+import io.stageflow.cluster.raft.RaftGroups;
+import io.stageflow.core.graph.BodyReference;
+import io.stageflow.core.metrics.Metrics;
+import io.stageflow.core.scheduler.EventLoop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Sends delivery records to partitions until they are applied. Owned by the event loop.
+ *
+ * <p>A Raft operation costs many times more than a record in it. All queues therefore flush together, at most once per
+ * {@link #FLUSH_INTERVAL_NANOS}: records share an operation, and operations share system calls and fsyncs. An idle node
+ * flushes at once.
+ */
+public final class DeliveryRouter {
+    /** The largest encoded item that reaches a keyed stage. */
+    public static final int MAX_ITEM_SIZE_BYTES = 256 * 1024;
+
+    /** The largest total size of the keys of one request, in UTF-16 code units. */
+    public static final int MAX_TOTAL_KEY_LENGTH = 255 * 1000;
+
+    static final long SLOW_PARTITION_AGE_NANOS = Duration.ofMillis(1000).toNanos();
+
+    /** Longer than an election, so that a failover refuses nothing. */
+    private static final long STALLED_PARTITION_AGE_NANOS =
+            Duration.ofMillis(2500).toNanos();
+
+    private static final long FLUSH_INTERVAL_NANOS = Duration.ofMillis(40).toNanos();
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(3);
+
+    /** The partitions of one message. */
+    public static final class Route {
+        final MessageId messageId;
+        private final Map<Integer, PartitionQueue.Entry> entries = new TreeMap<>();
+        private int unappliedCount;
+        private Runnable onApplied = () -> {};
+
+        private Route(MessageId messageId) {
+            this.messageId = messageId;
+        }
+
+        void completeEntry() {
+            if (--unappliedCount == 0) {
+                onApplied.run();
+            }
+        }
+    }
+
+    private final NodeEnvironment environment;
+    private final EventLoop eventLoop;
+    private final Membership membership;
+    private final RaftGroups groups;
+    private final Map<Integer, PartitionQueue> queues = new HashMap<>();
+    private final Set<PartitionQueue> nonEmptyQueues = new LinkedHashSet<>();
+    private final ArrayDeque<PartitionQueue> flushableQueues = new ArrayDeque<>();
+
+    /** The newest floor of each node, by the count of floors that had been announced when it was. */
+    private final TreeMap<Integer, StreamKey> floors = new TreeMap<>();
+
+    private volatile Set<Integer> behindPartitionIds = Set.of();
+    private long lastFlushNanos;
+    private long requestCount;
+
+    public DeliveryRouter(NodeEnvironment environment, Membership membership, RaftGroups groups) {
+        this.environment = environment;
+        this.eventLoop = environment.getEventLoop();
+        this.membership = membership;
+        this.groups = groups;
+        this.lastFlushNanos = eventLoop.getNanoTime();
+        Metrics metrics = environment.getMetrics();
+        metrics.registerCounter("delivery_requests", "Raft operations that carried deliveries of this node", () ->
+                (double) requestCount);
+        metrics.registerGauge(
+                "delivery_queued_items",
+                "Deliveries that wait for a partition",
+                () -> nonEmptyQueues.stream()
+                        .mapToInt(PartitionQueue::getReadyCount)
+                        .sum());
+        metrics.registerGauge(
+                "delivery_behind_partitions",
+                "Partitions for which this node refuses new requests",
+                () -> behindPartitionIds.size());
+    }
+
+    /** Returns the route of a record that this node has just appended. The watermarks of its partitions wait for it. */
+    public Route createOwnRoute(MessageId messageId, List<String> keys) {
+        Route route = createRoute(messageId, keys);
+        route.entries.values().forEach(entry -> entry.queue.addOwnEntry(entry));
+        return route;
+    }
+
+    /** Returns the route of a record that a takeover found. */
+    public Route createRoute(MessageId messageId, List<String> keys) {
+        Route route = new Route(messageId);
+        ClusterMap map = membership.getMap();
+        for (String key : keys) {
+            route.entries
+                    .computeIfAbsent(
+                            map.findPartitionId(key),
+                            partitionId -> new PartitionQueue.Entry(getQueue(partitionId), route))
+                    .record
+                    .addKeys(key);
+        }
+        return route;
+    }
+
+    /**
+     * Queues the message behind all earlier ones; {@code onApplied} runs when every partition of the route has applied
+     * it.
+     */
+    public void deliverItem(Route route, byte[] item, BodyReference body, Runnable onApplied) {
+        route.onApplied = onApplied;
+        route.unappliedCount = route.entries.size();
+        long nowNanos = eventLoop.getNanoTime();
+        for (PartitionQueue.Entry entry : route.entries.values()) {
+            entry.record
+                    .setSequence(route.messageId.sequence())
+                    .setItem(UnsafeByteOperations.unsafeWrap(item))
+                    .setBodyReference(UnsafeByteOperations.unsafeWrap(body.encoded()));
+            entry.queue.addReadyEntry(entry, nowNanos);
+            if (!entry.queue.isBusy) {
+                scheduleFlush(entry.queue);
+            }
+        }
+    }
+
+    /**
+     * Tells each partition, with the next delivery to it, that the streams of {@code floor.nodeId()} below
+     * {@code floor} are closed.
+     */
+    public void announceFloor(StreamId floor) {
+        int floorCount = floors.isEmpty() ? 1 : floors.lastKey() + 1;
+        floors.values().removeIf(other -> other.getNodeId() == floor.nodeId() && other.getEpoch() <= floor.epoch());
+        floors.put(floorCount, PartitionLayout.encodeStreamId(floor));
+    }
+
+    /** Thread-safe. */
+    public boolean isPartitionBehind(String key) {
+        Set<Integer> partitionIds = behindPartitionIds;
+        return !partitionIds.isEmpty()
+                && partitionIds.contains(membership.getMap().findPartitionId(key));
+    }
+
+    /** Returns the partitions for which {@link #isPartitionBehind} holds, in ascending order. */
+    public List<Integer> listBehindPartitions() {
+        return behindPartitionIds.stream().sorted().toList();
+    }
+
+    /** Marks the partitions whose oldest delivery is late, or that hold more than {@code maxQueuedCount} deliveries. */
+    public void updateBehindPartitions(int maxQueuedCount) {
+        long nowNanos = eventLoop.getNanoTime();
+        Set<Integer> partitionIds = new HashSet<>();
+        for (PartitionQueue queue : nonEmptyQueues) {
+            long maxAgeNanos = queue.hasRecentProgress() ? SLOW_PARTITION_AGE_NANOS : STALLED_PARTITION_AGE_NANOS;
+            if (queue.getOldestAgeNanos(nowNanos) > maxAgeNanos || queue.getReadyCount() > maxQueuedCount) {
+                partitionIds.add(queue.partitionId);
+            }
+        }
+        behindPartitionIds = partitionIds;
+    }
+
+    private PartitionQueue getQueue(int partitionId) {
+        return queues.computeIfAbsent(partitionId, _ -> new PartitionQueue(partitionId, eventLoop.getNanoTime()));
+    }
+
+    private void scheduleFlush(PartitionQueue queue) {
+        queue.isBusy = queue.getReadyCount() > 0;
+        if (!queue.isBusy) {
+            nonEmptyQueues.remove(queue);
+            return;
+        }
+        nonEmptyQueues.add(queue);
+        if (flushableQueues.isEmpty()) {
+            eventLoop.schedule(
+                    Math.max(0, lastFlushNanos + FLUSH_INTERVAL_NANOS - eventLoop.getNanoTime()), this::flushQueues);
+        }
+        flushableQueues.add(queue);
+    }
+
+    private void flushQueues() {
+        lastFlushNanos = eventLoop.getNanoTime();
+        List<PartitionQueue> flushedQueues = List.copyOf(flushableQueues);
+        flushableQueues.clear();
+        flushedQueues.forEach(this::sendBatch);
+    }
+
+    private void sendBatch(PartitionQueue queue) {
+        DeliveryBatch.Builder batch = DeliveryBatch.newBuilder()
+                .addAllFloors(floors.tailMap(queue.appliedFloorCount, false).values());
+        int floorCount = floors.isEmpty() ? 0 : floors.lastKey();
+        int entryCount = queue.fillBatch(batch);
+        requestCount++;
+        Futures.handleResult(
+                environment,
+                groups.replicate(
+                        queue.partitionId,
+                        PartitionOperation.newBuilder()
+                                .setDeliveries(batch)
+                                .build()
+                                .toByteArray(),
+                        REQUEST_TIMEOUT),
+                _ -> {
+                    queue.appliedFloorCount = floorCount;
+                    queue.completeEntries(entryCount, eventLoop.getNanoTime());
+                    scheduleFlush(queue);
+                },
+                _ -> scheduleFlush(queue));
+    }
+}

@@ -1,0 +1,211 @@
+package io.stageflow.cluster.keyed;
+
+import static io.stageflow.cluster.keyed.PartitionLayout.createCommandKey;
+import static io.stageflow.cluster.keyed.PartitionLayout.createFloorKey;
+import static io.stageflow.cluster.keyed.PartitionLayout.createStreamKey;
+import static io.stageflow.cluster.keyed.PartitionLayout.parseMessage;
+import static io.stageflow.cluster.keyed.PartitionLayout.readNumber;
+import static io.stageflow.cluster.keyed.PartitionLayout.writeNumber;
+
+import com.google.protobuf.ByteString;
+import io.stageflow.cluster.keyed.proto.AppliedSequences;
+import io.stageflow.cluster.keyed.proto.CommandResult;
+import io.stageflow.cluster.keyed.proto.CompletedReleases;
+import io.stageflow.cluster.keyed.proto.DeliveryBatch;
+import io.stageflow.cluster.keyed.proto.DeliveryRecord;
+import io.stageflow.cluster.keyed.proto.KeyedCommand;
+import io.stageflow.cluster.keyed.proto.KeyedQuery;
+import io.stageflow.cluster.keyed.proto.OpenAttempts;
+import io.stageflow.cluster.keyed.proto.PartitionOperation;
+import io.stageflow.cluster.keyed.proto.StreamDeliveries;
+import io.stageflow.cluster.keyed.proto.StreamKey;
+import io.stageflow.cluster.keyed.proto.TakeoverAttempt;
+import io.stageflow.cluster.raft.GroupStateMachine;
+import io.stageflow.core.graph.BodyReference;
+import io.stageflow.core.graph.Graph;
+import io.stageflow.core.graph.KeyValueReader;
+import io.stageflow.core.graph.KeyValueTransaction;
+import io.stageflow.core.metrics.Metrics;
+import io.stageflow.core.util.SequenceSet;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Runs a keyed stage in a partition, and makes every operation idempotent. Owned by the event loop. */
+public final class KeyedStateMachine<I> implements GroupStateMachine {
+    private static final byte[] NO_RESULT = {};
+
+    private final Graph.KeyedVertex<I> vertex;
+    private Consumer<String> changeListener = _ -> {};
+    private long appliedCount;
+    private long duplicateCount;
+
+    public KeyedStateMachine(Graph.KeyedVertex<I> vertex, Metrics metrics) {
+        this.vertex = vertex;
+        metrics.registerCounter(
+                "keyed_applied_items", "Deliveries applied by the replicas on this node", () -> (double) appliedCount);
+        metrics.registerCounter(
+                "keyed_duplicate_items", "Repeated deliveries that the replicas on this node ignored", () ->
+                        (double) duplicateCount);
+    }
+
+    /**
+     * Sets the receiver of the keys that an operation may have changed. It is called before the operation is written.
+     */
+    void setChangeListener(Consumer<String> changeListener) {
+        this.changeListener = changeListener;
+    }
+
+    @Override
+    public byte[] applyOperation(int groupId, KeyValueTransaction state, byte[] encodedOperation) {
+        PartitionOperation operation = parseMessage(PartitionOperation.parser(), encodedOperation);
+        return switch (operation.getKindCase()) {
+            case DELIVERIES -> applyBatch(state, operation.getDeliveries());
+            case COMMAND -> applyCommand(state, operation.getCommand());
+            case ATTEMPT -> applyAttempt(state, operation.getAttempt());
+            case COMPLETED_RELEASES -> removeReleases(state, operation.getCompletedReleases());
+            case KIND_NOT_SET ->
+                throw new IllegalStateException("groupId=" + groupId + " committed an operation of a newer version");
+        };
+    }
+
+    @Override
+    public byte[] runQuery(int groupId, KeyValueReader state, byte[] encodedQuery) {
+        KeyedQuery query = parseMessage(KeyedQuery.parser(), encodedQuery);
+        return query.hasKey()
+                ? vertex.stage()
+                        .runQuery(
+                                new PrefixedView(state, query.getKey()),
+                                query.getQuery().toByteArray())
+                : NO_RESULT;
+    }
+
+    private byte[] applyBatch(KeyValueTransaction state, DeliveryBatch batch) {
+        StageTransaction transaction = new StageTransaction(state);
+        Map<StreamKey, SequenceSet> appliedByStream = new LinkedHashMap<>();
+        Function<StreamKey, SequenceSet> loader = stream -> SequenceSet.fromDeltas(parseMessage(
+                        AppliedSequences.parser(),
+                        state.get(createStreamKey(stream, PartitionLayout.APPLIED_SEQUENCES)))
+                .getDeltasList());
+        for (StreamDeliveries deliveries : batch.getStreamsList()) {
+            if (isClosed(state, deliveries.getStream())) {
+                continue;
+            }
+            SequenceSet applied = appliedByStream.computeIfAbsent(deliveries.getStream(), loader);
+            for (DeliveryRecord record : deliveries.getRecordsList()) {
+                if (applied.contains(record.getSequence())) {
+                    duplicateCount++;
+                } else {
+                    applied.add(record.getSequence());
+                    applyRecord(transaction, record);
+                }
+            }
+        }
+        transaction.flushOutputs();
+        appliedByStream.forEach((stream, applied) -> {
+            if (stream.equals(batch.getWatermarkStream())) {
+                applied.addRange(0, batch.getWatermark());
+            }
+            state.put(
+                    createStreamKey(stream, PartitionLayout.APPLIED_SEQUENCES),
+                    AppliedSequences.newBuilder()
+                            .addAllDeltas(applied.toDeltas())
+                            .build()
+                            .toByteArray());
+        });
+        batch.getFloorsList().forEach(floor -> raiseFloor(state, floor));
+        return NO_RESULT;
+    }
+
+    private void applyRecord(StageTransaction transaction, DeliveryRecord record) {
+        I item;
+        try {
+            item = vertex.inputCodec().decode(record.getItem().toByteArray());
+        } catch (IOException exception) {
+            throw new IllegalStateException(
+                    "the codec of stage=" + vertex.name() + " cannot decode its own output", exception);
+        }
+        BodyReference body = new BodyReference(record.getBodyReference().toByteArray());
+        for (String key : record.getKeysList()) {
+            vertex.stage().applyItem(transaction.openKey(key), item, body);
+            changeListener.accept(key);
+            appliedCount++;
+        }
+    }
+
+    private byte[] applyCommand(KeyValueTransaction state, KeyedCommand command) {
+        StreamKey stream = command.getStream();
+        byte[] lowestPendingKey = createStreamKey(stream, PartitionLayout.LOWEST_PENDING_COMMAND);
+        long lowestPendingId = readNumber(state, lowestPendingKey);
+        if (isClosed(state, stream) || command.getCommandId() < lowestPendingId) {
+            return NO_RESULT;
+        }
+        byte[] resultKey = createCommandKey(stream, command.getCommandId());
+        byte[] storedResult = state.get(resultKey);
+        if (storedResult != null) {
+            return storedResult;
+        }
+        if (command.getLowestPendingId() > lowestPendingId) {
+            PartitionLayout.deleteRange(
+                    state,
+                    createCommandKey(stream, lowestPendingId),
+                    createCommandKey(stream, command.getLowestPendingId()));
+            writeNumber(state, lowestPendingKey, command.getLowestPendingId());
+        }
+        StageTransaction transaction = new StageTransaction(state);
+        byte[] stageResult = vertex.stage()
+                .applyCommand(
+                        transaction.openKey(command.getKey()),
+                        command.getCommand().toByteArray());
+        transaction.flushOutputs();
+        changeListener.accept(command.getKey());
+        byte[] result = CommandResult.newBuilder()
+                .setResult(ByteString.copyFrom(stageResult))
+                .build()
+                .toByteArray();
+        state.put(resultKey, result);
+        return result;
+    }
+
+    private static byte[] applyAttempt(KeyValueTransaction state, TakeoverAttempt attempt) {
+        if (isClosed(state, attempt.getStream())) {
+            return NO_RESULT;
+        }
+        byte[] entryKey = createStreamKey(attempt.getStream(), PartitionLayout.OPEN_ATTEMPTS);
+        OpenAttempts.Builder attempts = OpenAttempts.newBuilder();
+        for (TakeoverAttempt other :
+                parseMessage(OpenAttempts.parser(), state.get(entryKey)).getAttemptsList()) {
+            if (other.getAttemptId() != attempt.getAttemptId()
+                    && !attempt.getRemovedAttemptIdsList().contains(other.getAttemptId())) {
+                attempts.addAttempts(other);
+            }
+        }
+        byte[] otherAttempts = attempts.build().toByteArray();
+        state.put(
+                entryKey,
+                attempt.hasSequence() ? attempts.addAttempts(attempt).build().toByteArray() : otherAttempts);
+        return otherAttempts;
+    }
+
+    private static byte[] removeReleases(KeyValueTransaction state, CompletedReleases releases) {
+        releases.getReleaseIdsList().forEach(releaseId -> state.delete(PartitionLayout.createReleaseKey(releaseId)));
+        return NO_RESULT;
+    }
+
+    private static void raiseFloor(KeyValueTransaction state, StreamKey floor) {
+        byte[] floorKey = createFloorKey(floor.getNodeId());
+        long storedEpoch = readNumber(state, floorKey);
+        if (floor.getEpoch() > storedEpoch) {
+            writeNumber(state, floorKey, floor.getEpoch());
+            StreamKey storedFloor = floor.toBuilder().setEpoch(storedEpoch).build();
+            PartitionLayout.deleteRange(
+                    state, createStreamKey(storedFloor, (byte) 0), createStreamKey(floor, (byte) 0));
+        }
+    }
+
+    private static boolean isClosed(KeyValueReader state, StreamKey stream) {
+        return stream.getEpoch() < readNumber(state, createFloorKey(stream.getNodeId()));
+    }
+}

@@ -1,0 +1,97 @@
+package io.stageflow.cluster.keyed;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import io.stageflow.cluster.keyed.proto.StreamKey;
+import io.stageflow.cluster.log.StreamId;
+import io.stageflow.core.graph.KeyValueReader;
+import io.stageflow.core.graph.KeyValueTransaction;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The entry keys and value encodings that {@code package-info.java} specifies. */
+final class PartitionLayout {
+    static final byte[] LAST_OUTPUT_KEY = {3};
+    static final byte[] LAST_RELEASE_KEY = {7};
+
+    static final byte APPLIED_SEQUENCES = 0;
+    static final byte OPEN_ATTEMPTS = 1;
+    static final byte LOWEST_PENDING_COMMAND = 2;
+
+    private static final byte COMMAND_RESULT = 3;
+
+    private PartitionLayout() {}
+
+    static byte[] createStatePrefix(String key) {
+        byte[] keyBytes = key.getBytes(UTF_8);
+        return ByteBuffer.allocate(3 + keyBytes.length)
+                .put((byte) 1)
+                .putShort((short) keyBytes.length)
+                .put(keyBytes)
+                .array();
+    }
+
+    static byte[] createOutputKey(long lastSequence) {
+        return ByteBuffer.allocate(9).put((byte) 2).putLong(lastSequence).array();
+    }
+
+    static byte[] createStreamKey(StreamKey stream, byte field) {
+        return ByteBuffer.allocate(14)
+                .put((byte) 4)
+                .putInt(stream.getNodeId())
+                .putLong(stream.getEpoch())
+                .put(field)
+                .array();
+    }
+
+    static byte[] createCommandKey(StreamKey stream, long commandId) {
+        return ByteBuffer.allocate(22)
+                .put(createStreamKey(stream, COMMAND_RESULT))
+                .putLong(commandId)
+                .array();
+    }
+
+    static byte[] createFloorKey(int nodeId) {
+        return ByteBuffer.allocate(5).put((byte) 5).putInt(nodeId).array();
+    }
+
+    static byte[] createReleaseKey(long releaseId) {
+        return ByteBuffer.allocate(9).put((byte) 6).putLong(releaseId).array();
+    }
+
+    static StreamKey encodeStreamId(StreamId streamId) {
+        return StreamKey.newBuilder()
+                .setNodeId(streamId.nodeId())
+                .setEpoch(streamId.epoch())
+                .build();
+    }
+
+    /** Returns the number at {@code entryKey}, or 0 if there is none. */
+    static long readNumber(KeyValueReader state, byte[] entryKey) {
+        byte[] value = state.get(entryKey);
+        return value == null ? 0 : ByteBuffer.wrap(value).getLong();
+    }
+
+    static void writeNumber(KeyValueTransaction state, byte[] entryKey, long number) {
+        state.put(entryKey, ByteBuffer.allocate(8).putLong(number).array());
+    }
+
+    static void deleteRange(KeyValueTransaction state, byte[] startKey, byte[] endKey) {
+        List<byte[]> entryKeys = new ArrayList<>();
+        state.scan(startKey, endKey, (entryKey, _) -> entryKeys.add(entryKey));
+        entryKeys.forEach(state::delete);
+    }
+
+    /** Parses bytes that this package encoded; an absent value is the default instance. */
+    static <M> M parseMessage(Parser<M> parser, byte @Nullable [] bytes) {
+        try {
+            return parser.parseFrom(bytes == null ? new byte[0] : bytes);
+        } catch (InvalidProtocolBufferException exception) {
+            throw new IllegalStateException("a checksummed partition value is malformed", exception);
+        }
+    }
+}

@@ -1,0 +1,23 @@
+/**
+ * The keyed stage on Raft partitions: the state machine that deduplicates (I6), and its clients.
+ *
+ * <p>Entries of a partition, format version 1. The first byte selects the table; integers are big-endian; values are
+ * defined in {@code keyed.proto}. A new layout takes new table bytes.
+ *
+ * <pre>{@code
+ * 1 keyLength(2) key entryKey          -> the stage's value
+ * 2 lastSequence(8)                    -> StoredOutputs, ending at lastSequence
+ * 3                                    -> last output sequence (8)
+ * 4 nodeId(4) epoch(8) 0               -> AppliedSequences
+ * 4 nodeId(4) epoch(8) 1               -> OpenAttempts
+ * 4 nodeId(4) epoch(8) 2               -> lowest pending command id (8)
+ * 4 nodeId(4) epoch(8) 3 commandId(8)  -> CommandResult
+ * 5 nodeId(4)                          -> floor: lower epochs are closed (8)
+ * 6 releaseId(8)                       -> Release
+ * 7                                    -> last release id (8)
+ * }</pre>
+ *
+ * <p>A delivery record carries all keys of its message in one partition, so deduplicating by message id per partition
+ * deduplicates by message id and key.
+ */
+package io.stageflow.cluster.keyed;
