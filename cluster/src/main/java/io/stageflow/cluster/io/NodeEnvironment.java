@@ -37,6 +37,10 @@ public interface NodeEnvironment {
 
     Metrics getMetrics();
 
+    default boolean isEnabled(Mechanism mechanism) {
+        return true;
+    }
+
     /** Stops the node at once, as a crash would, because an invariant is violated or its state cannot be trusted. */
     void halt(Throwable cause);
 }

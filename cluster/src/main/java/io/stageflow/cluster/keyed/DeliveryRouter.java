@@ -2,6 +2,7 @@ package io.stageflow.cluster.keyed;
 
 import com.google.protobuf.UnsafeByteOperations;
 import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.io.Mechanism;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.keyed.proto.DeliveryBatch;
 import io.stageflow.cluster.keyed.proto.PartitionOperation;
@@ -32,11 +33,8 @@ import java.util.TreeMap;
  * flushes at once.
  */
 public final class DeliveryRouter {
-    /** The largest encoded item that reaches a keyed stage. */
-    public static final int MAX_ITEM_SIZE_BYTES = 256 * 1024;
-
-    /** The largest total size of the keys of one request, in UTF-16 code units. */
-    public static final int MAX_TOTAL_KEY_LENGTH = 255 * 1000;
+    /** The largest encoded item, and the largest total size of the keys of one request. Both fit in one operation. */
+    public static final int MAX_ITEM_SIZE_BYTES = 448 * 1024;
 
     static final long SLOW_PARTITION_AGE_NANOS = Duration.ofMillis(1000).toNanos();
 
@@ -160,9 +158,14 @@ public final class DeliveryRouter {
                 && partitionIds.contains(membership.getMap().findPartitionId(key));
     }
 
-    /** Returns the partitions for which {@link #isPartitionBehind} holds, in ascending order. */
-    public List<Integer> listBehindPartitions() {
-        return behindPartitionIds.stream().sorted().toList();
+    /** Returns up to {@code maxCount} partitions to which this node's deliveries make no progress. */
+    public List<Integer> listStalledPartitions(int maxCount) {
+        long nowNanos = eventLoop.getNanoTime();
+        return behindPartitionIds.stream()
+                .sorted()
+                .filter(partitionId -> getQueue(partitionId).getOldestAgeNanos(nowNanos) > STALLED_PARTITION_AGE_NANOS)
+                .limit(maxCount)
+                .toList();
     }
 
     /** Marks the partitions whose oldest delivery is late, or that hold more than {@code maxQueuedCount} deliveries. */
@@ -190,8 +193,9 @@ public final class DeliveryRouter {
         }
         nonEmptyQueues.add(queue);
         if (flushableQueues.isEmpty()) {
+            long intervalNanos = environment.isEnabled(Mechanism.DELIVERY_BATCHING) ? FLUSH_INTERVAL_NANOS : 0;
             eventLoop.schedule(
-                    Math.max(0, lastFlushNanos + FLUSH_INTERVAL_NANOS - eventLoop.getNanoTime()), this::flushQueues);
+                    Math.max(0, lastFlushNanos + intervalNanos - eventLoop.getNanoTime()), this::flushQueues);
         }
         flushableQueues.add(queue);
     }

@@ -19,7 +19,9 @@ public final class BatchController {
     }
 
     public void recordBatch(int itemCount, long serviceNanos) {
-        double weight = itemCount / (itemCount + SMOOTHING_ITEM_COUNT);
+        // A slow stage gives few samples, so each weighs more.
+        double weight =
+                Math.max(itemCount / (itemCount + SMOOTHING_ITEM_COUNT), Math.min(0.25, serviceNanosPerItem / 1e9));
         serviceNanosPerItem += weight * ((double) Math.max(1, serviceNanos) / itemCount - serviceNanosPerItem);
     }
 

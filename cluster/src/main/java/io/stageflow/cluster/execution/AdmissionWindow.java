@@ -1,0 +1,159 @@
+package io.stageflow.cluster.execution;
+
+import io.stageflow.cluster.io.Mechanism;
+import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.core.control.AdmissionController;
+import io.stageflow.core.metrics.Metrics;
+import io.stageflow.core.scheduler.Clock;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+
+/**
+ * Counts a writer's work in flight against the window of its {@link AdmissionController}.
+ *
+ * <p>A request holds a reservation from admission until its body is complete, but for two update intervals at most, so
+ * that slow senders do not hold the window. It then holds a slot until it is applied, but for twice the target delay at
+ * most once only its partitions remain, so that a slow partition does not hold the window either.
+ */
+final class AdmissionWindow {
+    private static final int KEY_BUCKET_COUNT = 4096;
+
+    /** One key may use this share of the window while the node is busy. */
+    private static final double MAX_KEY_SHARE = 0.15;
+
+    /** Below the loads at which front ends refuse connections, so that a flooded key is refused first. */
+    private static final double KEY_REFUSAL_LOAD = 0.4;
+
+    /** A committed request. */
+    final class Slot {
+        private final long startNanos = clock.getNanoTime();
+        private final List<String> keys;
+        private boolean isEvictable;
+
+        private Slot(List<String> keys) {
+            this.keys = keys;
+        }
+
+        /** The request now waits for partitions only. */
+        void markProcessed() {
+            isEvictable = true;
+        }
+
+        void complete() {
+            if (release()) {
+                controller.recordCompletion(clock.getNanoTime() - startNanos, slots.size());
+            }
+        }
+
+        /** Returns whether the slot was still held. */
+        boolean release() {
+            boolean wasHeld = slots.remove(this);
+            if (wasHeld) {
+                updateCounts(keys, -1);
+            }
+            return wasHeld;
+        }
+    }
+
+    private final Clock clock;
+    private final boolean isEvictionEnabled;
+
+    // Owned by the event loop.
+    private final AdmissionController controller;
+    private final Set<Slot> slots = new LinkedHashSet<>();
+
+    // Read by any thread.
+    private final AtomicIntegerArray slotCountsByKeyHash = new AtomicIntegerArray(KEY_BUCKET_COUNT);
+    private volatile AtomicInteger currentReservations = new AtomicInteger();
+    private volatile AtomicInteger previousReservations = new AtomicInteger();
+    private volatile int slotCount;
+    private volatile int size;
+
+    AdmissionWindow(NodeEnvironment environment) {
+        this.clock = environment.getEventLoop();
+        this.isEvictionEnabled = environment.isEnabled(Mechanism.PARTITION_REFUSAL);
+        this.controller = new AdmissionController(clock.getNanoTime());
+        this.size = controller.getWindowSize();
+        Metrics metrics = environment.getMetrics();
+        metrics.registerGauge("admission_window_requests", "Size of the admission window", () -> size);
+        metrics.registerGauge(
+                "admission_in_flight_requests", "Committed requests that hold the window", () -> slotCount);
+        metrics.registerGauge(
+                "admission_target_delay_seconds",
+                "Time in which the window should drain",
+                () -> (double) controller.getTargetDelayNanos() / 1e9);
+    }
+
+    /** Thread-safe. */
+    int getSize() {
+        return size;
+    }
+
+    /** Thread-safe. */
+    double getLoad() {
+        return (double) (slotCount + getReservationCount()) / size;
+    }
+
+    /** Thread-safe. */
+    boolean isKeyFlooded(String key) {
+        int keySlotCount = slotCountsByKeyHash.get(findBucket(key));
+        return keySlotCount >= Math.max(AdmissionController.MIN_WINDOW_SIZE, MAX_KEY_SHARE * size)
+                && getLoad() >= KEY_REFUSAL_LOAD;
+    }
+
+    /** Adds a reservation and returns the counter to decrement when it ends. Thread-safe. */
+    AtomicInteger addReservation() {
+        AtomicInteger reservations = currentReservations;
+        reservations.incrementAndGet();
+        return reservations;
+    }
+
+    Slot acquireSlot(List<String> keys) {
+        Slot slot = new Slot(keys);
+        slots.add(slot);
+        updateCounts(keys, 1);
+        return slot;
+    }
+
+    /**
+     * Ends an update interval. A {@code backlogPressure} between 1 and 2 closes the window gradually, which frees CPU
+     * for a deferred stage that has exceeded its backlog cap.
+     */
+    void updateSize(long blockingNanos, double backlogPressure) {
+        long nowNanos = clock.getNanoTime();
+        if (isEvictionEnabled && !slots.isEmpty()) {
+            long maxAgeNanos = 2 * controller.getTargetDelayNanos();
+            for (Slot slot : slots.stream()
+                    .takeWhile(slot -> nowNanos - slot.startNanos > maxAgeNanos)
+                    .filter(slot -> slot.isEvictable)
+                    .toList()) {
+                slot.release();
+                controller.recordEviction();
+            }
+        }
+        controller.updateWindow(nowNanos, slots.size(), getReservationCount(), blockingNanos);
+        double openShare = Math.clamp(2 - backlogPressure, 0, 1);
+        size = Math.max(
+                AdmissionController.MIN_WINDOW_SIZE, (int) (controller.getWindowSize() * openShare * openShare));
+        previousReservations = currentReservations;
+        currentReservations = new AtomicInteger();
+    }
+
+    private int getReservationCount() {
+        return currentReservations.get() + previousReservations.get();
+    }
+
+    private void updateCounts(List<String> keys, int delta) {
+        slotCount = slots.size();
+        for (String key : keys) {
+            slotCountsByKeyHash.addAndGet(findBucket(key), delta);
+        }
+    }
+
+    private static int findBucket(String key) {
+        return Math.floorMod(key.hashCode(), KEY_BUCKET_COUNT);
+    }
+}

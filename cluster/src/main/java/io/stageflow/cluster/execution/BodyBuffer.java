@@ -1,0 +1,124 @@
+package io.stageflow.cluster.execution;
+
+import io.stageflow.cluster.log.MessageLog;
+import io.stageflow.core.graph.Body;
+import io.stageflow.core.graph.BodyReference;
+import io.stageflow.core.graph.UnavailableException;
+import io.stageflow.core.scheduler.EventLoop;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Collects one body as it arrives, and appends each full chunk to the message log. Used by one front-end thread. */
+final class BodyBuffer {
+    /** A body whose chunks are durable. Its receiver subtracts the size of {@code tail} from the {@link BodyMemory}. */
+    record CompleteBody(List<BodyReference> chunks, byte[] tail) {}
+
+    private static final int INITIAL_CAPACITY_BYTES = 4096;
+    private static final CompletableFuture<Void> READY = CompletableFuture.completedFuture(null);
+
+    private final EventLoop eventLoop;
+    private final MessageLog log;
+    private final BodyMemory memory;
+    private final List<CompletableFuture<BodyReference>> chunks = new ArrayList<>();
+    private @Nullable CompletableFuture<Void> permit;
+    private byte[] buffer = {};
+    private int length;
+
+    BodyBuffer(EventLoop eventLoop, MessageLog log, BodyMemory memory) {
+        this.eventLoop = eventLoop;
+        this.log = log;
+        this.memory = memory;
+    }
+
+    CompletableFuture<Void> writeBytes(ByteBuffer bytes) {
+        while (bytes.hasRemaining()) {
+            if (length == Body.CHUNK_SIZE_BYTES) {
+                appendChunk();
+            }
+            int copyLength = Math.min(bytes.remaining(), Body.CHUNK_SIZE_BYTES - length);
+            if (length + copyLength > buffer.length) {
+                if (memory.isExhausted()) {
+                    return CompletableFuture.failedFuture(
+                            new UnavailableException("the memory for bodies is exhausted"));
+                }
+                resizeBuffer(Math.clamp(
+                        Math.max(2L * buffer.length, length + copyLength),
+                        INITIAL_CAPACITY_BYTES,
+                        Body.CHUNK_SIZE_BYTES));
+            }
+            bytes.get(buffer, length, copyLength);
+            length += copyLength;
+        }
+        return chunks.isEmpty() && length <= BodyMemory.SMALL_BODY_SIZE_BYTES ? READY : awaitCapacity();
+    }
+
+    /**
+     * Ends the body and calls {@code callback} on the event loop. The future that it gets is complete unless chunks are
+     * still being appended.
+     */
+    void finishBody(Consumer<CompletableFuture<CompleteBody>> callback) {
+        resizeBuffer(length);
+        byte[] tail = buffer;
+        CompletableFuture<Void> heldPermit = permit;
+        eventLoop.execute(() -> {
+            CompletableFuture<Void> durable = CompletableFuture.allOf(chunks.toArray(CompletableFuture<?>[]::new));
+            durable.whenComplete((_, failure) -> {
+                if (heldPermit != null) {
+                    memory.releasePermit(heldPermit);
+                }
+                if (failure != null) {
+                    memory.addBytes(-tail.length);
+                    log.discardChunks(listDurableChunks());
+                }
+            });
+            callback.accept(durable.thenApply(_ -> new CompleteBody(listDurableChunks(), tail)));
+        });
+    }
+
+    void discardBody() {
+        length = 0;
+        finishBody(future -> future.thenAccept(body -> log.discardChunks(body.chunks())));
+    }
+
+    private List<BodyReference> listDurableChunks() {
+        return chunks.isEmpty()
+                ? List.of()
+                : chunks.stream()
+                        .filter(chunk -> !chunk.isCompletedExceptionally())
+                        .map(CompletableFuture::join)
+                        .toList();
+    }
+
+    /** Allows one chunk to be in flight while the next one fills. */
+    private CompletableFuture<Void> awaitCapacity() {
+        if (permit == null) {
+            CompletableFuture<Void> requestedPermit = new CompletableFuture<>();
+            permit = requestedPermit;
+            eventLoop.execute(() -> memory.requestPermit(requestedPermit));
+        }
+        return chunks.size() < 2 ? permit : CompletableFuture.allOf(permit, chunks.get(chunks.size() - 2));
+    }
+
+    private void appendChunk() {
+        byte[] chunk = buffer;
+        chunks.add(CompletableFuture.supplyAsync(() -> log.appendChunk(chunk), eventLoop)
+                .thenCompose(Function.identity())
+                .whenComplete((_, _) -> memory.addBytes(-Body.CHUNK_SIZE_BYTES)));
+        buffer = new byte[Body.CHUNK_SIZE_BYTES];
+        memory.addBytes(buffer.length);
+        length = 0;
+    }
+
+    private void resizeBuffer(int capacityBytes) {
+        if (capacityBytes != buffer.length) {
+            memory.addBytes(capacityBytes - buffer.length);
+            buffer = Arrays.copyOf(buffer, capacityBytes);
+        }
+    }
+}

@@ -1,0 +1,208 @@
+package io.stageflow.cluster.execution;
+
+import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.io.Mechanism;
+import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.keyed.DeliveryRouter;
+import io.stageflow.cluster.keyed.PartitionClient;
+import io.stageflow.core.control.AdmissionController;
+import io.stageflow.core.graph.Admission;
+import io.stageflow.core.graph.BodyReference;
+import io.stageflow.core.graph.OverloadReason;
+import io.stageflow.core.graph.Source;
+import io.stageflow.core.graph.SourceSession;
+import io.stageflow.core.graph.Upload;
+import java.nio.ByteBuffer;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.DoubleSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which requests a node admits. Thread-safe: the event loop publishes its state once per update interval. */
+final class DurableSource<I> implements Source<I> {
+    /** The deliveries that may wait for one partition, in windows. An election takes about five target delays. */
+    private static final int MAX_PARTITION_WINDOW_COUNT = 2;
+
+    private static final int MIN_PARTITION_QUEUE_LIMIT = 512;
+
+    private final ExecutionContext<I> context;
+    private final AdmissionWindow window;
+    private final BodyMemory memory;
+    private final RequestWriter<I> writer;
+    private final boolean isAdmissionControlEnabled;
+    private final boolean isPartitionRefusalEnabled;
+    private final Map<OverloadReason, LongAdder> refusalCounts = new EnumMap<>(OverloadReason.class);
+    private volatile @Nullable OverloadReason closedReason = OverloadReason.NOT_READY;
+
+    DurableSource(ExecutionContext<I> context) {
+        this.context = context;
+        NodeEnvironment environment = context.environment();
+        window = new AdmissionWindow(environment);
+        memory = new BodyMemory(environment);
+        writer = new RequestWriter<>(context, window, memory);
+        isAdmissionControlEnabled = environment.isEnabled(Mechanism.ADMISSION_CONTROL);
+        isPartitionRefusalEnabled = environment.isEnabled(Mechanism.PARTITION_REFUSAL);
+        for (OverloadReason reason : OverloadReason.values()) {
+            LongAdder count = new LongAdder();
+            refusalCounts.put(reason, count);
+            environment
+                    .getMetrics()
+                    .registerCounter(
+                            "source_refusals",
+                            "Requests and keys that the source refused",
+                            count::doubleValue,
+                            "reason",
+                            reason.name().toLowerCase(Locale.ROOT));
+        }
+    }
+
+    /** Starts the update interval; {@code backlogPressure} is the deferred stages' backlog divided by its cap. */
+    void start(DoubleSupplier backlogPressure) {
+        context.environment().getEventLoop().scheduleRepeatedly(AdmissionController.UPDATE_INTERVAL, () -> {
+            window.updateSize(context.pipeline().getBlockingNanos(), backlogPressure.getAsDouble());
+            context.router()
+                    .updateBehindPartitions(
+                            Math.max(MIN_PARTITION_QUEUE_LIMIT, MAX_PARTITION_WINDOW_COUNT * window.getSize()));
+            closedReason =
+                    context.pipeline().isAvailable() ? context.log().checkWritable() : OverloadReason.STAGE_UNAVAILABLE;
+        });
+    }
+
+    /** Returns why the node admits nothing whatever its load, or null. */
+    @Nullable
+    OverloadReason getClosedReason() {
+        return closedReason;
+    }
+
+    @Override
+    public double getLoad() {
+        // A full disk or an unavailable stage is reported per request, where the protocol can name the cause.
+        if (closedReason == OverloadReason.NOT_READY || !memory.canAdmit(0)) {
+            return Double.POSITIVE_INFINITY;
+        }
+        return isAdmissionControlEnabled ? window.getLoad() : 0;
+    }
+
+    @Override
+    public @Nullable OverloadReason checkKey(String key) {
+        if (!isPartitionRefusalEnabled) {
+            return null;
+        }
+        if (context.router().isPartitionBehind(key)) {
+            return countRefusal(OverloadReason.PARTITION_BEHIND);
+        }
+        return window.isKeyFlooded(key) ? countRefusal(OverloadReason.KEY_FLOODED) : null;
+    }
+
+    @Override
+    public SourceSession<I> openSession() {
+        RequestWriter<I>.Session session = writer.openSession();
+        return (declaredSizeBytes, maxLoad) -> {
+            OverloadReason reason = checkCapacity(declaredSizeBytes, maxLoad);
+            return reason == null
+                    ? new Admission.Admitted<>(new SourceUpload(session))
+                    : new Admission.Refused<>(countRefusal(reason));
+        };
+    }
+
+    private @Nullable OverloadReason checkCapacity(long declaredSizeBytes, double maxLoad) {
+        OverloadReason reason = closedReason;
+        if (reason != null) {
+            return reason;
+        }
+        if (!memory.canAdmit(declaredSizeBytes)) {
+            return OverloadReason.MEMORY_FULL;
+        }
+        return getLoad() < Math.min(maxLoad, SourceSession.MAX_LOAD) ? null : OverloadReason.WINDOW_FULL;
+    }
+
+    private OverloadReason countRefusal(OverloadReason reason) {
+        Objects.requireNonNull(refusalCounts.get(reason)).increment();
+        return reason;
+    }
+
+    private final class SourceUpload implements Upload<I> {
+        private final RequestWriter<I>.Session session;
+        private final AtomicInteger reservations = window.addReservation();
+        private @Nullable BodyBuffer buffer =
+                new BodyBuffer(context.environment().getEventLoop(), context.log(), memory);
+
+        SourceUpload(RequestWriter<I>.Session session) {
+            this.session = session;
+        }
+
+        @Override
+        public CompletableFuture<Void> writeBody(ByteBuffer bytes) {
+            return getBuffer().writeBytes(bytes);
+        }
+
+        @Override
+        public CompletableFuture<String> commit(List<String> keys, I input) {
+            List<String> distinctKeys = keys.size() == 1
+                    ? List.copyOf(keys)
+                    : keys.stream().distinct().toList();
+            byte[] encodedInput = context.inputCodec().encode(input);
+            checkLimits(distinctKeys, encodedInput);
+            CompletableFuture<String> acknowledgment = new CompletableFuture<>();
+            endUpload()
+                    .finishBody(body -> session.commitRequest(
+                            new RequestWriter.Commit<>(distinctKeys, input, encodedInput, body, acknowledgment)));
+            return acknowledgment;
+        }
+
+        @Override
+        public CompletableFuture<BodyReference> storeBody(String key) {
+            PartitionClient.checkKeyLength(key);
+            CompletableFuture<BodyReference> stored = new CompletableFuture<>();
+            endUpload()
+                    .finishBody(body -> Futures.handleResult(
+                            context.environment(),
+                            body.thenCompose(complete -> writer.storeBody(key, complete)),
+                            stored::complete,
+                            stored::completeExceptionally));
+            return stored;
+        }
+
+        @Override
+        public void abort() {
+            if (buffer != null) {
+                endUpload().discardBody();
+            }
+        }
+
+        private BodyBuffer getBuffer() {
+            return Objects.requireNonNull(buffer, "the upload has ended");
+        }
+
+        private BodyBuffer endUpload() {
+            BodyBuffer endedBuffer = getBuffer();
+            buffer = null;
+            reservations.decrementAndGet();
+            return endedBuffer;
+        }
+
+        private static void checkLimits(List<String> keys, byte[] encodedInput) {
+            int totalKeySizeBytes = 0;
+            for (String key : keys) {
+                PartitionClient.checkKeyLength(key);
+                totalKeySizeBytes += com.google.protobuf.CodedOutputStream.computeStringSize(1, key);
+            }
+            if (keys.isEmpty()
+                    || Math.max(totalKeySizeBytes, encodedInput.length) > DeliveryRouter.MAX_ITEM_SIZE_BYTES) {
+                throw new IllegalArgumentException(
+                        "a request needs a key, and at most %d bytes each of keys and of input: keyCount=%d, totalKeySizeBytes=%d, inputSizeBytes=%d"
+                                .formatted(
+                                        DeliveryRouter.MAX_ITEM_SIZE_BYTES,
+                                        keys.size(),
+                                        totalKeySizeBytes,
+                                        encodedInput.length));
+            }
+        }
+    }
+}

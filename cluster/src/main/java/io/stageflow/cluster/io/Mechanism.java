@@ -1,0 +1,24 @@
+package io.stageflow.cluster.io;
+
+/**
+ * The mechanisms that a benchmark can disable to measure what each is worth. Production enables all of them; safety
+ * depends on none. The measurements are in {@code journal/ablation.md}.
+ */
+public enum Mechanism {
+    /** Disabled: stateless stages run on the writer. */
+    DISTRIBUTED_QUEUE,
+    /** Disabled: a body is read from a fixed copy. */
+    GRADUATED_DECLUSTERING,
+    /** Disabled: a writer appends to a fixed pair. */
+    PAIR_SELECTION,
+    /** Disabled: a slow node remains the leader of its partitions. */
+    LEADERSHIP_TRANSFER,
+    /** Disabled: requests are admitted until memory is full. */
+    ADMISSION_CONTROL,
+    /** Disabled: a slow partition or a flooded key may fill the whole admission window. */
+    PARTITION_REFUSAL,
+    /** Disabled: deliveries never linger to share a Raft operation. */
+    DELIVERY_BATCHING,
+    /** Disabled: deferred stages keep up under overload too. */
+    DEFERRAL
+}
