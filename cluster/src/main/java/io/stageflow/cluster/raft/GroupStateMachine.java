@@ -12,4 +12,11 @@ public interface GroupStateMachine {
     byte[] applyOperation(int groupId, KeyValueTransaction state, byte[] operation);
 
     byte[] runQuery(int groupId, KeyValueReader state, byte[] query);
+
+    /**
+     * Called on every member, at one point of the log, when operations that were acknowledged before that point may be
+     * missing from {@code state}: members were declared lost, or a majority came back empty. Whatever can be replayed
+     * must be.
+     */
+    default void applyPossibleLoss(int groupId, KeyValueTransaction state) {}
 }

@@ -1,0 +1,328 @@
+package io.stageflow.cluster.raft;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.microraft.Ordered;
+import io.microraft.QueryPolicy;
+import io.microraft.RaftEndpoint;
+import io.microraft.RaftNode;
+import io.microraft.RaftRole;
+import io.microraft.exception.RaftException;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.statemachine.InternalCommitAware;
+import io.microraft.model.log.LogEntry;
+import io.microraft.model.message.AppendEntriesRequest;
+import io.microraft.model.message.AppendEntriesSuccessResponse;
+import io.microraft.model.message.InstallSnapshotRequest;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.statemachine.StateMachine;
+import io.microraft.transport.Transport;
+import io.stageflow.cluster.raft.MicroRaftCodec.EntryContent;
+import io.stageflow.cluster.raft.proto.GroupMessage;
+import io.stageflow.cluster.raft.proto.RaftEntry;
+import io.stageflow.cluster.raft.proto.TermStart;
+import java.io.UncheckedIOException;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica's participation in the Raft protocol: one MicroRaft node, started from the applied state and the log after
+ * it. The {@link Replica} discards it and starts another whenever it changes either from outside. Owned by the event
+ * loop.
+ */
+final class GroupMember {
+    private static final int ELECTION_TIMEOUT_TICKS = 7;
+    private static final int MAX_ELECTION_BACKOFF_EXPONENT = 3;
+
+    private final RaftContext context;
+    private final int groupId;
+    private final GroupLog log;
+    private final GroupState state;
+    private final VoteRestriction restriction;
+    private final RaftNodeImpl node;
+    private @Nullable Leadership leadership;
+    private @Nullable UncheckedIOException storageFailure;
+    private boolean isRunning;
+    private int ticksUntilElection;
+    private int electionCount;
+
+    GroupMember(RaftContext context, int groupId, GroupLog log, GroupState state, VoteRestriction restriction) {
+        this.context = context;
+        this.groupId = groupId;
+        this.log = log;
+        this.state = state;
+        this.restriction = restriction;
+        List<RaftEntry> entries = log.listUnappliedEntries();
+        MicroRaftScheduler scheduler = new MicroRaftScheduler(context.environment.getEventLoop());
+        Callbacks callbacks = new Callbacks();
+        this.node = (RaftNodeImpl) RaftNode.newBuilder()
+                .setGroupId(groupId)
+                .setRestoredState(MicroRaftCodec.createRestoredState(
+                        context.nodeId, log.getCurrentTerm(), state.getApplied(), entries))
+                .setConfig(MicroRaftScheduler.createConfig(entries.size()))
+                .setExecutor(scheduler)
+                .setClock(scheduler.withZone(ZoneOffset.UTC))
+                .setRandom(Random.from(context.environment.getRandom()))
+                .setTransport(callbacks)
+                .setStore(new MicroRaftStore(log::raiseTerm, appended -> runGuarded(() -> appendEntries(appended))))
+                .setStateMachine(callbacks)
+                .build();
+    }
+
+    /** Starts as a follower. The preferred leader campaigns first, but after a live leader's next heartbeat. */
+    void start(boolean isPreferredLeader) {
+        node.start().join();
+        isRunning = true;
+        ticksUntilElection = isPreferredLeader ? 3 : drawElectionTimeoutTicks();
+    }
+
+    /** Fails the pending requests. The member sends and stores nothing afterwards. */
+    void stop() {
+        isRunning = false;
+        node.terminate().join();
+    }
+
+    /** Returns the failure of the key-value store that stopped this member, if any. */
+    @Nullable
+    UncheckedIOException getStorageFailure() {
+        return storageFailure;
+    }
+
+    @Nullable
+    Integer getLeaderId() {
+        RaftEndpoint leader = node.getLeaderEndpoint();
+        return leader == null || !isRunning ? null : MicroRaftCodec.getNodeId(leader);
+    }
+
+    /** Returns the leader's state, or null if this member does not lead. */
+    @Nullable
+    Leadership getLeadership() {
+        if (node.state().leaderState() == null || !isRunning) {
+            leadership = null;
+        } else if (leadership == null || !leadership.isCurrent()) {
+            leadership = new Leadership(context, groupId, log, node);
+        }
+        return leadership;
+    }
+
+    /** Completes with null if the caller should try again, here or at another leader. */
+    CompletableFuture<byte @Nullable []> replicate(byte[] operation) {
+        if (!(getLeadership() instanceof Leadership leader) || !leader.reserveCapacity(operation.length)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        RaftEntry content = RaftEntry.newBuilder()
+                .setOperation(UnsafeByteOperations.unsafeWrap(operation))
+                .build();
+        return node.<byte[]>replicate(new EntryContent(content)).handle((result, failure) -> {
+            leader.releaseCapacity(operation.length);
+            return unwrapResult(result, failure);
+        });
+    }
+
+    /** Completes with null if the caller should try again, here or at another leader. */
+    CompletableFuture<byte @Nullable []> runQuery(byte[] query) {
+        if (getLeadership() == null || !node.canQueryLinearizable()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return node.<byte[]>query(query, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty())
+                .handle(this::unwrapResult);
+    }
+
+    private byte @Nullable [] unwrapResult(@Nullable Ordered<byte[]> result, @Nullable Throwable failure) {
+        if (failure != null && !(failure instanceof RaftException && failure.getCause() == null)) {
+            context.environment.halt(failure);
+        }
+        return result == null ? null : result.getResult();
+    }
+
+    void handleMessage(int senderId, GroupMessage message) {
+        boolean isAllowed = isRunning
+                && switch (message.getContentCase()) {
+                    case PRE_VOTE_REQUEST -> restriction.allowsVoteFor(message.getPreVoteRequest());
+                    case VOTE_REQUEST ->
+                        restriction.allowsVoteFor(message.getVoteRequest().getLast());
+                    case PRE_VOTE, ELECTION_TRIGGER -> canCampaign();
+                    case APPEND, APPEND_RESULT, VOTE, IS_FOLLOWING -> true;
+                    case CONTENT_NOT_SET -> false;
+                };
+        if (!isAllowed) {
+            return;
+        }
+        if (message.getVote().getSuspectsLoss()) {
+            restriction.setSuspectsLoss(true);
+        }
+        if (!message.hasAppendResult() && !message.hasIsFollowing()) {
+            node.handle(MicroRaftCodec.decodeMessage(senderId, message));
+        } else if (getLeadership() instanceof Leadership leader) {
+            leader.handleResponse(senderId, message);
+        }
+        if (message.hasAppend() && message.getTerm() == log.getCurrentTerm()) {
+            resetElectionTimeout();
+        }
+        releaseMemory();
+    }
+
+    /** Advances the timeouts. A member that cannot write its log neither leads nor campaigns. */
+    void onTick(boolean isLogFailing) {
+        if (getLeadership() instanceof Leadership leader) {
+            resetElectionTimeout();
+            if (isLogFailing || !leader.hasQuorum()) {
+                node.toFollower(log.getCurrentTerm());
+            } else {
+                leader.onTick();
+            }
+        } else if (--ticksUntilElection <= 0) {
+            node.toFollower(log.getCurrentTerm());
+            // The backoff lets an election finish on disks whose fsync takes longer than the first timeouts.
+            int minTicks = 1 << Math.min(electionCount++ / 2, MAX_ELECTION_BACKOFF_EXPONENT);
+            ticksUntilElection = 1 + minTicks + context.environment.getRandom().nextInt(minTicks + 1);
+            if (!isLogFailing && canCampaign()) {
+                startElection();
+            }
+        }
+        if (getLeaderId() != null && state.getApplied().getTerm() == log.getCurrentTerm()) {
+            restriction.setSuspectsLoss(false);
+        }
+        releaseMemory();
+    }
+
+    private void startElection() {
+        if (!node.state().remoteVotingMembers().isEmpty()) {
+            node.runPreVote();
+            return;
+        }
+        node.toCandidate(false);
+        int term = log.getCurrentTerm();
+        log.runWhenDurable(() -> {
+            if (isRunning && node.state().role() == RaftRole.CANDIDATE && log.getCurrentTerm() == term) {
+                node.toLeader();
+            }
+        });
+    }
+
+    private boolean canCampaign() {
+        return node.state().isVotingMember(node.getLocalEndpoint()) && restriction.allowsVoteFor(log.getLastPosition());
+    }
+
+    private void resetElectionTimeout() {
+        ticksUntilElection = drawElectionTimeoutTicks();
+        electionCount = 0;
+    }
+
+    private int drawElectionTimeoutTicks() {
+        return ELECTION_TIMEOUT_TICKS + context.environment.getRandom().nextInt(3);
+    }
+
+    private void releaseMemory() {
+        long replicatedIndex =
+                getLeadership() instanceof Leadership leader ? leader.getReplicatedIndex() : Long.MAX_VALUE;
+        log.releaseMemory(replicatedIndex, context.getGroupBudgetBytes());
+    }
+
+    private void appendEntries(List<LogEntry> entries) {
+        entries.forEach(entry -> log.appendEntry(MicroRaftCodec.encodeEntry(entry)));
+        if (getLeadership() instanceof Leadership leader) {
+            leader.acknowledgeWhenDurable();
+        }
+    }
+
+    private void sendMessage(int targetId, RaftMessage message) {
+        switch (message) {
+            case AppendEntriesRequest request ->
+                sendEntries(targetId, request.getQuerySequenceNumber(), request.getFlowControlSequenceNumber());
+            case InstallSnapshotRequest request ->
+                sendEntries(targetId, request.getQuerySequenceNumber(), request.getFlowControlSequenceNumber());
+            case AppendEntriesSuccessResponse response when response.getFlowControlSequenceNumber() == 0 -> {}
+            default -> sendWhenDurable(targetId, MicroRaftCodec.encodeMessage(message));
+        }
+    }
+
+    /**
+     * A request without a flow sequence only carries the commit index, which the next request or heartbeat also does.
+     */
+    private void sendEntries(int followerId, long querySequence, long flowSequence) {
+        if (flowSequence != 0 && getLeadership() instanceof Leadership leader) {
+            leader.sendEntries(followerId, querySequence, flowSequence);
+        }
+    }
+
+    private void sendWhenDurable(int targetId, GroupMessage.Builder message) {
+        if (message.hasVote()) {
+            message.getVoteBuilder().setSuspectsLoss(restriction.suspectsLoss());
+            if (message.getVote().getIsGranted()) {
+                ticksUntilElection = Math.max(ticksUntilElection, drawElectionTimeoutTicks());
+            }
+        } else if (message.hasAppendResult() && !message.getAppendResult().getIsSuccess()) {
+            boolean isLogShorter =
+                    log.getLastIndex() + 1 < message.getAppendResult().getIndex();
+            message.getAppendResultBuilder().setRetryIndex((isLogShorter ? log.getLastIndex() : state.getIndex()) + 1);
+        }
+        log.runWhenDurable(() -> context.sendMessage(targetId, message.build()));
+    }
+
+    /** MicroRaft logs and ignores an exception from a callback, which would let the replica diverge. */
+    private <T> @Nullable T callGuarded(Supplier<@Nullable T> callback) {
+        try {
+            return storageFailure == null ? callback.get() : null;
+        } catch (UncheckedIOException failure) {
+            storageFailure = failure;
+            isRunning = false;
+        } catch (RuntimeException | Error defect) {
+            isRunning = false;
+            context.environment.halt(defect);
+        }
+        return null;
+    }
+
+    private void runGuarded(Runnable callback) {
+        callGuarded(() -> {
+            callback.run();
+            return null;
+        });
+    }
+
+    /** Snapshots are empty, because the state is already in the key-value store. */
+    private final class Callbacks implements Transport, StateMachine, InternalCommitAware {
+        @Override
+        public void send(RaftEndpoint target, RaftMessage message) {
+            if (isRunning) {
+                runGuarded(() -> sendMessage(MicroRaftCodec.getNodeId(target), message));
+            }
+        }
+
+        @Override
+        public boolean isReachable(RaftEndpoint endpoint) {
+            return true;
+        }
+
+        @Override
+        public @Nullable Object runOperation(long index, Object operation) {
+            return callGuarded(() -> operation instanceof byte[] query
+                    ? state.runQuery(query)
+                    : state.applyEntry(log.getCachedEntry(index)));
+        }
+
+        @Override
+        public void onInternalCommit(long index) {
+            runGuarded(() -> state.applyEntry(log.getCachedEntry(index)));
+        }
+
+        @Override
+        public Object getNewTermOperation() {
+            return new EntryContent(RaftEntry.newBuilder()
+                    .setTermStart(TermStart.newBuilder().setFollowsPossibleLoss(restriction.suspectsLoss()))
+                    .build());
+        }
+
+        @Override
+        public void takeSnapshot(long index, Consumer<Object> chunkConsumer) {}
+
+        @Override
+        public void installSnapshot(long index, List<Object> chunks) {}
+    }
+}

@@ -1,0 +1,135 @@
+package io.stageflow.cluster.raft;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.stageflow.cluster.io.KeyValueStore;
+import io.stageflow.cluster.raft.proto.AppliedState;
+import io.stageflow.cluster.raft.proto.LogPosition;
+import io.stageflow.cluster.raft.proto.RaftEntry;
+import io.stageflow.cluster.raft.proto.StateChunk;
+import io.stageflow.core.graph.KeyValueReader;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * One group's state machine in the node's {@link KeyValueStore}. Owned by the event loop, except where a method says
+ * otherwise.
+ *
+ * <p>A key is the group id (4 bytes), a generation (0 or 1) and the entry key. A state transfer fills the unused
+ * generation, and one write of the {@link AppliedState} switches to it.
+ */
+final class GroupState {
+    private static final int DESCRIPTOR_TAG = 2;
+    private static final byte[] EMPTY_RESULT = new byte[0];
+
+    private final int groupId;
+    private final KeyValueStore store;
+    private final GroupStateMachine stateMachine;
+    private AppliedState applied;
+    private PrefixedReader reader;
+
+    GroupState(int groupId, KeyValueStore store, GroupStateMachine stateMachine) {
+        this.groupId = groupId;
+        this.store = store;
+        this.stateMachine = stateMachine;
+        byte[] descriptor = store.get(createPrefix(DESCRIPTOR_TAG));
+        try {
+            applied = descriptor == null ? AppliedState.getDefaultInstance() : AppliedState.parseFrom(descriptor);
+        } catch (InvalidProtocolBufferException exception) {
+            throw new UncheckedIOException("The applied state of groupId=" + groupId + " is malformed", exception);
+        }
+        reader = createReader(store, applied.getGeneration());
+    }
+
+    AppliedState getApplied() {
+        return applied;
+    }
+
+    long getIndex() {
+        return applied.getIndex();
+    }
+
+    LogPosition getPosition() {
+        return GroupLog.createPosition(applied.getTerm(), applied.getIndex());
+    }
+
+    KeyValueReader getReader() {
+        return reader;
+    }
+
+    /** Thread-safe. */
+    PrefixedReader createReader(KeyValueReader source, int generation) {
+        return new PrefixedReader(source, createPrefix(generation));
+    }
+
+    byte[] runQuery(byte[] query) {
+        return stateMachine.runQuery(groupId, reader, query);
+    }
+
+    /** Applies the next committed entry and returns its result. */
+    byte[] applyEntry(RaftEntry entry) {
+        if (entry.getIndex() != applied.getIndex() + 1) {
+            throw new IllegalStateException("index=%d does not follow appliedIndex=%d in groupId=%d"
+                    .formatted(entry.getIndex(), applied.getIndex(), groupId));
+        }
+        AppliedState.Builder next =
+                applied.toBuilder().setIndex(entry.getIndex()).setTerm(entry.getTerm());
+        OverlayTransaction transaction = new OverlayTransaction(reader);
+        byte[] result = EMPTY_RESULT;
+        if (entry.hasOperation()) {
+            result = stateMachine.applyOperation(
+                    groupId, transaction, entry.getOperation().toByteArray());
+        } else if (entry.hasMembers()) {
+            next.setMembers(entry.getMembers()).setMembersIndex(entry.getIndex());
+        } else if (entry.getTermStart().getFollowsPossibleLoss()) {
+            stateMachine.applyPossibleLoss(groupId, transaction);
+        }
+        writeBatch(transaction.listMutations(reader::addPrefix), next.build());
+        return result;
+    }
+
+    /** Replaces the descriptor, and deletes the old generation if {@code next} names the other one. */
+    void replaceApplied(AppliedState next) {
+        int oldGeneration = applied.getGeneration();
+        writeBatch(new ArrayList<>(), next);
+        if (next.getGeneration() != oldGeneration) {
+            reader = createReader(store, next.getGeneration());
+            deleteGeneration(oldGeneration);
+        }
+    }
+
+    /** Thread-safe. */
+    void deleteGeneration(int generation) {
+        store.deleteRange(createPrefix(generation), createPrefix(generation + 1));
+    }
+
+    /** Stores the entries of {@code chunk} in the unused {@code generation}. Thread-safe. */
+    void writeChunk(int generation, StateChunk chunk) {
+        PrefixedReader target = createReader(store, generation);
+        store.write(IntStream.range(0, chunk.getKeysCount())
+                .mapToObj(index -> new KeyValueStore.Mutation(
+                        target.addPrefix(chunk.getKeys(index).toByteArray()),
+                        chunk.getValues(index).toByteArray()))
+                .toList());
+    }
+
+    /** Deletes both generations and the descriptor atomically. The object is not used afterwards. */
+    void deleteAll() {
+        store.deleteRange(createPrefix(0), createPrefix(DESCRIPTOR_TAG + 1));
+    }
+
+    private void writeBatch(List<KeyValueStore.Mutation> mutations, AppliedState next) {
+        mutations.add(new KeyValueStore.Mutation(createPrefix(DESCRIPTOR_TAG), next.toByteArray()));
+        store.write(mutations);
+        applied = next;
+    }
+
+    private byte[] createPrefix(int tag) {
+        return ByteBuffer.allocate(Integer.BYTES + 1)
+                .putInt(groupId)
+                .put((byte) tag)
+                .array();
+    }
+}

@@ -1,0 +1,318 @@
+package io.stageflow.cluster.raft;
+
+import io.microraft.RaftEndpoint;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.FollowerState;
+import io.microraft.impl.state.LeaderState;
+import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.raft.MicroRaftCodec.Endpoint;
+import io.stageflow.cluster.raft.proto.AppendEntries;
+import io.stageflow.cluster.raft.proto.AppendResult;
+import io.stageflow.cluster.raft.proto.GroupMembers;
+import io.stageflow.cluster.raft.proto.GroupMessage;
+import io.stageflow.cluster.raft.proto.LogPosition;
+import io.stageflow.cluster.raft.proto.RaftEntry;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A member's duties during one term as leader. MicroRaft decides when a follower gets a request and what is committed;
+ * this class fills the request from the {@link GroupLog}, which reaches much further back than MicroRaft's log. Owned
+ * by the event loop.
+ */
+final class Leadership {
+    private static final int QUORUM_TIMEOUT_TICKS = 12;
+    private static final int TRANSFER_TIMEOUT_TICKS = 5;
+
+    private static final class Contact {
+        int silentTicks;
+        /**
+         * Set until the follower answers. Meanwhile requests are empty, so a paused follower costs no memory or disk
+         * reads.
+         */
+        boolean hasEntriesInFlight;
+
+        boolean isReading;
+    }
+
+    private final RaftContext context;
+    private final int groupId;
+    private final GroupLog log;
+    private final RaftNodeImpl node;
+    private final LeaderState leaderState;
+    private final Map<Integer, Contact> contacts = new HashMap<>();
+    private long uncommittedBytes;
+    private @Nullable Integer transferTargetId;
+    private int transferTicksLeft;
+
+    Leadership(RaftContext context, int groupId, GroupLog log, RaftNodeImpl node) {
+        this.context = context;
+        this.groupId = groupId;
+        this.log = log;
+        this.node = node;
+        this.leaderState = node.state().leaderState();
+    }
+
+    boolean isCurrent() {
+        return leaderState.equals(node.state().leaderState());
+    }
+
+    boolean reserveCapacity(int operationSizeBytes) {
+        if (transferTicksLeft > 0
+                || uncommittedBytes > context.getGroupBudgetBytes()
+                || log.getLastIndex() - getCommitIndex() >= GroupLog.MAX_BATCH_ENTRY_COUNT) {
+            return false;
+        }
+        uncommittedBytes += operationSizeBytes;
+        return true;
+    }
+
+    void releaseCapacity(int operationSizeBytes) {
+        uncommittedBytes -= operationSizeBytes;
+    }
+
+    /**
+     * Counts the leader's own copy of its log toward a commit after the next fsync. Followers get the entries
+     * meanwhile, and two of them can commit without it.
+     */
+    void acknowledgeWhenDurable() {
+        long index = log.getLastIndex();
+        log.runWhenDurable(() -> {
+            if (isCurrent()) {
+                leaderState.flushedLogIndex(index);
+                node.tryAdvanceCommitIndex();
+                continueTransfer();
+            }
+        });
+    }
+
+    /** Returns the last index that every follower has. */
+    long getReplicatedIndex() {
+        long index = Long.MAX_VALUE;
+        for (FollowerState follower : leaderState.getFollowerStates().values()) {
+            index = Math.min(index, follower.matchIndex());
+        }
+        return index;
+    }
+
+    List<Integer> listFollowerIds() {
+        return node.state().remoteMembers().stream()
+                .map(MicroRaftCodec::getNodeId)
+                .toList();
+    }
+
+    /** Returns the heartbeat for {@code followerId}, or null if it is not a member. */
+    @Nullable
+    GroupMessage createHeartbeat(int followerId) {
+        FollowerState follower = findFollower(followerId);
+        if (follower == null) {
+            return null;
+        }
+        long matchIndex = follower.matchIndex();
+        return createRequest(AppendEntries.newBuilder()
+                .setPrevious(
+                        matchIndex < log.getBaseIndex()
+                                ? LogPosition.getDefaultInstance()
+                                : log.getPosition(matchIndex)));
+    }
+
+    void sendEntries(int followerId, long querySequence, long flowSequence) {
+        long nextIndex = Objects.requireNonNull(findFollower(followerId)).nextIndex();
+        Contact contact = getContact(followerId);
+        AppendEntries.Builder request = AppendEntries.newBuilder()
+                .setPrevious(log.getPosition(Math.max(nextIndex - 1, log.getBaseIndex())))
+                .setIsLogStart(nextIndex <= log.getBaseIndex())
+                .setQuerySequence(querySequence)
+                .setFlowSequence(flowSequence);
+        if (request.getIsLogStart()
+                || nextIndex > log.getLastIndex()
+                || contact.hasEntriesInFlight
+                || contact.isReading) {
+            context.sendMessage(followerId, createRequest(request));
+        } else if (log.isCached(nextIndex)) {
+            sendBatch(followerId, request, log.getCachedBatch(nextIndex));
+        } else {
+            contact.isReading = true;
+            Consumer<List<RaftEntry>> onRead = entries -> {
+                contact.isReading = false;
+                if (entries.isEmpty()) {
+                    log.discardThrough(nextIndex);
+                } else if (isCurrent()) {
+                    sendBatch(followerId, request, entries);
+                }
+            };
+            Futures.handleResult(context.environment, log.readBatch(nextIndex), onRead, _ -> onRead.accept(List.of()));
+        }
+    }
+
+    private void sendBatch(int followerId, AppendEntries.Builder request, List<RaftEntry> entries) {
+        getContact(followerId).hasEntriesInFlight = true;
+        context.sendMessage(followerId, createRequest(request.addAllEntries(entries)));
+    }
+
+    void handleResponse(int followerId, GroupMessage message) {
+        FollowerState follower = findFollower(followerId);
+        if (message.getTerm() > log.getCurrentTerm()) {
+            node.toFollower(message.getTerm());
+        } else if (follower != null && message.getTerm() == log.getCurrentTerm()) {
+            if (message.hasAppendResult()) {
+                handleResult(followerId, follower, message);
+            } else if (getCommitIndex() == log.getLastIndex()) {
+                // Heartbeats keep only an idle leader: one whose entries do not commit steps down.
+                getContact(followerId).silentTicks = 0;
+            }
+        }
+    }
+
+    private void handleResult(int followerId, FollowerState follower, GroupMessage message) {
+        Contact contact = getContact(followerId);
+        contact.silentTicks = 0;
+        contact.hasEntriesInFlight = false;
+        AppendResult result = message.getAppendResult();
+        if (result.getIsSuccess()) {
+            node.handle(MicroRaftCodec.decodeMessage(followerId, message));
+        } else {
+            // MicroRaft would step back one entry per round trip, and never below the match index, which a follower
+            // with an old disk needs.
+            if (result.getIndex() == follower.nextIndex() && result.getRetryIndex() < follower.nextIndex()) {
+                follower.matchIndex(0);
+                follower.nextIndex(result.getRetryIndex());
+            }
+            node.handle(MicroRaftCodec.decodeMessage(
+                    followerId,
+                    message.toBuilder()
+                            .setAppendResult(result.toBuilder().clearIndex())
+                            .build()));
+        }
+        if (isCurrent()) {
+            if (follower.matchIndex() < log.getLastIndex()) {
+                node.sendAppendEntriesRequest(new Endpoint(followerId));
+            }
+            continueTransfer();
+        }
+    }
+
+    /** Whether a majority of the voters has answered recently. */
+    boolean hasQuorum() {
+        int liveVoterCount = 1;
+        for (RaftEndpoint voter : node.state().remoteVotingMembers()) {
+            liveVoterCount += getContact(MicroRaftCodec.getNodeId(voter)).silentTicks < QUORUM_TIMEOUT_TICKS ? 1 : 0;
+        }
+        return liveVoterCount >= node.state().leaderElectionQuorumSize();
+    }
+
+    void onTick() {
+        contacts.values().forEach(contact -> contact.silentTicks++);
+        if (transferTicksLeft > 0) {
+            transferTicksLeft--;
+        } else if (isSettled()) {
+            changeMembers();
+        }
+    }
+
+    /** Whether {@code followerId} is a live voter that could take over without a long catch-up. */
+    boolean canTransferTo(int followerId) {
+        return transferTicksLeft == 0
+                && isSettled()
+                && node.state().isVotingMember(new Endpoint(followerId))
+                && isCaughtUp(followerId);
+    }
+
+    /** Refuses operations for a short time, and tells {@code followerId} to campaign once it has the whole log. */
+    void transferTo(int followerId) {
+        transferTargetId = followerId;
+        transferTicksLeft = TRANSFER_TIMEOUT_TICKS;
+        continueTransfer();
+    }
+
+    private void continueTransfer() {
+        if (transferTicksLeft > 0
+                && transferTargetId != null
+                && getCommitIndex() == log.getLastIndex()
+                && findFollower(transferTargetId) instanceof FollowerState target
+                && target.matchIndex() == log.getLastIndex()) {
+            context.sendMessage(
+                    transferTargetId,
+                    createMessage().setElectionTrigger(log.getLastPosition()).build());
+            transferTargetId = null;
+        }
+    }
+
+    /**
+     * Takes one step toward the group's copyset: a new node joins as a learner and becomes a voter when it has caught
+     * up, and only then an old voter leaves.
+     */
+    private void changeMembers() {
+        List<Integer> copyset = context.getCopysetNodeIds(groupId);
+        GroupMembers members = MicroRaftCodec.encodeMembers(
+                node.state().members(), node.state().votingMembers());
+        List<Integer> voters = new ArrayList<>(members.getVoterIdsList());
+        List<Integer> learners = new ArrayList<>(members.getLearnerIdsList());
+        if (voters.size() == copyset.size() && voters.containsAll(copyset) && learners.isEmpty()) {
+            return;
+        }
+        Optional<Integer> leavingVoter = voters.stream()
+                .filter(id -> id != context.nodeId && !copyset.contains(id) && voters.size() > copyset.size())
+                .max(Comparator.comparingInt(id -> getContact(id).silentTicks));
+        Optional<Integer> readyLearner = learners.stream()
+                .filter(id -> copyset.contains(id) && isCaughtUp(id))
+                .findFirst();
+        if (leavingVoter.isPresent()) {
+            voters.remove(leavingVoter.get());
+        } else if (voters.size() <= copyset.size()) {
+            readyLearner.ifPresent(voters::add);
+        }
+        GroupMembers next = GroupMembers.newBuilder()
+                .addAllVoterIds(voters)
+                .addAllLearnerIds(
+                        copyset.stream().filter(id -> !voters.contains(id)).toList())
+                .build();
+        if (!next.equals(members)) {
+            contacts.keySet().retainAll(listFollowerIds());
+            // A change that fails is derived again from the members at a later tick.
+            var _ = node.replicate(MicroRaftCodec.decodeOperation(
+                    RaftEntry.newBuilder().setMembers(next).build()));
+        }
+    }
+
+    /** Whether this term has committed an entry and no membership change is pending. */
+    private boolean isSettled() {
+        return log.getPosition(getCommitIndex()).getTerm() == log.getCurrentTerm()
+                && node.getEffectiveMembers().getLogIndex() <= getCommitIndex();
+    }
+
+    private boolean isCaughtUp(int followerId) {
+        return findFollower(followerId) instanceof FollowerState follower
+                && follower.matchIndex() > Math.max(0, getCommitIndex() - GroupLog.MAX_BATCH_ENTRY_COUNT)
+                && getContact(followerId).silentTicks < TRANSFER_TIMEOUT_TICKS;
+    }
+
+    private long getCommitIndex() {
+        return node.state().commitIndex();
+    }
+
+    private @Nullable FollowerState findFollower(int followerId) {
+        return leaderState.getFollowerStateOrNull(new Endpoint(followerId));
+    }
+
+    private Contact getContact(int followerId) {
+        return contacts.computeIfAbsent(followerId, _ -> new Contact());
+    }
+
+    private GroupMessage createRequest(AppendEntries.Builder request) {
+        return createMessage()
+                .setAppend(request.setCommitIndex(getCommitIndex()))
+                .build();
+    }
+
+    private GroupMessage.Builder createMessage() {
+        return GroupMessage.newBuilder().setGroupId(groupId).setTerm(log.getCurrentTerm());
+    }
+}

@@ -1,0 +1,290 @@
+package io.stageflow.cluster.raft;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.membership.ClusterMap;
+import io.stageflow.cluster.membership.Membership;
+import io.stageflow.cluster.raft.proto.GroupMessage;
+import io.stageflow.cluster.raft.proto.GroupMessageBatch;
+import io.stageflow.cluster.raft.proto.GroupRequest;
+import io.stageflow.cluster.raft.proto.LeaderHint;
+import io.stageflow.cluster.raft.proto.ReplicaReport;
+import io.stageflow.cluster.raft.proto.StateChunk;
+import io.stageflow.cluster.raft.proto.StateChunkRequest;
+import io.stageflow.cluster.raft.proto.WalRecord;
+import io.stageflow.cluster.rpc.Packet;
+import io.stageflow.cluster.rpc.Rpc;
+import io.stageflow.core.graph.KeyValueReader;
+import io.stageflow.core.graph.UnavailableException;
+import io.stageflow.core.metrics.Metrics;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@link RaftGroups} of a node, on MicroRaft. It creates the replicas that the cluster map assigns to the node and
+ * passes them their messages and ticks. Owned by the event loop.
+ */
+public final class MicroRaftGroups implements RaftGroups {
+    /** A node returns at most one group to its preferred leader in this interval. */
+    private static final int LEADERSHIP_RETURN_INTERVAL_TICKS = 10;
+
+    private final RaftContext context;
+    private final GroupStateMachine partitionStateMachine;
+    private final GroupStateMachine mapStateMachine;
+    private final WriteAheadLog wal;
+    private final RequestRouter router;
+    private final StateSender stateSender;
+    private final NavigableMap<Integer, Replica> replicas = new TreeMap<>();
+    private List<Integer> partnerIds = List.of();
+    private long tickCount;
+
+    public MicroRaftGroups(
+            NodeEnvironment environment,
+            Rpc rpc,
+            Membership membership,
+            GroupStateMachine partitionStateMachine,
+            GroupStateMachine mapStateMachine) {
+        this.context = new RaftContext(environment, rpc, membership);
+        this.partitionStateMachine = partitionStateMachine;
+        this.mapStateMachine = mapStateMachine;
+        this.wal = new WriteAheadLog(environment, context.background, new WalOwner());
+        this.router = new RequestRouter(context);
+        this.stateSender = new StateSender(context);
+        Metrics metrics = environment.getMetrics();
+        for (ReplicaStatus.Phase phase : ReplicaStatus.Phase.values()) {
+            metrics.registerGauge(
+                    "raft_replicas",
+                    "Replicas on this node",
+                    () -> (double) listReplicaStatuses().stream()
+                            .filter(status -> status.phase() == phase)
+                            .count(),
+                    "phase",
+                    phase.name().toLowerCase(Locale.ROOT));
+        }
+        metrics.registerGauge(
+                "raft_log_memory_bytes",
+                "Cached entries and log positions of all replicas",
+                () -> (double) replicas.values().stream()
+                        .mapToLong(replica -> replica.log.getMemoryBytes())
+                        .sum());
+    }
+
+    /** Replays the write-ahead log into the state machines, which blocks, and starts the replicas. */
+    public void start() {
+        try {
+            wal.open(() -> {
+                replicas.values().forEach(replica -> replica.log.alignWithState());
+                updateMap(context.membership.getMap());
+            });
+        } catch (IOException exception) {
+            throw new UncheckedIOException("Cannot read the Raft log: " + exception.getMessage(), exception);
+        }
+        Rpc rpc = context.rpc;
+        rpc.registerListener(RaftMethods.MESSAGES, (senderId, request) -> handleMessages(senderId, request.message()));
+        rpc.registerHandler(RaftMethods.REPLICATE, (_, request) -> serveRequest(request, GroupMember::replicate));
+        rpc.registerHandler(RaftMethods.QUERY, (_, request) -> serveRequest(request, GroupMember::runQuery));
+        rpc.registerHandler(
+                RaftMethods.FIND_LEADER,
+                (_, request) -> CompletableFuture.completedFuture(
+                        createResponse(request.message().getGroupId(), null)));
+        rpc.registerHandler(
+                RaftMethods.PROBE, (_, request) -> answerProbe(request.message().getGroupId()));
+        rpc.registerHandler(RaftMethods.READ_STATE, (senderId, request) -> readState(senderId, request.message()));
+        context.membership.registerHeartbeatExtension(Membership.HeartbeatTopic.RAFT, new Heartbeats());
+        context.membership.addMapListener(this::updateMap);
+        context.environment.getEventLoop().scheduleRepeatedly(RaftContext.TICK_INTERVAL, this::onTick);
+    }
+
+    @Override
+    public CompletableFuture<byte[]> replicate(int groupId, byte[] operation, Duration timeout) {
+        if (operation.length > MAX_OPERATION_SIZE_BYTES) {
+            throw new IllegalArgumentException("operation has sizeBytes=%d, above the limit of %d"
+                    .formatted(operation.length, MAX_OPERATION_SIZE_BYTES));
+        }
+        return router.submitRequest(RaftMethods.REPLICATE, groupId, operation, timeout);
+    }
+
+    @Override
+    public CompletableFuture<byte[]> runQuery(int groupId, byte[] query, Duration timeout) {
+        return router.submitRequest(RaftMethods.QUERY, groupId, query, timeout);
+    }
+
+    @Override
+    public int getLeaderHint(int groupId) {
+        return router.getLeaderHint(groupId);
+    }
+
+    @Override
+    public boolean isLocalLeader(int groupId) {
+        return replicas.get(groupId) instanceof Replica replica && replica.getLeadership() != null;
+    }
+
+    @Override
+    public List<Integer> listLocalGroups() {
+        return List.copyOf(replicas.keySet());
+    }
+
+    @Override
+    public @Nullable KeyValueReader getLocalState(int groupId) {
+        return replicas.get(groupId) instanceof Replica replica && replica.isCaughtUp()
+                ? replica.state.getReader()
+                : null;
+    }
+
+    /** Returns the condition of each local replica, in ascending order of group id. */
+    public List<ReplicaStatus> listReplicaStatuses() {
+        return replicas.values().stream().map(Replica::getStatus).toList();
+    }
+
+    private void updateMap(ClusterMap map) {
+        partnerIds = map.listPartners(context.nodeId);
+        IntStream.range(ClusterMap.MAP_GROUP_ID, map.getPartitionCount())
+                .filter(groupId -> map.getGroupCopyset(groupId).nodeIds().contains(context.nodeId))
+                .forEach(this::openReplica);
+    }
+
+    private Replica openReplica(int groupId) {
+        return replicas.computeIfAbsent(
+                groupId,
+                id -> new Replica(
+                        context, id, wal, id == ClusterMap.MAP_GROUP_ID ? mapStateMachine : partitionStateMachine));
+    }
+
+    private void handleMessages(int senderId, GroupMessageBatch batch) {
+        if (!wal.hasCapacity() || context.isGone(senderId)) {
+            return;
+        }
+        for (GroupMessage message : batch.getMessagesList()) {
+            if (replicas.get(message.getGroupId()) instanceof Replica replica) {
+                replica.handleMessage(senderId, message);
+            }
+        }
+    }
+
+    private CompletableFuture<Packet<LeaderHint>> serveRequest(
+            Packet<GroupRequest> request,
+            BiFunction<GroupMember, byte[], CompletableFuture<byte @Nullable []>> action) {
+        int groupId = request.message().getGroupId();
+        return wal.hasCapacity()
+                        && replicas.get(groupId) instanceof Replica replica
+                        && replica.getMember() instanceof GroupMember member
+                ? action.apply(member, request.attachments().getFirst())
+                        .thenApply(result -> createResponse(groupId, result))
+                : CompletableFuture.completedFuture(createResponse(groupId, null));
+    }
+
+    private Packet<LeaderHint> createResponse(int groupId, byte @Nullable [] result) {
+        LeaderHint.Builder hint = LeaderHint.newBuilder();
+        if (replicas.get(groupId) instanceof Replica replica && replica.getLeaderId() instanceof Integer leaderId) {
+            hint.setLeaderId(leaderId).setTerm(replica.log.getCurrentTerm());
+        }
+        return new Packet<>(hint.build(), result == null ? List.of() : List.of(result));
+    }
+
+    /** Reports only what is durable, so that no member waits for an entry that a crash can still take back. */
+    private CompletableFuture<Packet<ReplicaReport>> answerProbe(int groupId) {
+        CompletableFuture<Packet<ReplicaReport>> response = new CompletableFuture<>();
+        if (replicas.get(groupId) instanceof Replica replica) {
+            if (!wal.hasCapacity()) {
+                throw new UnavailableException("the Raft log is not writable");
+            }
+            ReplicaReport report = replica.createReport();
+            replica.log.runWhenDurable(() -> response.complete(Packet.of(report)));
+        } else {
+            response.complete(Packet.of(ReplicaReport.newBuilder()
+                    .setMapEpoch(context.membership.getMap().epoch())
+                    .build()));
+        }
+        return response;
+    }
+
+    private CompletableFuture<Packet<StateChunk>> readState(int receiverId, StateChunkRequest request) {
+        if (replicas.get(request.getGroupId()) instanceof Replica replica && replica.isCaughtUp()) {
+            return stateSender.readChunk(receiverId, request, replica.state).thenApply(Packet::of);
+        }
+        throw new UnavailableException("groupId=" + request.getGroupId() + " has no complete replica here");
+    }
+
+    private void onTick() {
+        tickCount++;
+        if (replicas.values().removeIf(Replica::isRemoved)) {
+            updateMap(context.membership.getMap());
+        }
+        boolean mayReturnLeadership = tickCount % LEADERSHIP_RETURN_INTERVAL_TICKS == 0;
+        for (int groupId : listLocalGroups()) {
+            Replica replica = openReplica(groupId);
+            replica.onTick(wal.isFailing());
+            if (replica.getLeaderId() instanceof Integer leaderId) {
+                router.updateLeader(groupId, leaderId, replica.log.getCurrentTerm());
+            }
+            if (replica.getLeadership() instanceof Leadership leadership) {
+                int preferredId = context.leaderPlacement.getPreferredLeaderId(groupId);
+                if (mayReturnLeadership && leadership.canTransferTo(preferredId)) {
+                    leadership.transferTo(preferredId);
+                    mayReturnLeadership = false;
+                }
+            }
+            sendHeartbeatsOutsidePartners(replica);
+        }
+        router.onTick();
+        stateSender.onTick();
+    }
+
+    /** While a group moves, some of its members share no copyset, and exchange no node heartbeats. */
+    private void sendHeartbeatsOutsidePartners(Replica replica) {
+        List<Integer> peerIds = replica.getLeadership() instanceof Leadership leadership
+                ? leadership.listFollowerIds()
+                : Stream.ofNullable(replica.getLeaderId()).toList();
+        for (int peerId : peerIds) {
+            if (!partnerIds.contains(peerId) && replica.createHeartbeat(peerId) instanceof GroupMessage heartbeat) {
+                context.sendMessage(peerId, heartbeat);
+            }
+        }
+    }
+
+    private final class Heartbeats implements Membership.HeartbeatExtension {
+        @Override
+        public ByteString createPayload(int partnerNodeId) {
+            GroupMessageBatch.Builder batch = GroupMessageBatch.newBuilder();
+            for (Replica replica : replicas.values()) {
+                if (replica.createHeartbeat(partnerNodeId) instanceof GroupMessage heartbeat) {
+                    batch.addMessages(heartbeat);
+                }
+            }
+            return batch.build().toByteString();
+        }
+
+        @Override
+        public void onPayload(int partnerNodeId, ByteString payload) throws InvalidProtocolBufferException {
+            handleMessages(partnerNodeId, GroupMessageBatch.parseFrom(payload));
+        }
+    }
+
+    private final class WalOwner implements WriteAheadLog.Owner {
+        @Override
+        public void visitRecord(WalRecord record, long position) {
+            openReplica(record.getGroupId()).log.replayRecord(record, position);
+        }
+
+        @Override
+        public void appendCheckpoint() {
+            replicas.values().forEach(replica -> replica.log.appendCheckpoint());
+        }
+
+        @Override
+        public void onSegmentsDeleted(long firstPosition) {
+            replicas.values().forEach(replica -> replica.log.discardBeforeWalPosition(firstPosition));
+        }
+    }
+}

@@ -1,0 +1,108 @@
+package io.stageflow.cluster.raft;
+
+import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.io.MemoryShare;
+import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.membership.Membership;
+import io.stageflow.cluster.membership.NodeInfo;
+import io.stageflow.cluster.raft.proto.GroupMessage;
+import io.stageflow.cluster.raft.proto.GroupMessageBatch;
+import io.stageflow.cluster.rpc.Packet;
+import io.stageflow.cluster.rpc.Rpc;
+import io.stageflow.core.scheduler.Priority;
+import io.stageflow.core.scheduler.TaskExecutor;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+
+/** What the replicas of one node share. Owned by the event loop. */
+final class RaftContext {
+    /**
+     * The interval of the one timer that drives all groups. Timeouts count ticks, so a pause of this node expires none.
+     */
+    static final Duration TICK_INTERVAL = Duration.ofMillis(100);
+
+    private static final int MAX_FRAME_SIZE_BYTES = 64 << 10;
+
+    final NodeEnvironment environment;
+    final int nodeId;
+    final Rpc rpc;
+    final Membership membership;
+    final LeaderPlacement leaderPlacement;
+    /** One thread for catch-up reads, state transfers and flushes of the store, in submission order. */
+    final TaskExecutor background;
+
+    private final Map<Integer, List<GroupMessage>> outbox = new LinkedHashMap<>();
+    private int outboxSizeBytes;
+    private long groupBudgetBytes;
+
+    RaftContext(NodeEnvironment environment, Rpc rpc, Membership membership) {
+        this.environment = environment;
+        this.nodeId = environment.getNodeId();
+        this.rpc = rpc;
+        this.membership = membership;
+        this.leaderPlacement = new LeaderPlacement(membership);
+        this.background = environment.createBlockingExecutor("raft-background", 1);
+    }
+
+    /**
+     * Returns the bound on each of a group's uncommitted operations, cached entries and log positions. The fourth
+     * quarter of the share is the write-ahead log's.
+     */
+    long getGroupBudgetBytes() {
+        return groupBudgetBytes;
+    }
+
+    void setReplicaCount(int replicaCount) {
+        groupBudgetBytes = MemoryShare.RAFT_LOGS.getBytes(environment) / 4 / Math.max(1, replicaCount);
+    }
+
+    List<Integer> getCopysetNodeIds(int groupId) {
+        return membership.getMap().getGroupCopyset(groupId).nodeIds();
+    }
+
+    /** Whether an operator declared the node lost or removed it. */
+    boolean isGone(int otherNodeId) {
+        NodeInfo node = membership.getMap().nodes().get(otherNodeId);
+        return node == null || node.state() == NodeInfo.State.LOST;
+    }
+
+    boolean isMajorityGone(List<Integer> voterIds) {
+        return 2 * voterIds.stream().filter(this::isGone).count() >= voterIds.size();
+    }
+
+    /** Queues {@code message}. Small messages of all groups to one node share a frame. */
+    void sendMessage(int targetId, GroupMessage message) {
+        if (outbox.isEmpty()) {
+            environment.getEventLoop().execute(this::flushOutbox);
+        }
+        outbox.computeIfAbsent(targetId, _ -> new ArrayList<>()).add(message);
+        outboxSizeBytes += message.getSerializedSize();
+        if (outboxSizeBytes > MAX_FRAME_SIZE_BYTES) {
+            flushOutbox();
+        }
+    }
+
+    private void flushOutbox() {
+        outbox.forEach((targetId, messages) -> rpc.send(
+                targetId,
+                RaftMethods.MESSAGES,
+                Packet.of(
+                        GroupMessageBatch.newBuilder().addAllMessages(messages).build())));
+        outbox.clear();
+        outboxSizeBytes = 0;
+    }
+
+    /** Runs {@code task} on the background thread, then {@code onSuccess} or {@code onFailure} on the event loop. */
+    void runInBackground(Runnable task, Runnable onSuccess, Consumer<Throwable> onFailure) {
+        Futures.handleResult(
+                environment,
+                background.submit(Priority.CATCH_UP, Executors.callable(task, true)),
+                _ -> onSuccess.run(),
+                onFailure);
+    }
+}

@@ -1,0 +1,149 @@
+package io.stageflow.cluster.raft;
+
+import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.membership.ClusterMap;
+import io.stageflow.cluster.raft.proto.GroupMembers;
+import io.stageflow.cluster.raft.proto.LogPosition;
+import io.stageflow.cluster.raft.proto.ReplicaReport;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Asks the other members of a group for their term and log (I11). Whatever this replica promised before its start, a
+ * candidate or a leader received that promise and reports it. Owned by the event loop.
+ */
+final class RecoveryProbe {
+    private static final Duration TIMEOUT = Duration.ofSeconds(3);
+    private static final int RETRY_INTERVAL_TICKS = 3;
+    private static final long INITIAL_MAP_EPOCH = 1;
+    private static final Comparator<ReplicaReport> RECENCY_ORDER = Comparator.comparing(
+                    ReplicaReport::getLast, GroupLog.RECENCY_ORDER)
+            .thenComparingLong(report -> report.getApplied().getIndex());
+
+    private final RaftContext context;
+    private final int groupId;
+    private final NavigableMap<Integer, ReplicaReport> reports = new TreeMap<>();
+    private int tickCount;
+
+    RecoveryProbe(RaftContext context, int groupId) {
+        this.context = context;
+        this.groupId = groupId;
+    }
+
+    /**
+     * Repeats the unanswered requests. Returns true when every needed report has arrived; the other methods then
+     * describe the outcome.
+     */
+    boolean advance(ReplicaReport ownReport) {
+        reports.put(context.nodeId, ownReport);
+        long mapEpoch = ownReport.getMapEpoch();
+        if (findBestNodeId().isEmpty()) {
+            // Members that create a group must agree on its copyset.
+            reports.values().removeIf(report -> report.getMapEpoch() < mapEpoch);
+        }
+        List<Integer> awaitedNodeIds = listAwaitedNodeIds();
+        if (tickCount++ % RETRY_INTERVAL_TICKS == 0) {
+            awaitedNodeIds.forEach(this::requestReport);
+        }
+        // A stale map may name none of the group's current members.
+        return awaitedNodeIds.isEmpty()
+                && reports.values().stream().allMatch(report -> report.getMapEpoch() <= mapEpoch);
+    }
+
+    List<Integer> listAwaitedNodeIds() {
+        Set<Integer> nodeIds = new TreeSet<>(context.getCopysetNodeIds(groupId));
+        nodeIds.addAll(listPossibleVoterIds());
+        Predicate<Integer> isAwaited =
+                nodeId -> nodeId != context.nodeId && !reports.containsKey(nodeId) && !context.isGone(nodeId);
+        ClusterMap map = context.membership.getMap();
+        if (findBestNodeId().isEmpty()
+                && map.epoch() > INITIAL_MAP_EPOCH
+                && nodeIds.stream().noneMatch(isAwaited)) {
+            // The group may still be on the nodes of an earlier map, and must not be created twice.
+            nodeIds.addAll(map.nodes().keySet());
+        }
+        return nodeIds.stream().filter(isAwaited).toList();
+    }
+
+    int getHighestTerm() {
+        return reports.values().stream().mapToInt(ReplicaReport::getTerm).max().orElseThrow();
+    }
+
+    LogPosition getBestPosition() {
+        return Collections.max(reports.values(), RECENCY_ORDER).getLast();
+    }
+
+    /**
+     * Returns the members for a replica that has none stored. Any membership entry that it applies later replaces them.
+     */
+    GroupMembers getInitialMembers() {
+        GroupMembers members = getBestReport().getApplied().getMembers();
+        // A replica that has lost its state must not start as the only voter.
+        return members.getVoterIdsList().stream().anyMatch(voterId -> voterId != context.nodeId)
+                ? members
+                : GroupMembers.newBuilder()
+                        .addAllVoterIds(context.getCopysetNodeIds(groupId))
+                        .build();
+    }
+
+    /** Whether the map and a committed membership entry both exclude this node. */
+    boolean isRemoved() {
+        return !context.getCopysetNodeIds(groupId).contains(context.nodeId)
+                && !listPossibleVoterIds().contains(context.nodeId);
+    }
+
+    /** Whether no majority can form again, and this replica has the best of the remaining logs. */
+    boolean isChosenSurvivor() {
+        return context.isMajorityGone(getBestReport().getVoterIdsList())
+                && findBestNodeId().equals(Optional.of(context.nodeId));
+    }
+
+    /** Whether an entry may have been committed by two members that can no longer report it. */
+    boolean suspectsLoss() {
+        List<Integer> voterIds = listPossibleVoterIds();
+        long emptyVoterCount = voterIds.stream()
+                .filter(voterId -> getReport(voterId).getLast().getIndex() == 0)
+                .count();
+        return voterIds.stream().anyMatch(context::isGone)
+                || (emptyVoterCount > 1 && getBestReport().getApplied().getIndex() > 0);
+    }
+
+    private void requestReport(int nodeId) {
+        Futures.handleResult(
+                context.environment,
+                context.rpc.call(nodeId, RaftMethods.PROBE, RaftMethods.createRequest(groupId, List.of()), TIMEOUT),
+                response -> reports.put(nodeId, response.message()),
+                _ -> {});
+    }
+
+    private List<Integer> listPossibleVoterIds() {
+        ReplicaReport best = getBestReport();
+        return Stream.concat(best.getVoterIdsList().stream(), best.getApplied().getMembers().getVoterIdsList().stream())
+                .distinct()
+                .toList();
+    }
+
+    private ReplicaReport getBestReport() {
+        return findBestNodeId().map(this::getReport).orElse(ReplicaReport.getDefaultInstance());
+    }
+
+    /** Returns the node with the most recent log among those that know the members; the lowest id wins a tie. */
+    private Optional<Integer> findBestNodeId() {
+        return reports.keySet().stream()
+                .filter(nodeId -> getReport(nodeId).getApplied().hasMembers())
+                .max(Comparator.comparing(this::getReport, RECENCY_ORDER).thenComparing(Comparator.reverseOrder()));
+    }
+
+    private ReplicaReport getReport(int nodeId) {
+        return reports.getOrDefault(nodeId, ReplicaReport.getDefaultInstance());
+    }
+}

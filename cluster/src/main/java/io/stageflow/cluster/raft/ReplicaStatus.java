@@ -1,0 +1,21 @@
+package io.stageflow.cluster.raft;
+
+import java.util.List;
+
+/**
+ * The condition of one replica on this node.
+ *
+ * @param voterIds the voters according to the last membership entry that this replica has applied
+ * @param awaitedNodeIds the nodes that must return, or be declared lost, before this replica can serve
+ */
+public record ReplicaStatus(
+        int groupId, Phase phase, int term, long appliedIndex, List<Integer> voterIds, List<Integer> awaitedNodeIds) {
+    /** Only a follower and a leader count as up in their copyset. */
+    public enum Phase {
+        PROBING,
+        WITHOUT_LEADER,
+        CATCHING_UP,
+        FOLLOWER,
+        LEADER
+    }
+}

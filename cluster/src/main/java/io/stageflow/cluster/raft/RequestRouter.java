@@ -1,0 +1,205 @@
+package io.stageflow.cluster.raft;
+
+import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.raft.proto.GroupRequest;
+import io.stageflow.cluster.raft.proto.LeaderHint;
+import io.stageflow.cluster.rpc.Packet;
+import io.stageflow.cluster.rpc.RpcMethod;
+import io.stageflow.core.graph.UnavailableException;
+import io.stageflow.core.scheduler.EventLoop;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Sends operations and queries to the leaders of any groups. While a request is late, the router asks the group's other
+ * members who leads, and repeats the request only if the answer changes. A paused leader therefore costs an election,
+ * and a busy one gets no duplicates. Owned by the event loop.
+ */
+final class RequestRouter {
+    private static final long LOOKUP_DELAY_NANOS = Duration.ofMillis(400).toNanos();
+    private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(1);
+    /** Covers a lost frame. It doubles with each expiry. */
+    private static final long FIRST_ATTEMPT_TIMEOUT_NANOS =
+            Duration.ofMillis(1500).toNanos();
+
+    private static final long MIN_RETRY_DELAY_NANOS = Duration.ofMillis(2).toNanos();
+    private static final long MAX_RETRY_DELAY_NANOS = Duration.ofMillis(100).toNanos();
+
+    private static final class Request {
+        final RpcMethod<GroupRequest, LeaderHint> method;
+        final Packet<GroupRequest> packet;
+        final long deadlineNanos;
+        final CompletableFuture<byte[]> future = new CompletableFuture<>();
+        int attemptCount;
+        int targetId;
+        long sendTimeNanos;
+        long attemptTimeoutNanos = FIRST_ATTEMPT_TIMEOUT_NANOS;
+        long retryDelayNanos = MIN_RETRY_DELAY_NANOS;
+
+        Request(RpcMethod<GroupRequest, LeaderHint> method, Packet<GroupRequest> packet, long deadlineNanos) {
+            this.method = method;
+            this.packet = packet;
+            this.deadlineNanos = deadlineNanos;
+        }
+    }
+
+    private static final class Route {
+        final int groupId;
+        final Set<Request> pendingRequests = new LinkedHashSet<>();
+        int targetId;
+        /** The term in which {@code targetId} is known to lead, or 0 for a guess. */
+        int term;
+
+        Route(int groupId, int targetId) {
+            this.groupId = groupId;
+            this.targetId = targetId;
+        }
+    }
+
+    private final RaftContext context;
+    private final EventLoop eventLoop;
+    private final Map<Integer, Route> routes = new HashMap<>();
+    private final Set<Route> activeRoutes = new LinkedHashSet<>();
+    private long retryCount;
+
+    RequestRouter(RaftContext context) {
+        this.context = context;
+        this.eventLoop = context.environment.getEventLoop();
+        context.environment
+                .getMetrics()
+                .registerCounter("raft_request_retries", "Operations and queries that were sent again", () ->
+                        (double) retryCount);
+    }
+
+    int getLeaderHint(int groupId) {
+        return getRoute(groupId).targetId;
+    }
+
+    CompletableFuture<byte[]> submitRequest(
+            RpcMethod<GroupRequest, LeaderHint> method, int groupId, byte[] payload, Duration timeout) {
+        Route route = getRoute(groupId);
+        Request request = new Request(
+                method,
+                RaftMethods.createRequest(groupId, List.of(payload)),
+                eventLoop.getNanoTime() + timeout.toNanos());
+        route.pendingRequests.add(request);
+        activeRoutes.add(route);
+        sendRequest(route, request);
+        return request.future;
+    }
+
+    /** Records that {@code leaderId} leads in {@code term}, and redirects the pending requests if that is news. */
+    void updateLeader(int groupId, int leaderId, int term) {
+        Route route = getRoute(groupId);
+        if (term > route.term) {
+            route.term = term;
+            route.targetId = leaderId;
+            redirectRequests(route);
+        }
+    }
+
+    private void redirectRequests(Route route) {
+        route.pendingRequests.stream()
+                .filter(request -> request.targetId != route.targetId)
+                .forEach(request -> scheduleRetry(route, request));
+    }
+
+    void onTick() {
+        activeRoutes.removeIf(route -> route.pendingRequests.isEmpty());
+        for (Route route : activeRoutes) {
+            if (eventLoop.getNanoTime() - route.pendingRequests.iterator().next().sendTimeNanos
+                    > (route.term == 0 ? MAX_RETRY_DELAY_NANOS : LOOKUP_DELAY_NANOS)) {
+                context.getCopysetNodeIds(route.groupId).stream()
+                        .filter(nodeId -> nodeId != route.targetId)
+                        .forEach(nodeId -> findLeader(route, nodeId));
+            }
+        }
+    }
+
+    private void findLeader(Route route, int nodeId) {
+        Futures.handleResult(
+                context.environment,
+                context.rpc.call(
+                        nodeId,
+                        RaftMethods.FIND_LEADER,
+                        RaftMethods.createRequest(route.groupId, List.of()),
+                        LOOKUP_TIMEOUT),
+                response -> applyHint(route, response.message()),
+                _ -> {});
+    }
+
+    private void sendRequest(Route route, Request request) {
+        request.sendTimeNanos = eventLoop.getNanoTime();
+        long remainingNanos = request.deadlineNanos - request.sendTimeNanos;
+        if (remainingNanos <= 0) {
+            route.pendingRequests.remove(request);
+            request.future.completeExceptionally(
+                    new UnavailableException("No leader of groupId=%d on nodeIds=%s answered before the timeout"
+                            .formatted(route.groupId, context.getCopysetNodeIds(route.groupId))));
+            return;
+        }
+        int attempt = ++request.attemptCount;
+        request.targetId = route.targetId;
+        Duration timeout = Duration.ofNanos(Math.min(remainingNanos, request.attemptTimeoutNanos));
+        Futures.handleResult(
+                context.environment,
+                context.rpc.call(request.targetId, request.method, request.packet, timeout),
+                response -> {
+                    if (response.attachments().isEmpty()) {
+                        handleRefusal(route, request, attempt, response.message());
+                    } else {
+                        route.pendingRequests.remove(request);
+                        applyHint(route, response.message());
+                        request.future.complete(response.attachments().getFirst());
+                    }
+                },
+                _ -> handleRefusal(route, request, attempt, LeaderHint.getDefaultInstance()));
+    }
+
+    private void handleRefusal(Route route, Request request, int attempt, LeaderHint hint) {
+        if (attempt != request.attemptCount || request.future.isDone()) {
+            return;
+        }
+        if (request.targetId == route.targetId) {
+            List<Integer> nodeIds = context.getCopysetNodeIds(route.groupId);
+            route.targetId = hint.hasLeaderId()
+                    ? hint.getLeaderId()
+                    : nodeIds.get((nodeIds.indexOf(route.targetId) + 1) % nodeIds.size());
+            route.term = hint.getTerm();
+            if (hint.hasLeaderId() && request.targetId != route.targetId) {
+                redirectRequests(route);
+            }
+        }
+        if (eventLoop.getNanoTime() - request.sendTimeNanos >= request.attemptTimeoutNanos) {
+            request.attemptTimeoutNanos *= 2;
+        }
+        scheduleRetry(route, request);
+        request.retryDelayNanos = Math.min(2 * request.retryDelayNanos, MAX_RETRY_DELAY_NANOS);
+    }
+
+    private void scheduleRetry(Route route, Request request) {
+        int attempt = request.attemptCount;
+        eventLoop.schedule(
+                Math.clamp(request.deadlineNanos - eventLoop.getNanoTime(), 0, request.retryDelayNanos), () -> {
+                    if (attempt == request.attemptCount && !request.future.isDone()) {
+                        retryCount++;
+                        sendRequest(route, request);
+                    }
+                });
+    }
+
+    private void applyHint(Route route, LeaderHint hint) {
+        if (hint.hasLeaderId()) {
+            updateLeader(route.groupId, hint.getLeaderId(), hint.getTerm());
+        }
+    }
+
+    private Route getRoute(int groupId) {
+        return routes.computeIfAbsent(groupId, id -> new Route(id, context.leaderPlacement.getPreferredLeaderId(id)));
+    }
+}

@@ -1,0 +1,110 @@
+package io.stageflow.cluster.raft;
+
+import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.raft.proto.AppliedState;
+import io.stageflow.cluster.raft.proto.StateChunk;
+import io.stageflow.cluster.raft.proto.StateChunkRequest;
+import io.stageflow.cluster.rpc.Packet;
+import io.stageflow.core.graph.UnavailableException;
+import io.stageflow.core.scheduler.EventLoop;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Copies another replica's state into the unused generation of a {@link GroupState}, one chunk at a time. The current
+ * state stays intact, so a crash or a failure only wastes the copy. Owned by the event loop.
+ */
+final class StateReceiver {
+    private static final Duration CHUNK_TIMEOUT = Duration.ofSeconds(2);
+    private static final int MAX_ATTEMPT_COUNT = 3;
+    private static final Logger LOGGER = LoggerFactory.getLogger(StateReceiver.class);
+
+    private final RaftContext context;
+    private final GroupState state;
+    private final int sourceId;
+    private final int generation;
+    private final StateChunkRequest.Builder request;
+    private @Nullable AppliedState sourceApplied;
+    private boolean isComplete;
+    private boolean isCancelled;
+
+    StateReceiver(RaftContext context, int groupId, GroupState state, int sourceId) {
+        this.context = context;
+        this.state = state;
+        this.sourceId = sourceId;
+        this.generation = 1 - state.getApplied().getGeneration();
+        this.request = StateChunkRequest.newBuilder()
+                .setGroupId(groupId)
+                .setTransferId(context.environment.getRandom().nextLong());
+    }
+
+    void start() {
+        LOGGER.info("Copying the state of groupId={} from nodeId={}", request.getGroupId(), sourceId);
+        context.runInBackground(() -> state.deleteGeneration(generation), () -> requestChunk(1), this::abortTransfer);
+    }
+
+    void cancel() {
+        isCancelled = true;
+    }
+
+    boolean isCancelled() {
+        return isCancelled;
+    }
+
+    /** Returns the descriptor that switches to the copy, or null until the copy is complete. */
+    @Nullable
+    AppliedState getCopiedState() {
+        return isComplete && sourceApplied != null
+                ? sourceApplied.toBuilder().setGeneration(generation).build()
+                : null;
+    }
+
+    private void requestChunk(int attempt) {
+        if (isCancelled) {
+            return;
+        }
+        long startNanos = context.environment.getEventLoop().getNanoTime();
+        Futures.handleResult(
+                context.environment,
+                context.rpc.call(
+                        sourceId,
+                        RaftMethods.READ_STATE,
+                        Packet.of(request.build()),
+                        CHUNK_TIMEOUT.multipliedBy(attempt)),
+                response -> storeChunk(response.message(), startNanos),
+                attempt < MAX_ATTEMPT_COUNT ? _ -> requestChunk(attempt + 1) : this::abortTransfer);
+    }
+
+    private void storeChunk(StateChunk chunk, long startNanos) {
+        if (sourceApplied != null && !sourceApplied.equals(chunk.getApplied())) {
+            abortTransfer(new UnavailableException("the source closed its snapshot"));
+        } else if (!isCancelled) {
+            sourceApplied = chunk.getApplied();
+            context.runInBackground(
+                    () -> state.writeChunk(generation, chunk),
+                    () -> continueAfter(chunk, startNanos),
+                    this::abortTransfer);
+        }
+    }
+
+    /** Pauses for as long as the last chunk took, so the rate falls when either node or the network is busy. */
+    private void continueAfter(StateChunk chunk, long startNanos) {
+        isComplete = !chunk.hasNextKey();
+        if (!isComplete) {
+            request.setStartKey(chunk.getNextKey());
+            EventLoop eventLoop = context.environment.getEventLoop();
+            eventLoop.schedule(eventLoop.getNanoTime() - startNanos, () -> requestChunk(1));
+        }
+    }
+
+    private void abortTransfer(Throwable failure) {
+        LOGGER.warn(
+                "The state transfer of groupId={} from nodeId={} failed: {}",
+                request.getGroupId(),
+                sourceId,
+                failure.getMessage());
+        cancel();
+    }
+}

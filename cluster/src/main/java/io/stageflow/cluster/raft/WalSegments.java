@@ -1,0 +1,220 @@
+package io.stageflow.cluster.raft;
+
+import io.stageflow.cluster.io.Disk;
+import io.stageflow.cluster.io.DiskFile;
+import io.stageflow.cluster.raft.proto.RaftEntry;
+import io.stageflow.cluster.raft.proto.WalRecord;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The files of the write-ahead log. Every method blocks. One thread writes; another may read and delete.
+ *
+ * <p>A position holds the segment id in its high 32 bits and the byte offset in its low 32 bits.
+ */
+final class WalSegments {
+    static final int SEGMENT_HEADER_SIZE_BYTES = 12;
+    private static final int RECORD_HEADER_SIZE_BYTES = 8;
+    private static final int MAX_RECORD_SIZE_BYTES = RaftGroups.MAX_OPERATION_SIZE_BYTES + 1024;
+    private static final int MAX_SEGMENT_COUNT = 256;
+    private static final int MAGIC = 0x53465257;
+    private static final int FORMAT_VERSION = 1;
+    private static final String DIRECTORY = "raft";
+    private static final String SUFFIX = ".wal";
+    private static final Logger LOGGER = LoggerFactory.getLogger(WalSegments.class);
+
+    interface RecordVisitor {
+        void visitRecord(WalRecord record, long position);
+    }
+
+    private final Disk disk;
+    private @Nullable DiskFile currentFile;
+    private int currentSegmentId;
+
+    WalSegments(Disk disk) {
+        this.disk = disk;
+    }
+
+    static long getFirstPosition(int segmentId) {
+        return ((long) segmentId << 32) + SEGMENT_HEADER_SIZE_BYTES;
+    }
+
+    static int getSegmentId(long position) {
+        return (int) (position >>> 32);
+    }
+
+    static int getOffset(long position) {
+        return (int) position;
+    }
+
+    static int getStoredSizeBytes(WalRecord record) {
+        return RECORD_HEADER_SIZE_BYTES + record.getSerializedSize();
+    }
+
+    /** Visits each segment's records up to its first invalid one, and returns an unused segment id. */
+    int replayRecords(RecordVisitor visitor) throws IOException {
+        int nextSegmentId = 1;
+        for (int segmentId : listSegmentIds()) {
+            try (DiskFile file = disk.openFile(getPath(segmentId))) {
+                // A killed process leaves records that are readable but not yet durable.
+                file.sync();
+                replaySegment(segmentId, readBytes(file, 0, Math.toIntExact(file.getSizeBytes())), visitor);
+            }
+            nextSegmentId = segmentId + 1;
+        }
+        return nextSegmentId;
+    }
+
+    private static void replaySegment(int segmentId, ByteBuffer content, RecordVisitor visitor) throws IOException {
+        if (content.remaining() < SEGMENT_HEADER_SIZE_BYTES) {
+            return;
+        }
+        int magic = content.getInt();
+        int version = content.getInt();
+        // The complement distinguishes another version from a damaged header, whose records may still be valid.
+        if (content.getInt() == ~version && magic == MAGIC && version != FORMAT_VERSION) {
+            throw new IOException(
+                    "%s has formatVersion=%d, expected %d".formatted(getPath(segmentId), version, FORMAT_VERSION));
+        }
+        while (content.hasRemaining()) {
+            long position = ((long) segmentId << 32) + content.position();
+            WalRecord record = decodeRecord(content, position);
+            if (record == null) {
+                LOGGER.info("The valid records of {} end at offset={}", getPath(segmentId), getOffset(position));
+                return;
+            }
+            visitor.visitRecord(record, position);
+        }
+    }
+
+    /**
+     * Writes {@code records} at {@code position} and syncs them. After a failure, repeating the call rewrites every
+     * byte.
+     */
+    void writeRecords(long position, List<WalRecord> records, int sizeBytes) throws IOException {
+        ByteBuffer buffer = ByteBuffer.allocate(SEGMENT_HEADER_SIZE_BYTES + sizeBytes);
+        if (getOffset(position) == SEGMENT_HEADER_SIZE_BYTES) {
+            buffer.putInt(MAGIC).putInt(FORMAT_VERSION).putInt(~FORMAT_VERSION);
+        }
+        long bufferPosition = position - buffer.position();
+        for (WalRecord record : records) {
+            byte[] payload = record.toByteArray();
+            int checksum = computeChecksum(ByteBuffer.wrap(payload), bufferPosition + buffer.position());
+            buffer.putInt(payload.length).putInt(checksum).put(payload);
+        }
+        DiskFile file = openForWriting(getSegmentId(position));
+        file.write(getOffset(bufferPosition), buffer.flip());
+        file.sync();
+    }
+
+    private DiskFile openForWriting(int segmentId) throws IOException {
+        if (currentFile == null || currentSegmentId != segmentId) {
+            if (currentFile != null) {
+                currentFile.close();
+            }
+            currentFile = disk.openFile(getPath(segmentId));
+            disk.syncDirectory(DIRECTORY);
+            currentSegmentId = segmentId;
+        }
+        return currentFile;
+    }
+
+    /**
+     * Reads the entries at a prefix of {@code positions}. It stops at {@code maxSizeBytes}, at the end of the first
+     * position's segment, and at a missing or damaged record.
+     */
+    List<RaftEntry> readEntries(long[] positions, int maxSizeBytes) throws IOException {
+        List<RaftEntry> entries = new ArrayList<>();
+        int segmentId = getSegmentId(positions[0]);
+        if (!listSegmentIds().contains(segmentId)) {
+            return entries;
+        }
+        try (DiskFile file = disk.openFile(getPath(segmentId))) {
+            int sizeBytes = 0;
+            for (long position : positions) {
+                WalRecord record = getSegmentId(position) == segmentId && sizeBytes < maxSizeBytes
+                        ? readRecord(file, position)
+                        : null;
+                if (record == null) {
+                    break;
+                }
+                entries.add(record.getEntry());
+                sizeBytes += record.getSerializedSize();
+            }
+        }
+        return entries;
+    }
+
+    private static @Nullable WalRecord readRecord(DiskFile file, long position) throws IOException {
+        ByteBuffer header = readBytes(file, getOffset(position), Integer.BYTES);
+        int sizeBytes = header.remaining() < Integer.BYTES ? 0 : Math.clamp(header.getInt(), 0, MAX_RECORD_SIZE_BYTES);
+        return decodeRecord(readBytes(file, getOffset(position), RECORD_HEADER_SIZE_BYTES + sizeBytes), position);
+    }
+
+    /**
+     * Deletes the segments before {@code firstNeededSegmentId}, except the newest {@code retainedBytes} of them.
+     * Returns the first position that remains.
+     */
+    long deleteOldSegments(int firstNeededSegmentId, long retainedBytes) throws IOException {
+        int firstSegmentId = firstNeededSegmentId;
+        long totalBytes = 0;
+        for (int segmentId : listSegmentIds().reversed()) {
+            if (segmentId < firstNeededSegmentId) {
+                try (DiskFile file = disk.openFile(getPath(segmentId))) {
+                    totalBytes += file.getSizeBytes();
+                }
+                if (totalBytes > retainedBytes || firstNeededSegmentId - segmentId > MAX_SEGMENT_COUNT) {
+                    disk.deleteFile(getPath(segmentId));
+                } else {
+                    firstSegmentId = segmentId;
+                }
+            }
+        }
+        return getFirstPosition(firstSegmentId);
+    }
+
+    private static @Nullable WalRecord decodeRecord(ByteBuffer content, long position) throws IOException {
+        if (content.remaining() < RECORD_HEADER_SIZE_BYTES) {
+            return null;
+        }
+        int sizeBytes = content.getInt();
+        int checksum = content.getInt();
+        if (sizeBytes <= 0 || sizeBytes > content.remaining()) {
+            return null;
+        }
+        ByteBuffer payload = content.slice(content.position(), sizeBytes);
+        content.position(content.position() + sizeBytes);
+        return computeChecksum(payload.duplicate(), position) == checksum ? WalRecord.parseFrom(payload) : null;
+    }
+
+    /** The checksum covers {@code position}, so a record is valid only where it was written. */
+    private static int computeChecksum(ByteBuffer payload, long position) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(ByteBuffer.allocate(Long.BYTES).putLong(position).flip());
+        checksum.update(payload);
+        return (int) checksum.getValue();
+    }
+
+    private static ByteBuffer readBytes(DiskFile file, int offset, int sizeBytes) throws IOException {
+        ByteBuffer buffer = ByteBuffer.allocate(sizeBytes);
+        file.read(offset, buffer);
+        return buffer.flip();
+    }
+
+    private List<Integer> listSegmentIds() throws IOException {
+        return disk.listFiles(DIRECTORY).stream()
+                .filter(name -> name.endsWith(SUFFIX))
+                .map(name -> Integer.parseInt(name, 0, name.length() - SUFFIX.length(), 16))
+                .toList();
+    }
+
+    private static String getPath(int segmentId) {
+        return "%s/%08x%s".formatted(DIRECTORY, segmentId, SUFFIX);
+    }
+}

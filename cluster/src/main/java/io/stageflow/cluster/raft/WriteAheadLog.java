@@ -1,0 +1,191 @@
+package io.stageflow.cluster.raft;
+
+import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.io.MemoryShare;
+import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.raft.proto.RaftEntry;
+import io.stageflow.cluster.raft.proto.WalRecord;
+import io.stageflow.core.metrics.Metrics;
+import io.stageflow.core.scheduler.Priority;
+import io.stageflow.core.scheduler.TaskExecutor;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The log that all Raft groups of a node share. One write and one fsync are in flight at a time, and cover every record
+ * that was appended since the previous ones. Owned by the event loop.
+ */
+final class WriteAheadLog {
+    private static final long MAX_SEGMENT_SIZE_BYTES = 16 << 20;
+    private static final int RETAINED_SEGMENT_COUNT = 16;
+    private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+    private static final Logger LOGGER = LoggerFactory.getLogger(WriteAheadLog.class);
+
+    /** The groups whose records the log holds. */
+    interface Owner extends WalSegments.RecordVisitor {
+        /** Appends again all that the key-value store does not hold, so that recovery needs no earlier segment. */
+        void appendCheckpoint();
+
+        void onSegmentsDeleted(long firstPosition);
+    }
+
+    /** Consecutive records of one segment, and the tasks that wait for them. */
+    private static final class Batch {
+        final long position;
+        final List<WalRecord> records = new ArrayList<>();
+        final List<Runnable> waiters = new ArrayList<>();
+        int sizeBytes;
+
+        Batch(long position) {
+            this.position = position;
+        }
+    }
+
+    private final NodeEnvironment environment;
+    private final Owner owner;
+    private final WalSegments segments;
+    private final TaskExecutor writer;
+    private final TaskExecutor background;
+    private final long segmentSizeBytes;
+    private final long maxPendingBytes;
+    private Batch pending = new Batch(0);
+    private @Nullable Batch inFlight;
+    private boolean isWriteScheduled;
+    private boolean isFailing;
+    private long syncCount;
+    private long writtenBytes;
+
+    WriteAheadLog(NodeEnvironment environment, TaskExecutor background, Owner owner) {
+        this.environment = environment;
+        this.owner = owner;
+        this.background = background;
+        this.segments = new WalSegments(environment.getDisk());
+        this.writer = environment.createBlockingExecutor("raft-wal", 1);
+        // Replay reads a whole segment into memory.
+        this.segmentSizeBytes = Math.min(MAX_SEGMENT_SIZE_BYTES, MemoryShare.RAFT_LOGS.getBytes(environment));
+        this.maxPendingBytes = Math.min(MAX_SEGMENT_SIZE_BYTES, MemoryShare.RAFT_LOGS.getBytes(environment) / 4);
+        Metrics metrics = environment.getMetrics();
+        metrics.registerCounter("raft_wal_syncs", "Completed fsyncs of the Raft log", () -> (double) syncCount);
+        metrics.registerCounter("raft_wal_written_bytes", "Bytes written to the Raft log", () -> (double) writtenBytes);
+        metrics.registerGauge("raft_wal_failing", "1 while writes to the Raft log fail", () -> isFailing ? 1 : 0);
+    }
+
+    /** Passes the stored records to the owner, calls {@code onReplayed} and starts a new segment. Blocks. */
+    void open(Runnable onReplayed) throws IOException {
+        int segmentId = segments.replayRecords(owner);
+        onReplayed.run();
+        startSegment(segmentId);
+    }
+
+    /** Queues {@code record} and returns its position. */
+    long appendRecord(WalRecord record) {
+        long position = pending.position + pending.sizeBytes;
+        pending.records.add(record);
+        pending.sizeBytes += WalSegments.getStoredSizeBytes(record);
+        scheduleWrite();
+        return position;
+    }
+
+    boolean isDurable(long position) {
+        return position < (inFlight == null ? pending : inFlight).position;
+    }
+
+    /** Runs {@code task} when the record at {@code position} is durable, which may be during this call. */
+    void runWhenDurable(long position, Runnable task) {
+        if (isDurable(position)) {
+            task.run();
+        } else {
+            (inFlight != null && position < pending.position ? inFlight : pending).waiters.add(task);
+        }
+    }
+
+    /** Whether the last write failed. It is repeated until it succeeds. */
+    boolean isFailing() {
+        return isFailing;
+    }
+
+    /** Whether callers may take on work that appends records or waits for them. */
+    boolean hasCapacity() {
+        long waiterCount = pending.waiters.size() + (inFlight == null ? 0L : inFlight.waiters.size());
+        int waiterSizeBytes = 128;
+        return !isFailing && pending.sizeBytes + waiterCount * waiterSizeBytes < maxPendingBytes;
+    }
+
+    /** Reads durable entries at catch-up priority, as {@link WalSegments#readEntries} does. */
+    CompletableFuture<List<RaftEntry>> readEntries(long[] positions, int maxSizeBytes) {
+        return background.submit(Priority.CATCH_UP, () -> segments.readEntries(positions, maxSizeBytes));
+    }
+
+    private void scheduleWrite() {
+        if (!isWriteScheduled && inFlight == null && pending.sizeBytes > 0) {
+            isWriteScheduled = true;
+            environment.getEventLoop().execute(this::startWrite);
+        }
+    }
+
+    private void startWrite() {
+        isWriteScheduled = false;
+        Batch batch = pending;
+        inFlight = batch;
+        long endPosition = batch.position + batch.sizeBytes;
+        // A checkpoint that fills a segment by itself must not cause another checkpoint.
+        boolean isCheckpoint = WalSegments.getOffset(batch.position) == WalSegments.SEGMENT_HEADER_SIZE_BYTES;
+        if (isCheckpoint || WalSegments.getOffset(endPosition) < segmentSizeBytes) {
+            pending = new Batch(endPosition);
+        } else {
+            startSegment(WalSegments.getSegmentId(endPosition) + 1);
+        }
+        writeBatch(batch);
+    }
+
+    private void writeBatch(Batch batch) {
+        CompletableFuture<Batch> write = writer.submit(Priority.INTERACTIVE, () -> {
+            segments.writeRecords(batch.position, batch.records, batch.sizeBytes);
+            return batch;
+        });
+        Futures.handleResult(environment, write, this::completeBatch, failure -> {
+            if (!isFailing) {
+                LOGGER.error(
+                        "This node takes no partition writes until its Raft log is writable: {}", failure.toString());
+            }
+            isFailing = true;
+            environment.getEventLoop().schedule(RETRY_DELAY.toNanos(), () -> writeBatch(batch));
+        });
+    }
+
+    private void completeBatch(Batch batch) {
+        isFailing = false;
+        inFlight = null;
+        syncCount++;
+        writtenBytes += batch.sizeBytes;
+        batch.waiters.forEach(Runnable::run);
+        scheduleWrite();
+    }
+
+    private void startSegment(int segmentId) {
+        pending = new Batch(WalSegments.getFirstPosition(segmentId));
+        owner.appendCheckpoint();
+        pending.waiters.add(() -> deleteOldSegments(segmentId));
+    }
+
+    private void deleteOldSegments(int checkpointSegmentId) {
+        CompletableFuture<Long> deletion = background.submit(Priority.CATCH_UP, () -> {
+            environment.getKeyValueStore().flush();
+            return segments.deleteOldSegments(checkpointSegmentId, RETAINED_SEGMENT_COUNT * segmentSizeBytes);
+        });
+        Futures.handleResult(
+                environment,
+                deletion,
+                owner::onSegmentsDeleted,
+                failure -> LOGGER.warn(
+                        "Cannot delete Raft log segments before segmentId={}: {}",
+                        checkpointSegmentId,
+                        failure.toString()));
+    }
+}
