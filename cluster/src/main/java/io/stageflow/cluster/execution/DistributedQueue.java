@@ -6,6 +6,7 @@ import io.stageflow.cluster.execution.proto.StageItem;
 import io.stageflow.cluster.execution.proto.StageRequest;
 import io.stageflow.cluster.execution.proto.StageResponse;
 import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.io.Mechanism;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.log.RecordContent;
 import io.stageflow.cluster.membership.Membership;
@@ -203,6 +204,7 @@ final class DistributedQueue<I, O> {
                 ? (localEstimate.getCompletionNanos(nowNanos) - MIN_HEDGE_DELAY_NANOS / 2) / 2
                 : Double.POSITIVE_INFINITY;
         if (bestNanos <= 0
+                || !environment.isEnabled(Mechanism.DISTRIBUTED_QUEUE)
                 || (task.unansweredCount >= MAX_UNANSWERED_COUNT
                         && vertex.stage().isAvailable())) {
             return best;

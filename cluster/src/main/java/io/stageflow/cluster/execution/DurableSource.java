@@ -90,6 +90,11 @@ final class DurableSource<I> implements Source<I> {
     }
 
     @Override
+    public int getWindowSize() {
+        return isAdmissionControlEnabled ? window.getSize() : Integer.MAX_VALUE;
+    }
+
+    @Override
     public @Nullable OverloadReason checkKey(String key) {
         if (!isPartitionRefusalEnabled) {
             return null;

@@ -30,6 +30,9 @@ public final class AdmissionController {
     private int onTimeCount;
     private int lateCount;
 
+    /** Completions within half the target delay. Each restores one request to a window below its initial size. */
+    private int earlyCount;
+
     /** The latency without queueing: the minimum of one period over requests that ran with the smallest window. */
     private long baseLatencyNanos;
 
@@ -59,6 +62,7 @@ public final class AdmissionController {
             lateCount++;
         } else {
             onTimeCount++;
+            earlyCount += latencyNanos < getTargetDelayNanos() / 2 ? 1 : 0;
         }
         if (inFlightCount <= MIN_WINDOW_SIZE) {
             periodMinLatencyNanos = Math.min(periodMinLatencyNanos, latencyNanos);
@@ -86,7 +90,8 @@ public final class AdmissionController {
 
         double drainableCount = completionsPerNano * (double) getTargetDelayNanos();
         if (lateCount <= onTimeCount) {
-            double recoveredSize = Math.min(INITIAL_WINDOW_SIZE, windowSize + (lateCount == 0 ? onTimeCount : 0));
+            double recoveredSize =
+                    Math.min(INITIAL_WINDOW_SIZE, windowSize + (earlyCount == completionCount ? earlyCount : 0));
             double neededSize = drainableCount + Math.min(drainableCount, meanReservationCount);
             windowSize = Math.max(windowSize, Math.max(recoveredSize, neededSize));
         } else if (inFlightCount + lateCount >= windowSize / 4) {
@@ -96,6 +101,7 @@ public final class AdmissionController {
         lastUpdateNanos = nowNanos;
         completionCount = 0;
         onTimeCount = 0;
+        earlyCount = 0;
         lateCount = 0;
     }
 

@@ -1,5 +1,9 @@
 package io.stageflow.core.graph;
 
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
 /** What the protocol front ends of an application use on one node. Thread-safe. */
 public interface GraphRuntime<I> {
     Source<I> getSource();
@@ -9,4 +13,17 @@ public interface GraphRuntime<I> {
     BodyReader getBodyReader();
 
     DeferredClient getDeferredClient(String stageName);
+
+    /**
+     * Calls {@code listener} with the input and output of the stateless stage {@code stageName}, for the requests that
+     * this node received. It runs on the event loop, at most once per request here, and not for fallbacks.
+     */
+    <S, O> void addOutputListener(String stageName, BiConsumer<S, O> listener);
+
+    /**
+     * Gossips advisory state: about once a second, the result of {@code producer} (at most 64 KiB; empty for none) goes
+     * to the {@code consumer} of each partner node. Delivery is unreliable. Both run on the event loop. A node has one
+     * such pair.
+     */
+    void shareState(Supplier<byte[]> producer, Consumer<byte[]> consumer);
 }

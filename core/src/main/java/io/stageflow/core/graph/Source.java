@@ -10,6 +10,12 @@ public interface Source<I> {
      */
     double getLoad();
 
+    /**
+     * Returns the number of requests at which the load is 1. A front end divides the clients that it has greeted, but
+     * that have not asked for admission yet, by this number to anticipate their load.
+     */
+    int getWindowSize();
+
     /** Returns why new requests for {@code key} are refused now, or null if they are admitted. */
     @Nullable
     OverloadReason checkKey(String key);

@@ -1,0 +1,57 @@
+package io.stageflow.core.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import org.junit.jupiter.api.Test;
+
+class AdmissionControllerTest {
+    private final AdmissionController controller = new AdmissionController(0);
+    private final ArrayDeque<Long> admissionMillis = new ArrayDeque<>();
+    private long nowMillis;
+    private long maxLatencyMillis;
+
+    /** Offers unlimited load to a server behind a fixed delay, and returns the share of its capacity that was used. */
+    private double runOverload(int durationMillis, double capacityPerMilli, int fixedDelayMillis) {
+        int completedCount = 0;
+        double credit = 0;
+        maxLatencyMillis = 0;
+        for (long endMillis = nowMillis + durationMillis; nowMillis < endMillis; nowMillis++) {
+            credit = credit % 1 + capacityPerMilli;
+            while (credit >= 1
+                    && !admissionMillis.isEmpty()
+                    && nowMillis - admissionMillis.element() >= fixedDelayMillis) {
+                long latencyMillis = nowMillis - admissionMillis.remove();
+                controller.recordCompletion(latencyMillis * 1_000_000, admissionMillis.size());
+                maxLatencyMillis = Math.max(maxLatencyMillis, latencyMillis);
+                completedCount++;
+                credit--;
+            }
+            while (admissionMillis.size() < controller.getWindowSize()) {
+                admissionMillis.add(nowMillis);
+            }
+            if (nowMillis % 50 == 49) {
+                controller.updateWindow(nowMillis * 1_000_000, admissionMillis.size(), 0, 0);
+            }
+        }
+        return completedCount / (capacityPerMilli * durationMillis);
+    }
+
+    @Test
+    void followsTenfoldCapacityStepsInBothDirections() {
+        for (double capacityPerMilli : new double[] {20, 2, 0.2, 2, 20}) {
+            runOverload(2500, capacityPerMilli, 40);
+            for (int second = 0; second < 30; second++) {
+                assertThat(runOverload(1000, capacityPerMilli, 40)).isGreaterThan(0.95);
+                assertThat(maxLatencyMillis).isLessThan(300);
+            }
+        }
+    }
+
+    @Test
+    void learnsFixedDelayAboveTarget() {
+        runOverload(30_000, 2, 400);
+        assertThat(runOverload(10_000, 2, 400)).isGreaterThan(0.95);
+        assertThat(maxLatencyMillis).isLessThan(1300);
+    }
+}

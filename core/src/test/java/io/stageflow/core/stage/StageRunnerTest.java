@@ -1,0 +1,94 @@
+package io.stageflow.core.stage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stageflow.core.graph.Body;
+import io.stageflow.core.graph.StatelessStage;
+import io.stageflow.core.graph.UnavailableException;
+import io.stageflow.core.metrics.Metrics;
+import io.stageflow.core.scheduler.ManualEventLoop;
+import io.stageflow.core.scheduler.ThreadPool;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class StageRunnerTest {
+    private final ManualEventLoop eventLoop = new ManualEventLoop();
+    private final CountDownLatch hangStarted = new CountDownLatch(1);
+    private final Map<String, StageResult<String>> results = new HashMap<>();
+
+    private StageRunner<String, String> createRunner(long capacityBytes) {
+        StatelessStage<String, String> stage = new StatelessStage<>() {
+            @Override
+            public String processItem(String input, Body body) throws InterruptedException {
+                switch (input) {
+                    case "throw" -> throw new StackOverflowError("private text");
+                    case "unavailable" -> throw new UnavailableException("scanner is down");
+                    case "hang" -> {
+                        hangStarted.countDown();
+                        new CountDownLatch(1).await();
+                    }
+                    default -> {}
+                }
+                return input + "!";
+            }
+
+            @Override
+            public String createFallback(String input) {
+                return "fallback";
+            }
+        };
+        var executors = new StageRunner.Executors(
+                eventLoop,
+                new ThreadPool("worker", 1, eventLoop),
+                new ThreadPool("blocking", 4, eventLoop),
+                defect -> eventLoop.execute(() -> {
+                    throw new AssertionError(defect);
+                }));
+        return new StageRunner<>("test", stage, executors, capacityBytes, new Metrics());
+    }
+
+    private void submitItems(StageRunner<String, String> runner, String... inputs) {
+        for (String input : inputs) {
+            runner.submitItem(input, Body.wrap(new byte[100]), result -> results.put(input, result));
+        }
+    }
+
+    @Test
+    void reportsEachOutcomeWithoutExceptionText() throws Exception {
+        submitItems(createRunner(1000), "throw", "unavailable", "a");
+        eventLoop.runUntil(() -> results.size() == 3);
+        assertThat(results.get("a")).isEqualTo(new StageResult.Completed<>("a!"));
+        assertThat(results.get("unavailable")).isInstanceOf(StageResult.Unavailable.class);
+        assertThat(results.get("throw").toString())
+                .contains("StackOverflowError")
+                .doesNotContain("private text");
+    }
+
+    @Test
+    void refusesItemsBeyondByteBound() throws Exception {
+        submitItems(createRunner(200), "a", "b", "c");
+        eventLoop.runUntil(() -> results.size() == 3);
+        assertThat(results.get("b")).isEqualTo(new StageResult.Completed<>("b!"));
+        assertThat(results.get("c")).isInstanceOf(StageResult.Unavailable.class);
+    }
+
+    @Test
+    void hungItemOnOnlyWorkerStopsNoOtherItem() throws Exception {
+        submitItems(createRunner(1000), "a", "hang", "b", "c", "d", "e");
+        eventLoop.runPendingTasks();
+        hangStarted.await();
+        eventLoop.advanceTime(Duration.ofMillis(500));
+        eventLoop.advanceTime(Duration.ofMillis(500));
+        eventLoop.runUntil(() -> results.size() == 5);
+        assertThat(results.values()).allMatch(StageResult.Completed.class::isInstance);
+
+        eventLoop.advanceTime(Duration.ofHours(1));
+        assertThat(results).as("a process pause is not a timeout").doesNotContainKey("hang");
+        IntStream.range(0, 20).forEach(_ -> eventLoop.advanceTime(Duration.ofMillis(500)));
+        assertThat(results.get("hang")).isEqualTo(new StageResult.Failed<>("timeout"));
+    }
+}
