@@ -112,7 +112,8 @@ final class GroupMember {
 
     /** Completes with null if the caller should try again, here or at another leader. */
     CompletableFuture<byte @Nullable []> replicate(byte[] operation) {
-        if (!(getLeadership() instanceof Leadership leader) || !leader.reserveCapacity(operation.length)) {
+        Leadership leader = getLeadership();
+        if (leader == null || !leader.reserveCapacity(operation.length)) {
             return CompletableFuture.completedFuture(null);
         }
         RaftEntry content = RaftEntry.newBuilder()
@@ -156,9 +157,10 @@ final class GroupMember {
         if (message.getVote().getSuspectsLoss()) {
             restriction.setSuspectsLoss(true);
         }
+        Leadership leader = getLeadership();
         if (!message.hasAppendResult() && !message.hasIsFollowing()) {
             node.handle(MicroRaftCodec.decodeMessage(senderId, message));
-        } else if (getLeadership() instanceof Leadership leader) {
+        } else if (leader != null) {
             leader.handleResponse(senderId, message);
         }
         if (message.hasAppend() && message.getTerm() == log.getCurrentTerm()) {
@@ -169,7 +171,8 @@ final class GroupMember {
 
     /** Advances the timeouts. A member that cannot write its log neither leads nor campaigns. */
     void onTick(boolean isLogFailing) {
-        if (getLeadership() instanceof Leadership leader) {
+        Leadership leader = getLeadership();
+        if (leader != null) {
             resetElectionTimeout();
             if (isLogFailing || !leader.hasQuorum()) {
                 node.toFollower(log.getCurrentTerm());
@@ -219,14 +222,15 @@ final class GroupMember {
     }
 
     private void releaseMemory() {
-        long replicatedIndex =
-                getLeadership() instanceof Leadership leader ? leader.getReplicatedIndex() : Long.MAX_VALUE;
+        Leadership leader = getLeadership();
+        long replicatedIndex = leader != null ? leader.getReplicatedIndex() : Long.MAX_VALUE;
         log.releaseMemory(replicatedIndex, context.getGroupBudgetBytes());
     }
 
     private void appendEntries(List<LogEntry> entries) {
         entries.forEach(entry -> log.appendEntry(MicroRaftCodec.encodeEntry(entry)));
-        if (getLeadership() instanceof Leadership leader) {
+        Leadership leader = getLeadership();
+        if (leader != null) {
             leader.acknowledgeWhenDurable();
         }
     }
@@ -246,7 +250,8 @@ final class GroupMember {
      * A request without a flow sequence only carries the commit index, which the next request or heartbeat also does.
      */
     private void sendEntries(int followerId, long querySequence, long flowSequence) {
-        if (flowSequence != 0 && getLeadership() instanceof Leadership leader) {
+        Leadership leader = getLeadership();
+        if (flowSequence != 0 && leader != null) {
             leader.sendEntries(followerId, querySequence, flowSequence);
         }
     }

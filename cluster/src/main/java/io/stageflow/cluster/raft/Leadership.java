@@ -233,11 +233,11 @@ final class Leadership {
     }
 
     private void continueTransfer() {
-        if (transferTicksLeft > 0
-                && transferTargetId != null
-                && getCommitIndex() == log.getLastIndex()
-                && findFollower(transferTargetId) instanceof FollowerState target
-                && target.matchIndex() == log.getLastIndex()) {
+        if (transferTicksLeft == 0 || transferTargetId == null || getCommitIndex() < log.getLastIndex()) {
+            return;
+        }
+        FollowerState target = findFollower(transferTargetId);
+        if (target != null && target.matchIndex() == log.getLastIndex()) {
             context.sendMessage(
                     transferTargetId,
                     createMessage().setElectionTrigger(log.getLastPosition()).build());
@@ -265,7 +265,7 @@ final class Leadership {
                 .filter(id -> copyset.contains(id) && isCaughtUp(id))
                 .findFirst();
         if (leavingVoter.isPresent()) {
-            voters.remove(leavingVoter.get());
+            voters.removeIf(leavingVoter.get()::equals);
         } else if (voters.size() <= copyset.size()) {
             readyLearner.ifPresent(voters::add);
         }
@@ -289,7 +289,8 @@ final class Leadership {
     }
 
     private boolean isCaughtUp(int followerId) {
-        return findFollower(followerId) instanceof FollowerState follower
+        FollowerState follower = findFollower(followerId);
+        return follower != null
                 && follower.matchIndex() > Math.max(0, getCommitIndex() - GroupLog.MAX_BATCH_ENTRY_COUNT)
                 && getContact(followerId).silentTicks < TRANSFER_TIMEOUT_TICKS;
     }

@@ -127,7 +127,8 @@ public final class MicroRaftGroups implements RaftGroups {
 
     @Override
     public boolean isLocalLeader(int groupId) {
-        return replicas.get(groupId) instanceof Replica replica && replica.getLeadership() != null;
+        Replica replica = replicas.get(groupId);
+        return replica != null && replica.getLeadership() != null;
     }
 
     @Override
@@ -137,9 +138,8 @@ public final class MicroRaftGroups implements RaftGroups {
 
     @Override
     public @Nullable KeyValueReader getLocalState(int groupId) {
-        return replicas.get(groupId) instanceof Replica replica && replica.isCaughtUp()
-                ? replica.state.getReader()
-                : null;
+        Replica replica = replicas.get(groupId);
+        return replica != null && replica.isCaughtUp() ? replica.state.getReader() : null;
     }
 
     /** Returns the condition of each local replica, in ascending order of group id. */
@@ -166,7 +166,8 @@ public final class MicroRaftGroups implements RaftGroups {
             return;
         }
         for (GroupMessage message : batch.getMessagesList()) {
-            if (replicas.get(message.getGroupId()) instanceof Replica replica) {
+            Replica replica = replicas.get(message.getGroupId());
+            if (replica != null) {
                 replica.handleMessage(senderId, message);
             }
         }
@@ -176,9 +177,9 @@ public final class MicroRaftGroups implements RaftGroups {
             Packet<GroupRequest> request,
             BiFunction<GroupMember, byte[], CompletableFuture<byte @Nullable []>> action) {
         int groupId = request.message().getGroupId();
-        return wal.hasCapacity()
-                        && replicas.get(groupId) instanceof Replica replica
-                        && replica.getMember() instanceof GroupMember member
+        Replica replica = replicas.get(groupId);
+        GroupMember member = replica == null ? null : replica.getMember();
+        return member != null && wal.hasCapacity()
                 ? action.apply(member, request.attachments().getFirst())
                         .thenApply(result -> createResponse(groupId, result))
                 : CompletableFuture.completedFuture(createResponse(groupId, null));
@@ -186,8 +187,9 @@ public final class MicroRaftGroups implements RaftGroups {
 
     private Packet<LeaderHint> createResponse(int groupId, byte @Nullable [] result) {
         LeaderHint.Builder hint = LeaderHint.newBuilder();
-        if (replicas.get(groupId) instanceof Replica replica && replica.getLeaderId() instanceof Integer leaderId) {
-            hint.setLeaderId(leaderId).setTerm(replica.log.getCurrentTerm());
+        Replica replica = replicas.get(groupId);
+        if (replica != null && replica.getLeaderId() != null) {
+            hint.setLeaderId(replica.getLeaderId()).setTerm(replica.log.getCurrentTerm());
         }
         return new Packet<>(hint.build(), result == null ? List.of() : List.of(result));
     }
@@ -195,7 +197,8 @@ public final class MicroRaftGroups implements RaftGroups {
     /** Reports only what is durable, so that no member waits for an entry that a crash can still take back. */
     private CompletableFuture<Packet<ReplicaReport>> answerProbe(int groupId) {
         CompletableFuture<Packet<ReplicaReport>> response = new CompletableFuture<>();
-        if (replicas.get(groupId) instanceof Replica replica) {
+        Replica replica = replicas.get(groupId);
+        if (replica != null) {
             if (!wal.hasCapacity()) {
                 throw new UnavailableException("the Raft log is not writable");
             }
@@ -210,7 +213,8 @@ public final class MicroRaftGroups implements RaftGroups {
     }
 
     private CompletableFuture<Packet<StateChunk>> readState(int receiverId, StateChunkRequest request) {
-        if (replicas.get(request.getGroupId()) instanceof Replica replica && replica.isCaughtUp()) {
+        Replica replica = replicas.get(request.getGroupId());
+        if (replica != null && replica.isCaughtUp()) {
             return stateSender.readChunk(receiverId, request, replica.state).thenApply(Packet::of);
         }
         throw new UnavailableException("groupId=" + request.getGroupId() + " has no complete replica here");
@@ -225,10 +229,12 @@ public final class MicroRaftGroups implements RaftGroups {
         for (int groupId : listLocalGroups()) {
             Replica replica = openReplica(groupId);
             replica.onTick(wal.isFailing());
-            if (replica.getLeaderId() instanceof Integer leaderId) {
+            Integer leaderId = replica.getLeaderId();
+            if (leaderId != null) {
                 router.updateLeader(groupId, leaderId, replica.log.getCurrentTerm());
             }
-            if (replica.getLeadership() instanceof Leadership leadership) {
+            Leadership leadership = replica.getLeadership();
+            if (leadership != null) {
                 int preferredId = context.leaderPlacement.getPreferredLeaderId(groupId);
                 if (mayReturnLeadership && leadership.canTransferTo(preferredId)) {
                     leadership.transferTo(preferredId);
@@ -243,11 +249,13 @@ public final class MicroRaftGroups implements RaftGroups {
 
     /** While a group moves, some of its members share no copyset, and exchange no node heartbeats. */
     private void sendHeartbeatsOutsidePartners(Replica replica) {
-        List<Integer> peerIds = replica.getLeadership() instanceof Leadership leadership
+        Leadership leadership = replica.getLeadership();
+        List<Integer> peerIds = leadership != null
                 ? leadership.listFollowerIds()
                 : Stream.ofNullable(replica.getLeaderId()).toList();
         for (int peerId : peerIds) {
-            if (!partnerIds.contains(peerId) && replica.createHeartbeat(peerId) instanceof GroupMessage heartbeat) {
+            GroupMessage heartbeat = replica.createHeartbeat(peerId);
+            if (!partnerIds.contains(peerId) && heartbeat != null) {
                 context.sendMessage(peerId, heartbeat);
             }
         }
@@ -258,7 +266,8 @@ public final class MicroRaftGroups implements RaftGroups {
         public ByteString createPayload(int partnerNodeId) {
             GroupMessageBatch.Builder batch = GroupMessageBatch.newBuilder();
             for (Replica replica : replicas.values()) {
-                if (replica.createHeartbeat(partnerNodeId) instanceof GroupMessage heartbeat) {
+                GroupMessage heartbeat = replica.createHeartbeat(partnerNodeId);
+                if (heartbeat != null) {
                     batch.addMessages(heartbeat);
                 }
             }

@@ -94,7 +94,8 @@ final class Replica {
     /** Returns this group's part of the next heartbeat to {@code partnerId}, if it has one. */
     @Nullable
     GroupMessage createHeartbeat(int partnerId) {
-        if (getLeadership() instanceof Leadership leadership) {
+        Leadership leadership = getLeadership();
+        if (leadership != null) {
             return leadership.createHeartbeat(partnerId);
         }
         return Objects.equals(getLeaderId(), partnerId)
@@ -144,7 +145,8 @@ final class Replica {
     void onTick(boolean isLogFailing) {
         try {
             if (member != null) {
-                if (member.getStorageFailure() instanceof UncheckedIOException failure) {
+                UncheckedIOException failure = member.getStorageFailure();
+                if (failure != null) {
                     throw failure;
                 }
                 member.onTick(isLogFailing);
@@ -220,9 +222,10 @@ final class Replica {
     }
 
     private void advanceStateTransfer() {
-        if (receiver == null || receiver.isCancelled()) {
+        AppliedState copy = receiver == null ? null : receiver.getCopiedState();
+        if (receiver != null && receiver.isCancelled()) {
             receiver = null;
-        } else if (receiver.getCopiedState() instanceof AppliedState copy) {
+        } else if (copy != null) {
             receiver = null;
             if (includes(GroupLog.createPosition(copy.getTerm(), copy.getIndex()))) {
                 state.deleteGeneration(copy.getGeneration());
@@ -249,7 +252,8 @@ final class Replica {
     }
 
     private void stopMember() {
-        if (member instanceof GroupMember runningMember) {
+        GroupMember runningMember = member;
+        if (runningMember != null) {
             member = null;
             runningMember.stop();
         }
