@@ -26,7 +26,7 @@ final class BodyBuffer {
     private final MessageLog log;
     private final BodyMemory memory;
     private final List<CompletableFuture<BodyReference>> chunks = new ArrayList<>();
-    private @Nullable CompletableFuture<Void> permit;
+    private BodyMemory.@Nullable Permit permit;
     private byte[] buffer = {};
     private int length;
 
@@ -65,7 +65,7 @@ final class BodyBuffer {
     void finishBody(Consumer<CompletableFuture<CompleteBody>> callback) {
         resizeBuffer(length);
         byte[] tail = buffer;
-        CompletableFuture<Void> heldPermit = permit;
+        BodyMemory.Permit heldPermit = permit;
         eventLoop.execute(() -> {
             CompletableFuture<Void> durable = CompletableFuture.allOf(chunks.toArray(CompletableFuture<?>[]::new));
             durable.whenComplete((_, failure) -> {
@@ -98,7 +98,7 @@ final class BodyBuffer {
     /** Allows one chunk to be in flight while the next one fills. */
     private CompletableFuture<Void> awaitCapacity() {
         if (permit == null) {
-            CompletableFuture<Void> requestedPermit = new CompletableFuture<>();
+            BodyMemory.Permit requestedPermit = new BodyMemory.Permit();
             permit = requestedPermit;
             eventLoop.execute(() -> memory.requestPermit(requestedPermit));
         }

@@ -20,12 +20,15 @@ final class BodyMemory {
 
     private static final int PERMIT_SIZE_BYTES = 3 * Body.CHUNK_SIZE_BYTES;
 
+    /** Completes when it is granted. */
+    static final class Permit extends CompletableFuture<Void> {}
+
     private final long capacityBytes;
     private final int permitCount;
     private final AtomicLong usedBytes = new AtomicLong();
 
     /** Granted permits first, then waiting ones. Owned by the event loop. */
-    private final Set<CompletableFuture<Void>> permits = new LinkedHashSet<>();
+    private final Set<Permit> permits = new LinkedHashSet<>();
 
     private volatile boolean isPermitQueueFull;
 
@@ -51,13 +54,12 @@ final class BodyMemory {
         usedBytes.addAndGet(deltaBytes);
     }
 
-    /** Completes {@code permit} when it is granted. */
-    void requestPermit(CompletableFuture<Void> permit) {
+    void requestPermit(Permit permit) {
         permits.add(permit);
         grantPermits();
     }
 
-    void releasePermit(CompletableFuture<Void> permit) {
+    void releasePermit(Permit permit) {
         permits.remove(permit);
         grantPermits();
     }

@@ -52,7 +52,9 @@ final class Resequencer {
     /** Delivers {@code request} once all earlier requests have been released. */
     void releaseRequest(Request request, DeliveryRouter.Route route, byte[] item, BodyReference body) {
         request.delivery = () -> router.deliverItem(route, item, body, () -> markApplied(request));
-        while (heldRequests.peek() instanceof Request first && first.delivery != null) {
+        for (Request first = heldRequests.peek();
+                first != null && first.delivery != null;
+                first = heldRequests.peek()) {
             releasedRequests.add(heldRequests.remove());
             first.delivery.run();
             first.delivery = null;

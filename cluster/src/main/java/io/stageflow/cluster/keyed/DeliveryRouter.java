@@ -36,7 +36,7 @@ public final class DeliveryRouter {
     /** The largest encoded item, and the largest total size of the keys of one request. Both fit in one operation. */
     public static final int MAX_ITEM_SIZE_BYTES = 448 * 1024;
 
-    static final long SLOW_PARTITION_AGE_NANOS = Duration.ofMillis(1000).toNanos();
+    static final long SLOW_PARTITION_AGE_NANOS = Duration.ofSeconds(1).toNanos();
 
     /** Longer than an election, so that a failover refuses nothing. */
     private static final long STALLED_PARTITION_AGE_NANOS =

@@ -83,7 +83,7 @@ public final class KeyWatchers {
         return watcher.whenComplete((_, _) -> {
             timer.cancel();
             watcherCount--;
-            watchers.remove(watcher);
+            watchers.removeIf(CompletableFuture::isDone);
             if (watchers.isEmpty()) {
                 watchersByKey.remove(key);
             }

@@ -107,7 +107,8 @@ public final class Rpc implements Transport.Receiver {
                 receiveRequest(senderNodeId, header, frame.attachments());
             } else if (header.hasError()) {
                 failCall(header.getRequestId(), header.getError());
-            } else if (pendingCalls.get(header.getRequestId()) instanceof PendingCall<?> call) {
+            } else if (pendingCalls.containsKey(header.getRequestId())) {
+                PendingCall<?> call = pendingCalls.get(header.getRequestId());
                 MessageLite response = call.method().responseParser().parseFrom(header.getMessage());
                 completeCall(header.getRequestId(), new Packet<>(response, frame.attachments()));
             }
