@@ -1,4 +1,20 @@
 package io.stageflow.core.graph;
 
-/** Access to the results of a deferred stage from any node. Thread-safe. */
-public interface DeferredClient {}
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Access to the results of a deferred stage from any node. Thread-safe. Futures complete on the event loop. */
+public interface DeferredClient {
+    /**
+     * Runs {@link DeferredStore#runQuery} on the members of the partition of {@code key}. Completes as soon as the
+     * answers cover every sequence up to {@code lastSequence}, or no further answer is worth waiting for. It never
+     * fails: the caller computes whatever the answers do not cover.
+     */
+    CompletableFuture<List<DeferredStore.Answer>> runQuery(String key, byte[] query, long lastSequence);
+
+    /**
+     * Discards this node's results, which the cluster then computes again at low priority. Queries use the second copy
+     * meanwhile, so rebuild one node at a time.
+     */
+    CompletableFuture<Void> rebuildLocalStore();
+}

@@ -1,0 +1,47 @@
+package io.stageflow.core.graph;
+
+import io.stageflow.core.util.SequenceSet;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The results of a {@link DeferredStage} on one node, with their coverage: the output sequences whose results it holds.
+ *
+ * <p>The content is recomputable, so a crash may lose anything after the last {@link #commit}, provided that results
+ * and coverage are lost together. {@link #runQuery} and {@link #commit} may run concurrently with any method; the
+ * runtime calls the other methods one at a time.
+ */
+public interface DeferredStore extends java.io.Closeable {
+    /** The result of one output. */
+    record Result(long sequence, String key, byte[] value) {}
+
+    /** The answer to a query, which is complete for exactly the sequences in {@code coverage}. */
+    record Answer(SequenceSet coverage, byte[] value) {}
+
+    /** Returns a copy of the coverage, by partition id. */
+    Map<Integer, SequenceSet> getCoverage();
+
+    /**
+     * Adds {@code sequences} to the coverage, with the {@code results} that belong to them; a retraction has none.
+     * Ignores results that are already covered. Runs on a shared worker.
+     */
+    void addResults(int partitionId, SequenceSet.Range sequences, List<Result> results) throws IOException;
+
+    /**
+     * Frees the space of retracted results. A member that is down misses the call, so answers may still include them.
+     */
+    void removeResults(int partitionId, List<Long> sequences) throws IOException;
+
+    /** Deletes the results and the coverage of a partition. May block. */
+    void removePartition(int partitionId) throws IOException;
+
+    /** Whether buffered results need a {@link #commit} before the periodic one. */
+    boolean isCommitNeeded();
+
+    /** Makes the results and their coverage durable. May block. */
+    void commit() throws IOException;
+
+    /** Answers a query of {@link DeferredClient#runQuery} from the results of {@code key}. May block. */
+    Answer runQuery(int partitionId, String key, byte[] query) throws IOException;
+}

@@ -1,0 +1,28 @@
+package io.stageflow.mail.search;
+
+import com.google.protobuf.ByteString;
+import io.stageflow.core.graph.KeyedOutput;
+import io.stageflow.mail.proto.IndexOutput;
+
+/** The values that the mailbox stage passes to {@code KeyedState.emitOutput} for the index stage. */
+public final class IndexOutputs {
+    private IndexOutputs() {}
+
+    /** Encodes the output of a newly stored message. The output's sequence identifies the message in search results. */
+    public static byte[] encodeStored(ByteString headerPrefix) {
+        return IndexOutput.newBuilder().setHeaderPrefix(headerPrefix).build().toByteArray();
+    }
+
+    /** Encodes the output that frees the index space of message {@code sequence}, once no folder refers to it. */
+    public static byte[] encodeExpunged(long sequence) {
+        return IndexOutput.newBuilder().setExpungedSequence(sequence).build().toByteArray();
+    }
+
+    static IndexOutput decodeOutput(KeyedOutput output) {
+        try {
+            return IndexOutput.parseFrom(output.value());
+        } catch (com.google.protobuf.InvalidProtocolBufferException exception) {
+            throw new IllegalArgumentException("sequence=" + output.sequence() + " is not an IndexOutput", exception);
+        }
+    }
+}

@@ -1,0 +1,32 @@
+package io.stageflow.mail.search;
+
+import io.stageflow.core.graph.BodyReference;
+import io.stageflow.core.util.SequenceSet;
+import java.util.List;
+
+/** Complete search of one mailbox, with the same result whether or not indexing has caught up (I12). Thread-safe. */
+public interface MailSearch {
+    /** A stored message. Its content is {@code headerPrefix} followed by {@code body}. */
+    record Candidate(long sequence, BodyReference body, byte[] headerPrefix) {}
+
+    /** The messages of a linearizable snapshot of the mailbox. */
+    interface CandidateSource {
+        /**
+         * Returns the messages whose output sequence is in {@code sequences}, in any order. The iterator may block to
+         * read the next page. It may omit messages that the caller has already excluded.
+         */
+        java.util.Iterator<Candidate> listCandidates(SequenceSet sequences);
+    }
+
+    /**
+     * Returns, for each condition, the ascending output sequences of the matching messages. They may include expunged
+     * messages and those of other folders, so the caller intersects them with its snapshot.
+     *
+     * <p>Blocks. {@code source} is asked only for messages that the index cannot decide. Throws
+     * {@link UnavailableException} if the body of such a message cannot be read.
+     *
+     * @param mailbox the key of the keyed stage
+     * @param lastSequence the highest output sequence in the snapshot
+     */
+    List<long[]> findMatches(String mailbox, List<TextCondition> conditions, long lastSequence, CandidateSource source);
+}
