@@ -1,0 +1,124 @@
+package io.stageflow.core.testing;
+
+import io.stageflow.core.graph.Body;
+import io.stageflow.core.graph.BodyReader;
+import io.stageflow.core.graph.BodyReference;
+import io.stageflow.core.graph.DeferredClient;
+import io.stageflow.core.graph.Graph;
+import io.stageflow.core.graph.GraphRuntime;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * A {@link GraphRuntime} that runs every stage on the calling thread: when a commit returns, its request has been
+ * applied. Items pass through the codec of each edge. Thread-safe: all state is guarded by this object's monitor.
+ */
+public final class InMemoryRuntime<I> implements GraphRuntime<I> {
+    /** A request that has been committed and applied. */
+    public record Request<I>(List<String> keys, I input, byte[] body) {}
+
+    private final Graph<I> graph;
+    private final InMemorySource<I> source = new InMemorySource<>(this);
+    private final InMemoryPartition<?> partition;
+    private final List<Body> bodies = new ArrayList<>();
+    private final List<Request<I>> requests = new ArrayList<>();
+    private final Map<String, BiConsumer<Object, Object>> outputListeners = new HashMap<>();
+    private Supplier<byte[]> stateProducer = () -> new byte[0];
+    private Consumer<byte[]> stateConsumer = _ -> {};
+
+    public InMemoryRuntime(Graph<I> graph) {
+        this.graph = graph;
+        this.partition = new InMemoryPartition<>(this, graph.keyedVertex());
+    }
+
+    @Override
+    public InMemorySource<I> getSource() {
+        return source;
+    }
+
+    @Override
+    public InMemoryPartition<?> getKeyedClient() {
+        return partition;
+    }
+
+    @Override
+    public BodyReader getBodyReader() {
+        return (reference, _) -> CompletableFuture.completedFuture(getBody(reference));
+    }
+
+    @Override
+    public DeferredClient getDeferredClient(String stageName) {
+        throw new UnsupportedOperationException("deferred stages do not run in memory: stageName=" + stageName);
+    }
+
+    @Override
+    @SuppressWarnings("unchecked") // The caller names a stage whose input and output have these types.
+    public synchronized <S, O> void addOutputListener(String stageName, BiConsumer<S, O> listener) {
+        outputListeners.merge(stageName, (BiConsumer<Object, Object>) listener, BiConsumer::andThen);
+    }
+
+    @Override
+    public synchronized void shareState(Supplier<byte[]> producer, Consumer<byte[]> consumer) {
+        stateProducer = producer;
+        stateConsumer = consumer;
+    }
+
+    /** Runs one round of gossip from this runtime to {@code partner}. */
+    public synchronized void sendStateTo(InMemoryRuntime<?> partner) {
+        partner.stateConsumer.accept(stateProducer.get());
+    }
+
+    /** Returns the applied requests in commit order. */
+    public synchronized List<Request<I>> listRequests() {
+        return List.copyOf(requests);
+    }
+
+    synchronized BodyReference storeBody(byte[] body) {
+        bodies.add(Body.wrap(body));
+        return new BodyReference(
+                ByteBuffer.allocate(Integer.BYTES).putInt(bodies.size() - 1).array());
+    }
+
+    /** Runs {@code request} through the graph and returns its id. */
+    synchronized String applyRequest(Request<I> request) {
+        BodyReference reference = storeBody(request.body());
+        try {
+            byte[] item = graph.source().codec().encode(request.input());
+            for (Graph.StatelessVertex<?, ?> vertex : graph.statelessVertices()) {
+                item = runStage(vertex, item, getBody(reference));
+            }
+            for (String key : request.keys()) {
+                partition.applyItem(key, item, reference);
+            }
+        } catch (IOException failure) {
+            throw new UncheckedIOException("a codec cannot decode its own output", failure);
+        }
+        requests.add(request);
+        return "0-0-" + requests.size();
+    }
+
+    private <S, O> byte[] runStage(Graph.StatelessVertex<S, O> vertex, byte[] item, Body body) throws IOException {
+        S input = vertex.inputCodec().decode(item);
+        O output;
+        try {
+            output = vertex.stage().processItem(input, body);
+        } catch (Exception _) {
+            return vertex.outputCodec().encode(vertex.stage().createFallback(input));
+        }
+        outputListeners.getOrDefault(vertex.name(), (_, _) -> {}).accept(input, output);
+        return vertex.outputCodec().encode(output);
+    }
+
+    private synchronized Body getBody(BodyReference reference) {
+        return bodies.get(ByteBuffer.wrap(reference.encoded()).getInt());
+    }
+}

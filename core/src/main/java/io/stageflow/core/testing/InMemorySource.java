@@ -1,0 +1,175 @@
+package io.stageflow.core.testing;
+
+import io.stageflow.core.graph.Admission;
+import io.stageflow.core.graph.BodyReference;
+import io.stageflow.core.graph.OverloadReason;
+import io.stageflow.core.graph.Source;
+import io.stageflow.core.graph.SourceSession;
+import io.stageflow.core.graph.UnavailableException;
+import io.stageflow.core.graph.Upload;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The source of an {@link InMemoryRuntime}. A test sets its load and refusals, and delays or fails its writes and
+ * commits.
+ */
+public final class InMemorySource<I> implements Source<I> {
+    private record HeldCommit<I>(InMemoryRuntime.Request<I> request, CompletableFuture<String> future) {}
+
+    private final InMemoryRuntime<I> runtime;
+    private final Map<String, OverloadReason> keyRefusals = new ConcurrentHashMap<>();
+    private final AtomicInteger openUploadCount = new AtomicInteger();
+    private final Queue<HeldCommit<I>> heldCommits = new ArrayDeque<>();
+    private boolean isHoldingCommits;
+    private volatile double load;
+    private volatile int windowSize = Integer.MAX_VALUE;
+    private volatile @Nullable OverloadReason refusal;
+    private volatile CompletableFuture<Void> writeResult = CompletableFuture.completedFuture(null);
+
+    InMemorySource(InMemoryRuntime<I> runtime) {
+        this.runtime = runtime;
+    }
+
+    public void setLoad(double load) {
+        this.load = load;
+    }
+
+    public void setWindowSize(int windowSize) {
+        this.windowSize = windowSize;
+    }
+
+    /** Refuses every request for {@code reason} whatever the load, or stops doing so if it is null. */
+    public void setRefusal(@Nullable OverloadReason reason) {
+        refusal = reason;
+    }
+
+    /** Sets the result of {@link #checkKey} for {@code key}. */
+    public void setKeyRefusal(String key, @Nullable OverloadReason reason) {
+        keyRefusals.compute(key, (_, _) -> reason);
+    }
+
+    /** Sets the future that every {@link Upload#writeBody} returns; an incomplete one signals backpressure. */
+    public void setWriteResult(CompletableFuture<Void> writeResult) {
+        this.writeResult = writeResult;
+    }
+
+    /** Returns the number of admitted uploads that have not been committed, stored or aborted. */
+    public int getOpenUploadCount() {
+        return openUploadCount.get();
+    }
+
+    /** Leaves later commits unacknowledged and unapplied until {@link #releaseCommits} or {@link #failCommits}. */
+    public void holdCommits() {
+        synchronized (runtime) {
+            isHoldingCommits = true;
+        }
+    }
+
+    public int getHeldCommitCount() {
+        synchronized (runtime) {
+            return heldCommits.size();
+        }
+    }
+
+    /** Applies and acknowledges the held commits in order, and stops holding. */
+    public void releaseCommits() {
+        endHold(commit -> commit.future().complete(runtime.applyRequest(commit.request())));
+    }
+
+    /** Fails the held commits, and stops holding. */
+    public void failCommits() {
+        endHold(commit ->
+                commit.future().completeExceptionally(new UnavailableException("the test failed this commit")));
+    }
+
+    private void endHold(Consumer<HeldCommit<I>> action) {
+        synchronized (runtime) {
+            while (!heldCommits.isEmpty()) {
+                action.accept(heldCommits.remove());
+            }
+            isHoldingCommits = false;
+        }
+    }
+
+    @Override
+    public double getLoad() {
+        return load;
+    }
+
+    @Override
+    public int getWindowSize() {
+        return windowSize;
+    }
+
+    @Override
+    public @Nullable OverloadReason checkKey(String key) {
+        return keyRefusals.get(key);
+    }
+
+    @Override
+    public SourceSession<I> openSession() {
+        return (_, maxLoad) -> {
+            OverloadReason reason = refusal;
+            if (reason != null || load >= Math.min(maxLoad, SourceSession.MAX_LOAD)) {
+                return new Admission.Refused<>(reason == null ? OverloadReason.WINDOW_FULL : reason);
+            }
+            openUploadCount.incrementAndGet();
+            return new Admission.Admitted<>(new InMemoryUpload());
+        };
+    }
+
+    private final class InMemoryUpload implements Upload<I> {
+        private @Nullable ByteArrayOutputStream body = new ByteArrayOutputStream();
+
+        @Override
+        public CompletableFuture<Void> writeBody(ByteBuffer bytes) {
+            byte[] copy = new byte[bytes.remaining()];
+            bytes.get(copy);
+            Objects.requireNonNull(body, "the upload has ended").writeBytes(copy);
+            return writeResult;
+        }
+
+        @Override
+        public CompletableFuture<String> commit(List<String> keys, I input) {
+            var request = new InMemoryRuntime.Request<>(keys.stream().distinct().toList(), input, endUpload());
+            CompletableFuture<String> future = new CompletableFuture<>();
+            synchronized (runtime) {
+                heldCommits.add(new HeldCommit<>(request, future));
+                if (!isHoldingCommits) {
+                    releaseCommits();
+                }
+            }
+            return future;
+        }
+
+        @Override
+        public CompletableFuture<BodyReference> storeBody(String key) {
+            return CompletableFuture.completedFuture(runtime.storeBody(endUpload()));
+        }
+
+        @Override
+        public void abort() {
+            if (body != null) {
+                endUpload();
+            }
+        }
+
+        private byte[] endUpload() {
+            byte[] bytes = Objects.requireNonNull(body, "the upload has ended").toByteArray();
+            body = null;
+            openUploadCount.decrementAndGet();
+            return bytes;
+        }
+    }
+}
