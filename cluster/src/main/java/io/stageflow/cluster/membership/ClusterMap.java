@@ -2,8 +2,11 @@ package io.stageflow.cluster.membership;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * An immutable version of the cluster's placement.
@@ -21,6 +24,35 @@ public record ClusterMap(
         int mapCopysetId) {
     /** The id of the Raft group that stores the map. The group id of a partition is its partition id. */
     public static final int MAP_GROUP_ID = -1;
+
+    public NodeInfo getNode(int nodeId) {
+        NodeInfo node = nodes.get(nodeId);
+        if (node == null) {
+            throw new IllegalArgumentException("nodeId=" + nodeId + " is not in the cluster map");
+        }
+        return node;
+    }
+
+    /** Whether {@code nodeId} was declared lost or is not in the map. */
+    public boolean isLost(int nodeId) {
+        NodeInfo node = nodes.get(nodeId);
+        return node == null || node.state() == NodeInfo.State.LOST;
+    }
+
+    /** Returns a copy in which {@code node} is added, or replaces the node with its id. */
+    public ClusterMap withNode(NodeInfo node) {
+        Map<Integer, NodeInfo> sortedNodes = new TreeMap<>(nodes);
+        sortedNodes.put(node.nodeId(), node);
+        return new ClusterMap(
+                epoch, Collections.unmodifiableMap(sortedNodes), copysets, partitionCopysetIds, mapCopysetId);
+    }
+
+    /** Returns a copy in which {@code copyset} replaces the copyset with its id. */
+    public ClusterMap withCopyset(Copyset copyset) {
+        List<Copyset> newCopysets = new ArrayList<>(copysets);
+        newCopysets.set(copyset.copysetId(), copyset);
+        return new ClusterMap(epoch, nodes, List.copyOf(newCopysets), partitionCopysetIds, mapCopysetId);
+    }
 
     public int getPartitionCount() {
         return partitionCopysetIds.size();

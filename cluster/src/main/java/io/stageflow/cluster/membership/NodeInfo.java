@@ -7,6 +7,17 @@ package io.stageflow.cluster.membership;
  * @param weight its capacity relative to other nodes
  */
 public record NodeInfo(int nodeId, String address, String failureDomain, double weight, State state) {
+    public NodeInfo {
+        if (nodeId < 0 || weight <= 0 || !Double.isFinite(weight)) {
+            throw new IllegalArgumentException(
+                    "nodeId=%d must not be negative and weight=%s must be positive".formatted(nodeId, weight));
+        }
+    }
+
+    public NodeInfo withState(State newState) {
+        return new NodeInfo(nodeId, address, failureDomain, weight, newState);
+    }
+
     /** The administrative state. Whether a node answers is the failure detector's concern. */
     public enum State {
         ACTIVE,

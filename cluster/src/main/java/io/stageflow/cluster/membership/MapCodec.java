@@ -1,0 +1,63 @@
+package io.stageflow.cluster.membership;
+
+import io.stageflow.cluster.membership.proto.CopysetRecord;
+import io.stageflow.cluster.membership.proto.MapRecord;
+import io.stageflow.cluster.membership.proto.NodeRecord;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** Converts a {@link ClusterMap} to and from its stored and wire format. */
+public final class MapCodec {
+    private MapCodec() {}
+
+    public static MapRecord encodeMap(ClusterMap map) {
+        MapRecord.Builder record = MapRecord.newBuilder()
+                .setEpoch(map.epoch())
+                .addAllPartitionCopysetIds(map.partitionCopysetIds())
+                .setMapCopysetId(map.mapCopysetId());
+        for (NodeInfo node : map.nodes().values()) {
+            record.addNodes(NodeRecord.newBuilder()
+                    .setNodeId(node.nodeId())
+                    .setAddress(node.address())
+                    .setFailureDomain(node.failureDomain())
+                    .setWeight(node.weight())
+                    .setState(NodeRecord.State.valueOf(node.state().name())));
+        }
+        map.copysets().forEach(copyset -> record.addCopysets(encodeCopyset(copyset)));
+        return record.build();
+    }
+
+    public static ClusterMap decodeMap(MapRecord record) {
+        Map<Integer, NodeInfo> nodes = new LinkedHashMap<>();
+        for (NodeRecord node : record.getNodesList()) {
+            nodes.put(
+                    node.getNodeId(),
+                    new NodeInfo(
+                            node.getNodeId(),
+                            node.getAddress(),
+                            node.getFailureDomain(),
+                            node.getWeight(),
+                            NodeInfo.State.valueOf(node.getState().name())));
+        }
+        List<Copyset> copysets = IntStream.range(0, record.getCopysetsCount())
+                .mapToObj(copysetId -> decodeCopyset(copysetId, record.getCopysets(copysetId)))
+                .toList();
+        return new ClusterMap(
+                record.getEpoch(),
+                Collections.unmodifiableMap(nodes),
+                copysets,
+                List.copyOf(record.getPartitionCopysetIdsList()),
+                record.getMapCopysetId());
+    }
+
+    private static CopysetRecord encodeCopyset(Copyset copyset) {
+        return CopysetRecord.newBuilder().addAllNodeIds(copyset.nodeIds()).build();
+    }
+
+    private static Copyset decodeCopyset(int copysetId, CopysetRecord record) {
+        return new Copyset(copysetId, List.copyOf(record.getNodeIdsList()));
+    }
+}

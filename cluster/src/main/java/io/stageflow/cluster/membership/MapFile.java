@@ -1,0 +1,129 @@
+package io.stageflow.cluster.membership;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.stageflow.cluster.io.Disk;
+import io.stageflow.cluster.io.DiskFile;
+import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.membership.proto.MapFileContent;
+import io.stageflow.cluster.membership.proto.MapKnowledge;
+import io.stageflow.core.scheduler.Priority;
+import io.stageflow.core.scheduler.TaskExecutor;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.function.Supplier;
+import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The newest map on the node's disk. It is a cache: partners replace one that is stale, missing or corrupt. Owned by
+ * the event loop.
+ */
+final class MapFile {
+    private static final Logger LOGGER = LoggerFactory.getLogger(MapFile.class);
+    private static final int FORMAT_VERSION = 1;
+    private static final String DIRECTORY = "membership";
+    private static final String FILE_NAME = "map";
+    private static final String PATH = DIRECTORY + "/" + FILE_NAME;
+    private static final String TEMPORARY_PATH = PATH + ".tmp";
+    private static final Duration RETRY_DELAY = Duration.ofSeconds(5);
+
+    private final NodeEnvironment environment;
+    private final TaskExecutor executor;
+    private final Supplier<MapKnowledge> knowledgeSupplier;
+    private boolean isWriting;
+    private boolean isStale;
+
+    MapFile(NodeEnvironment environment, Supplier<MapKnowledge> knowledgeSupplier) {
+        this.environment = environment;
+        this.executor = environment.createBlockingExecutor("map-file", 1);
+        this.knowledgeSupplier = knowledgeSupplier;
+    }
+
+    /** Blocks. Returns knowledge of epoch 0 if there is no intact file. */
+    static MapKnowledge readKnowledge(Disk disk) {
+        try {
+            if (!disk.listFiles(DIRECTORY).contains(FILE_NAME)) {
+                return MapKnowledge.getDefaultInstance();
+            }
+            try (DiskFile file = disk.openFile(PATH)) {
+                ByteBuffer buffer = ByteBuffer.allocate(Math.toIntExact(file.getSizeBytes()));
+                file.read(0, buffer);
+                return parseContent(MapFileContent.parseFrom(buffer.array()));
+            }
+        } catch (InvalidProtocolBufferException exception) {
+            LOGGER.warn("Ignored the corrupt file {}: {}", PATH, exception.getMessage());
+            return MapKnowledge.getDefaultInstance();
+        } catch (IOException exception) {
+            throw new UncheckedIOException("Cannot read " + PATH, exception);
+        }
+    }
+
+    /** Stores the current knowledge in the background, and retries until that succeeds. */
+    void scheduleWrite() {
+        isStale = isWriting;
+        if (isWriting) {
+            return;
+        }
+        isWriting = true;
+        MapKnowledge knowledge = knowledgeSupplier.get();
+        Futures.handleResult(
+                environment,
+                executor.submit(Priority.ACCEPTED, () -> {
+                    writeKnowledge(knowledge);
+                    return knowledge;
+                }),
+                _ -> finishWrite(),
+                failure -> {
+                    LOGGER.warn("Cannot write {}: {}", PATH, failure.getMessage());
+                    isStale = true;
+                    environment.getEventLoop().schedule(RETRY_DELAY.toNanos(), this::finishWrite);
+                });
+    }
+
+    private void finishWrite() {
+        isWriting = false;
+        if (isStale) {
+            scheduleWrite();
+        }
+    }
+
+    private void writeKnowledge(MapKnowledge knowledge) throws IOException {
+        ByteString payload = knowledge.toByteString();
+        MapFileContent content = MapFileContent.newBuilder()
+                .setFormatVersion(FORMAT_VERSION)
+                .setPayload(payload)
+                .setChecksum(computeChecksum(FORMAT_VERSION, payload))
+                .build();
+        Disk disk = environment.getDisk();
+        try (DiskFile file = disk.openFile(TEMPORARY_PATH)) {
+            file.truncate(0);
+            file.write(0, ByteBuffer.wrap(content.toByteArray()));
+            file.sync();
+        }
+        disk.renameFile(TEMPORARY_PATH, PATH);
+        disk.syncDirectory(DIRECTORY);
+    }
+
+    private static MapKnowledge parseContent(MapFileContent content) throws InvalidProtocolBufferException {
+        if (content.getPayload().isEmpty()
+                || content.getChecksum() != computeChecksum(content.getFormatVersion(), content.getPayload())) {
+            throw new InvalidProtocolBufferException("checksum mismatch");
+        }
+        if (content.getFormatVersion() != FORMAT_VERSION) {
+            throw new IllegalStateException("%s has formatVersion=%d, but this release reads %d"
+                    .formatted(PATH, content.getFormatVersion(), FORMAT_VERSION));
+        }
+        return MapKnowledge.parseFrom(content.getPayload());
+    }
+
+    private static int computeChecksum(int formatVersion, ByteString payload) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(payload.asReadOnlyByteBuffer());
+        return (int) checksum.getValue() + formatVersion;
+    }
+}

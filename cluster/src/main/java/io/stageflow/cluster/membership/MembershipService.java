@@ -1,0 +1,265 @@
+package io.stageflow.cluster.membership;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.membership.proto.MapKnowledge;
+import io.stageflow.cluster.membership.proto.MapRecord;
+import io.stageflow.cluster.membership.proto.MapRequest;
+import io.stageflow.cluster.membership.proto.NodeHeartbeat;
+import io.stageflow.cluster.raft.GroupStateMachine;
+import io.stageflow.cluster.raft.RaftGroups;
+import io.stageflow.cluster.rpc.Packet;
+import io.stageflow.cluster.rpc.Rpc;
+import io.stageflow.cluster.rpc.RpcMethod;
+import io.stageflow.core.metrics.Metrics;
+import io.stageflow.core.scheduler.EventLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Exchanges heartbeats with the node's partners, and keeps the newest cluster map. Owned by the event loop. */
+public final class MembershipService implements Membership {
+    private static final Logger LOGGER = LoggerFactory.getLogger(MembershipService.class);
+    private static final RpcMethod<NodeHeartbeat, NodeHeartbeat> HEARTBEAT =
+            new RpcMethod<>(1, "Heartbeat", NodeHeartbeat.parser(), NodeHeartbeat.parser());
+    private static final RpcMethod<MapRequest, MapKnowledge> FETCH_MAP =
+            new RpcMethod<>(2, "FetchMap", MapRequest.parser(), MapKnowledge.parser());
+    private static final List<HeartbeatTopic> TOPICS = List.of(HeartbeatTopic.values());
+    private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration EPOCH_EXCHANGE_INTERVAL = Duration.ofSeconds(1);
+
+    private final NodeEnvironment environment;
+    private final Rpc rpc;
+    private final FailureDetector failureDetector;
+    private final MapFile mapFile;
+    private final Map<HeartbeatTopic, HeartbeatExtension> extensions = new EnumMap<>(HeartbeatTopic.class);
+    private final List<Consumer<ClusterMap>> listeners = new ArrayList<>();
+
+    /**
+     * Declarations that {@code committedMap} does not contain yet. They spread by heartbeats, because the map group may
+     * be waiting for the same nodes.
+     */
+    private final Set<Integer> lostNodeIds = new TreeSet<>();
+
+    private ClusterMap committedMap;
+
+    /** {@code committedMap} with {@code lostNodeIds} applied. */
+    private volatile ClusterMap map;
+
+    private List<Integer> partnerIds = List.of();
+    private @Nullable RaftGroups raftGroups;
+    private boolean isFetchingMap;
+
+    /** Reads the stored map, which blocks, and uses it if it is newer than {@code initialMap}. */
+    public MembershipService(NodeEnvironment environment, Rpc rpc, ClusterMap initialMap) {
+        this.environment = environment;
+        this.rpc = rpc;
+        this.failureDetector = new FailureDetector(environment.getEventLoop());
+        this.mapFile = new MapFile(environment, this::encodeKnowledge);
+        MapKnowledge stored = MapFile.readKnowledge(environment.getDisk());
+        this.committedMap = stored.getCommittedMap().getEpoch() > initialMap.epoch()
+                ? MapCodec.decodeMap(stored.getCommittedMap())
+                : initialMap;
+        this.map = committedMap;
+        lostNodeIds.addAll(stored.getLostNodeIdsList());
+        publishMap();
+        Metrics metrics = environment.getMetrics();
+        metrics.registerGauge(
+                "membership_map_epoch", "Epoch of the newest known cluster map", () -> (double) map.epoch());
+        metrics.registerGauge("membership_suspected_partners", "Partners that have missed three heartbeats", () ->
+                (double) partnerIds.stream().filter(this::isSuspected).count());
+    }
+
+    /** Returns the state machine of group {@link ClusterMap#MAP_GROUP_ID}. */
+    public GroupStateMachine getStateMachine() {
+        return new MapStateMachine();
+    }
+
+    /** Starts the heartbeats, and commits later changes of the map through {@code raftGroups}. */
+    public void start(RaftGroups raftGroups) {
+        this.raftGroups = raftGroups;
+        startHeartbeats();
+    }
+
+    /** Starts a node that follows the map but never changes it. */
+    public void startHeartbeats() {
+        rpc.registerListener(HEARTBEAT, (senderId, request) -> onHeartbeat(senderId, request.message()));
+        rpc.registerHandler(FETCH_MAP, (_, _) -> CompletableFuture.completedFuture(Packet.of(encodeKnowledge())));
+        EventLoop eventLoop = environment.getEventLoop();
+        eventLoop.execute(this::sendHeartbeats);
+        eventLoop.scheduleRepeatedly(HEARTBEAT_INTERVAL, this::sendHeartbeats);
+        eventLoop.scheduleRepeatedly(EPOCH_EXCHANGE_INTERVAL, this::exchangeEpochOutsidePartners);
+    }
+
+    @Override
+    public ClusterMap getMap() {
+        return map;
+    }
+
+    @Override
+    public void addMapListener(Consumer<ClusterMap> listener) {
+        listeners.add(listener);
+    }
+
+    @Override
+    public void registerHeartbeatExtension(HeartbeatTopic topic, HeartbeatExtension extension) {
+        if (extensions.putIfAbsent(topic, extension) != null) {
+            throw new IllegalStateException("topic=" + topic + " is registered twice");
+        }
+    }
+
+    @Override
+    public long getSilenceNanos(int nodeId) {
+        return failureDetector.getSilenceNanos(nodeId);
+    }
+
+    /**
+     * Commits the result of {@code change} under the next epoch. If another change commits first, {@code change} is
+     * applied again to that map, so it must be idempotent. Fails with the exception of {@code change}, or with
+     * {@link UnavailableException}, after which the change may still commit.
+     */
+    public CompletableFuture<ClusterMap> changeMap(UnaryOperator<ClusterMap> change) {
+        RaftGroups groups = Objects.requireNonNull(raftGroups, "start(RaftGroups) was not called");
+        return CompletableFuture.completedFuture(map).thenCompose(baseMap -> {
+            MapRecord proposal = MapCodec.encodeMap(change.apply(baseMap)).toBuilder()
+                    .setEpoch(baseMap.epoch() + 1)
+                    .build();
+            return groups.replicate(ClusterMap.MAP_GROUP_ID, proposal.toByteArray(), COMMIT_TIMEOUT)
+                    .thenCompose(result -> {
+                        MapRecord committed = MapStateMachine.parseRecord(result);
+                        mergeKnowledge(committed, List.of());
+                        return committed.equals(proposal) ? CompletableFuture.completedFuture(map) : changeMap(change);
+                    });
+        });
+    }
+
+    /** Adopts {@code record} if it is newer than the current map, and the declarations in {@code declaredNodeIds}. */
+    void mergeKnowledge(MapRecord record, List<Integer> declaredNodeIds) {
+        boolean isChanged = record.getEpoch() > committedMap.epoch();
+        if (isChanged) {
+            committedMap = MapCodec.decodeMap(record);
+        }
+        for (int nodeId : declaredNodeIds) {
+            isChanged |= !committedMap.isLost(nodeId) && lostNodeIds.add(nodeId);
+        }
+        if (isChanged) {
+            publishMap();
+            mapFile.scheduleWrite();
+        }
+    }
+
+    private void publishMap() {
+        lostNodeIds.removeIf(committedMap::isLost);
+        ClusterMap newMap = committedMap;
+        for (int nodeId : lostNodeIds) {
+            newMap = newMap.withNode(newMap.getNode(nodeId).withState(NodeInfo.State.LOST));
+        }
+        map = newMap;
+        map.nodes().values().forEach(node -> environment.getTransport().setAddress(node.nodeId(), node.address()));
+        partnerIds = map.listPartners(environment.getNodeId());
+        failureDetector.setPartners(partnerIds);
+        List.copyOf(listeners).forEach(listener -> listener.accept(map));
+    }
+
+    private MapKnowledge encodeKnowledge() {
+        return MapKnowledge.newBuilder()
+                .setCommittedMap(MapCodec.encodeMap(committedMap))
+                .addAllLostNodeIds(lostNodeIds)
+                .build();
+    }
+
+    private NodeHeartbeat.Builder createHeartbeat() {
+        return NodeHeartbeat.newBuilder().setMapEpoch(map.epoch()).addAllLostNodeIds(lostNodeIds);
+    }
+
+    private void sendHeartbeats() {
+        failureDetector.onTick();
+        for (int partnerId : partnerIds) {
+            NodeHeartbeat.Builder heartbeat = createHeartbeat();
+            for (HeartbeatTopic topic : TOPICS) {
+                HeartbeatExtension extension = extensions.get(topic);
+                heartbeat.addPayloads(extension == null ? ByteString.EMPTY : extension.createPayload(partnerId));
+            }
+            rpc.send(partnerId, HEARTBEAT, Packet.of(heartbeat.build()));
+        }
+    }
+
+    /**
+     * The ring of node ids connects groups of nodes that share no copyset. A node without a live partner tries random
+     * nodes.
+     */
+    private void exchangeEpochOutsidePartners() {
+        int[] nodeIds = map.nodes().values().stream()
+                .filter(node -> node.nodeId() != environment.getNodeId() && node.state() != NodeInfo.State.LOST)
+                .mapToInt(NodeInfo::nodeId)
+                .toArray();
+        if (nodeIds.length == 0) {
+            return;
+        }
+        int successorIndex = (-Arrays.binarySearch(nodeIds, environment.getNodeId()) - 1) % nodeIds.length;
+        boolean isIsolated = partnerIds.stream().allMatch(this::isSuspected);
+        sendEpochOutsidePartners(
+                nodeIds[isIsolated ? environment.getRandom().nextInt(nodeIds.length) : successorIndex]);
+    }
+
+    private void sendEpochOutsidePartners(int nodeId) {
+        if (!partnerIds.contains(nodeId)) {
+            rpc.send(nodeId, HEARTBEAT, Packet.of(createHeartbeat().build()));
+        }
+    }
+
+    private void onHeartbeat(int senderId, NodeHeartbeat heartbeat) {
+        if (heartbeat.getMapEpoch() < map.epoch()) {
+            sendEpochOutsidePartners(senderId);
+        } else if (heartbeat.getMapEpoch() > map.epoch()) {
+            fetchMap(senderId);
+        }
+        if (map.isLost(senderId)) {
+            return;
+        }
+        failureDetector.onHeartbeat(senderId);
+        mergeKnowledge(MapRecord.getDefaultInstance(), heartbeat.getLostNodeIdsList());
+        for (int index = 0; index < Math.min(heartbeat.getPayloadsCount(), TOPICS.size()); index++) {
+            HeartbeatExtension extension = extensions.get(TOPICS.get(index));
+            if (extension != null && !heartbeat.getPayloads(index).isEmpty()) {
+                try {
+                    extension.onPayload(senderId, heartbeat.getPayloads(index));
+                } catch (InvalidProtocolBufferException exception) {
+                    LOGGER.warn("Dropped a malformed payload of topic={} from nodeId={}", TOPICS.get(index), senderId);
+                }
+            }
+        }
+    }
+
+    private void fetchMap(int nodeId) {
+        if (isFetchingMap) {
+            return;
+        }
+        isFetchingMap = true;
+        Futures.handleResult(
+                environment,
+                rpc.call(nodeId, FETCH_MAP, Packet.of(MapRequest.getDefaultInstance()), FETCH_TIMEOUT),
+                response -> {
+                    isFetchingMap = false;
+                    mergeKnowledge(
+                            response.message().getCommittedMap(),
+                            response.message().getLostNodeIdsList());
+                },
+                _ -> isFetchingMap = false);
+    }
+}
