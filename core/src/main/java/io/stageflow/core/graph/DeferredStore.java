@@ -36,7 +36,7 @@ public interface DeferredStore extends java.io.Closeable {
     /** Deletes the results and the coverage of a partition. May block. */
     void removePartition(int partitionId) throws IOException;
 
-    /** Whether buffered results need a {@link #commit} before the periodic one. */
+    /** Whether buffered results need a {@link #commit} before the periodic one. Runs on the event loop, at any time. */
     boolean isCommitNeeded();
 
     /** Makes the results and their coverage durable. May block. */

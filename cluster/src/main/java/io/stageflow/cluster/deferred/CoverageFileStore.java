@@ -1,0 +1,102 @@
+package io.stageflow.cluster.deferred;
+
+import io.stageflow.cluster.io.Disk;
+import io.stageflow.cluster.io.DiskFile;
+import io.stageflow.cluster.proto.CoverageFile;
+import io.stageflow.core.graph.DeferredStore;
+import io.stageflow.core.util.SequenceSet;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.zip.CRC32C;
+
+/** The store of a stage that keeps no results: it records only which outputs have been processed. */
+final class CoverageFileStore implements DeferredStore {
+    private static final String DIRECTORY = "deferred";
+    private static final int FORMAT_VERSION = 1;
+
+    private final Disk disk;
+    private final String path;
+    private final Map<Integer, SequenceSet> coverage = new TreeMap<>();
+
+    /** Reads the file. A damaged file or another version counts as empty, so its outputs are processed again. */
+    CoverageFileStore(Disk disk, String stageName) throws IOException {
+        this.disk = disk;
+        this.path = DIRECTORY + "/" + stageName + ".coverage";
+        try (DiskFile file = disk.openFile(path)) {
+            ByteBuffer bytes = ByteBuffer.allocate(Math.toIntExact(file.getSizeBytes()));
+            if (file.read(0, bytes) > Integer.BYTES && bytes.flip().getInt() == computeChecksum(bytes.slice())) {
+                CoverageFile content = CoverageFile.parseFrom(bytes);
+                if (content.getFormatVersion() == FORMAT_VERSION) {
+                    content.getPartitionsList()
+                            .forEach(partition -> coverage.put(
+                                    partition.getPartitionId(), SequenceSet.fromDeltas(partition.getCoverageList())));
+                }
+            }
+        }
+    }
+
+    @Override
+    public synchronized Map<Integer, SequenceSet> getCoverage() {
+        Map<Integer, SequenceSet> copy = new TreeMap<>(coverage);
+        copy.replaceAll((_, sequences) -> sequences.copy());
+        return copy;
+    }
+
+    @Override
+    public synchronized void addResults(
+            int partitionId, SequenceSet.Range sequences, List<DeferredStore.Result> results) {
+        coverage.computeIfAbsent(partitionId, _ -> new SequenceSet()).addRange(sequences.start(), sequences.end());
+    }
+
+    @Override
+    public void removeResults(int partitionId, List<Long> sequences) {}
+
+    @Override
+    public synchronized void removePartition(int partitionId) {
+        coverage.remove(partitionId);
+    }
+
+    @Override
+    public boolean isCommitNeeded() {
+        return false;
+    }
+
+    @Override
+    public void commit() throws IOException {
+        CoverageFile.Builder content = CoverageFile.newBuilder().setFormatVersion(FORMAT_VERSION);
+        getCoverage()
+                .forEach((partitionId, sequences) -> content.addPartitionsBuilder()
+                        .setPartitionId(partitionId)
+                        .addAllCoverage(sequences.toDeltas()));
+        ByteBuffer encoded = ByteBuffer.wrap(content.build().toByteArray());
+        try (DiskFile file = disk.openFile(path + ".new")) {
+            file.truncate(0);
+            file.write(
+                    0,
+                    ByteBuffer.allocate(Integer.BYTES + encoded.remaining())
+                            .putInt(computeChecksum(encoded.slice()))
+                            .put(encoded)
+                            .flip());
+            file.sync();
+        }
+        disk.renameFile(path + ".new", path);
+        disk.syncDirectory(DIRECTORY);
+    }
+
+    @Override
+    public DeferredStore.Answer runQuery(int partitionId, String key, byte[] query) {
+        return new DeferredStore.Answer(getCoverage().getOrDefault(partitionId, new SequenceSet()), new byte[0]);
+    }
+
+    @Override
+    public void close() {}
+
+    private static int computeChecksum(ByteBuffer bytes) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes);
+        return (int) checksum.getValue();
+    }
+}

@@ -1,0 +1,37 @@
+package io.stageflow.cluster.deferred;
+
+import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.keyed.PartitionOutputs;
+import io.stageflow.cluster.membership.Membership;
+import io.stageflow.cluster.proto.DeferredTarget;
+import io.stageflow.cluster.rpc.Rpc;
+import io.stageflow.core.graph.Graph;
+import java.util.List;
+
+/** What the components of one deferred stage share on a node. */
+record DeferredContext(
+        NodeEnvironment environment,
+        Rpc rpc,
+        Membership membership,
+        PartitionOutputs outputs,
+        Graph.DeferredVertex vertex) {
+    long getNanoTime() {
+        return environment.getEventLoop().getNanoTime();
+    }
+
+    DeferredTarget createTarget(int partitionId) {
+        return DeferredTarget.newBuilder()
+                .setStageName(vertex.name())
+                .setPartitionId(partitionId)
+                .build();
+    }
+
+    List<Integer> listMemberIds(int partitionId) {
+        return membership.getMap().getGroupCopyset(partitionId).nodeIds();
+    }
+
+    /** Returns the ranges that this node processes at a time: one reads its bodies while another one computes. */
+    int getCreditCount() {
+        return environment.getWorkers().getThreadCount() + 2;
+    }
+}

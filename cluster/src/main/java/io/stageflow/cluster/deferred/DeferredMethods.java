@@ -1,0 +1,25 @@
+package io.stageflow.cluster.deferred;
+
+import io.stageflow.cluster.proto.CoverageStatus;
+import io.stageflow.cluster.proto.DeferredTarget;
+import io.stageflow.cluster.proto.ProcessRangeRequest;
+import io.stageflow.cluster.proto.ProcessRangeResponse;
+import io.stageflow.cluster.proto.ResultQueryRequest;
+import io.stageflow.cluster.proto.ResultQueryResponse;
+import io.stageflow.cluster.proto.StoreResultsRequest;
+import io.stageflow.cluster.proto.StoreResultsResponse;
+import io.stageflow.cluster.rpc.RpcMethod;
+
+/** The requests between the members of a partition. */
+final class DeferredMethods {
+    static final RpcMethod<DeferredTarget, CoverageStatus> GET_COVERAGE =
+            new RpcMethod<>(100, "deferred.getCoverage", DeferredTarget.parser(), CoverageStatus.parser());
+    static final RpcMethod<ProcessRangeRequest, ProcessRangeResponse> PROCESS_RANGE =
+            new RpcMethod<>(101, "deferred.processRange", ProcessRangeRequest.parser(), ProcessRangeResponse.parser());
+    static final RpcMethod<StoreResultsRequest, StoreResultsResponse> STORE_RESULTS =
+            new RpcMethod<>(102, "deferred.storeResults", StoreResultsRequest.parser(), StoreResultsResponse.parser());
+    static final RpcMethod<ResultQueryRequest, ResultQueryResponse> QUERY_RESULTS =
+            new RpcMethod<>(103, "deferred.queryResults", ResultQueryRequest.parser(), ResultQueryResponse.parser());
+
+    private DeferredMethods() {}
+}

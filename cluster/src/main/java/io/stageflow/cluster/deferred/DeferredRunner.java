@@ -1,0 +1,95 @@
+package io.stageflow.cluster.deferred;
+
+import io.stageflow.cluster.io.MemoryShare;
+import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.keyed.PartitionOutputs;
+import io.stageflow.cluster.membership.Membership;
+import io.stageflow.cluster.proto.DeferredTarget;
+import io.stageflow.cluster.raft.RaftGroups;
+import io.stageflow.cluster.rpc.Packet;
+import io.stageflow.cluster.rpc.Rpc;
+import io.stageflow.core.graph.BodyReader;
+import io.stageflow.core.graph.DeferredClient;
+import io.stageflow.core.graph.Graph;
+import io.stageflow.core.graph.UnavailableException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.DoubleSupplier;
+
+/** The deferred stages of one node. Owned by the event loop; {@link #getClient} is thread-safe. */
+public final class DeferredRunner {
+    private final Map<String, StageDriver> drivers = new LinkedHashMap<>();
+
+    /**
+     * Creates the runner; {@code sourceLoad} is the used fraction of the admission window, and near 1 under overload.
+     */
+    public DeferredRunner(
+            NodeEnvironment environment,
+            Rpc rpc,
+            Membership membership,
+            RaftGroups groups,
+            PartitionOutputs outputs,
+            BodyReader bodyReader,
+            DoubleSupplier sourceLoad,
+            List<Graph.DeferredVertex> vertices) {
+        for (Graph.DeferredVertex vertex : vertices) {
+            DeferredContext context = new DeferredContext(environment, rpc, membership, outputs, vertex);
+            long memoryBytes = MemoryShare.DEFERRED_STAGES.getBytes(environment) / vertices.size();
+            drivers.put(vertex.name(), new StageDriver(context, groups, bodyReader, sourceLoad, memoryBytes));
+        }
+        rpc.registerHandler(
+                DeferredMethods.GET_COVERAGE,
+                (_, request) -> CompletableFuture.completedFuture(Packet.of(findDriver(request.message())
+                        .store
+                        .getStatus(request.message().getPartitionId()))));
+        rpc.registerHandler(
+                DeferredMethods.PROCESS_RANGE,
+                (_, request) -> findDriver(request.message().getTarget())
+                        .processor
+                        .processRange(request.message())
+                        .thenApply(Packet::of));
+        rpc.registerHandler(
+                DeferredMethods.STORE_RESULTS,
+                (_, request) -> findDriver(request.message().getTarget())
+                        .store
+                        .storeResults(request.message(), request.attachments())
+                        .thenApply(Packet::of));
+        rpc.registerHandler(
+                DeferredMethods.QUERY_RESULTS,
+                (_, request) -> findDriver(request.message().getTarget()).store.runQuery(request.message()));
+    }
+
+    public void start() {
+        drivers.values().forEach(StageDriver::start);
+    }
+
+    public DeferredClient getClient(String stageName) {
+        StageDriver driver = drivers.get(stageName);
+        if (driver == null) {
+            throw new IllegalArgumentException("stageName=" + stageName + " is not one of " + drivers.keySet());
+        }
+        return driver;
+    }
+
+    /**
+     * Returns the backlog of the partitions that this node leads, divided by its cap. Under sustained overload it
+     * settles between 0.5 and 1; above 1 the stages cannot keep up at any share, and intake must slow.
+     */
+    public double getBacklogPressure() {
+        double pressure = 0;
+        for (StageDriver driver : drivers.values()) {
+            pressure = Math.max(pressure, driver.deferral.getPressure());
+        }
+        return pressure;
+    }
+
+    private StageDriver findDriver(DeferredTarget target) {
+        StageDriver driver = drivers.get(target.getStageName());
+        if (driver == null) {
+            throw new UnavailableException("stageName=" + target.getStageName() + " is not in this node's graph");
+        }
+        return driver;
+    }
+}

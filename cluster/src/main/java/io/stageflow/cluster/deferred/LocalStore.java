@@ -1,0 +1,305 @@
+package io.stageflow.cluster.deferred;
+
+import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.proto.CoverageStatus;
+import io.stageflow.cluster.proto.ProcessRangeRequest;
+import io.stageflow.cluster.proto.ResultQueryRequest;
+import io.stageflow.cluster.proto.ResultQueryResponse;
+import io.stageflow.cluster.proto.StoreResultsRequest;
+import io.stageflow.cluster.proto.StoreResultsResponse;
+import io.stageflow.cluster.rpc.Packet;
+import io.stageflow.core.graph.DeferredStore;
+import io.stageflow.core.graph.UnavailableException;
+import io.stageflow.core.scheduler.Priority;
+import io.stageflow.core.scheduler.TaskExecutor;
+import io.stageflow.core.util.SequenceSet;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Drives this node's {@link DeferredStore}: it serializes updates, commits, reports coverage and reopens the store
+ * after an I/O failure. The store's content is recomputable, so such a failure never stops the node. Owned by the event
+ * loop.
+ */
+final class LocalStore {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LocalStore.class);
+    /** Long, because a commit costs a flush and its loss costs only the work since the previous one. */
+    private static final Duration COMMIT_INTERVAL = Duration.ofSeconds(60);
+
+    private static final Duration REOPEN_DELAY = Duration.ofSeconds(10);
+    private static final int QUERY_THREAD_COUNT = 4;
+    private static final int MAX_PENDING_QUERY_COUNT = 256;
+
+    private interface Update {
+        void applyTo(DeferredStore store) throws IOException;
+    }
+
+    /** A store between its opening and its failure. */
+    private static final class Session {
+        final DeferredStore store;
+        final Map<Integer, SequenceSet> coverage;
+        long incarnation;
+        long version;
+        long committedVersion;
+        boolean isCommitting;
+
+        Session(DeferredStore store) {
+            this.store = store;
+            this.coverage = new TreeMap<>(store.getCoverage());
+        }
+    }
+
+    private final DeferredContext context;
+    private final NodeEnvironment environment;
+    private final long maxPendingBytes;
+    private final TaskExecutor commitExecutor;
+    private final TaskExecutor queryExecutor;
+    private final ArrayDeque<Runnable> pendingUpdates = new ArrayDeque<>();
+    private @Nullable Session currentSession;
+    private boolean isUpdating;
+    private long pendingBytes;
+    private int pendingQueryCount;
+
+    LocalStore(DeferredContext context, long maxPendingBytes) {
+        this.context = context;
+        this.environment = context.environment();
+        this.maxPendingBytes = maxPendingBytes;
+        this.commitExecutor =
+                environment.createBlockingExecutor(context.vertex().name() + "-commit", 1);
+        this.queryExecutor = environment.createBlockingExecutor(context.vertex().name() + "-query", QUERY_THREAD_COUNT);
+    }
+
+    void start() {
+        openSession();
+        // The random phase keeps the members of a partition from flushing at the same time.
+        environment.getEventLoop().schedule(environment.getRandom().nextLong(COMMIT_INTERVAL.toNanos()), () -> {
+            runMaintenance();
+            environment.getEventLoop().scheduleRepeatedly(COMMIT_INTERVAL, this::runMaintenance);
+        });
+    }
+
+    CoverageStatus getStatus(int partitionId) {
+        Session session = requireSession();
+        return CoverageStatus.newBuilder()
+                .setIncarnation(session.incarnation)
+                .setVersion(session.version)
+                .addAllCoverage(session.coverage
+                        .getOrDefault(partitionId, new SequenceSet())
+                        .toDeltas())
+                .setCreditCount(context.getCreditCount())
+                .build();
+    }
+
+    CompletableFuture<StoreResultsResponse> storeResults(StoreResultsRequest request, List<byte[]> values) {
+        Session session = requireSession();
+        if (pendingBytes > maxPendingBytes) {
+            throw new UnavailableException(
+                    "pendingBytes=" + pendingBytes + " exceeds maxPendingBytes=" + maxPendingBytes);
+        }
+        int partitionId = request.getTarget().getPartitionId();
+        SequenceSet.Range range = new SequenceSet.Range(request.getStartSequence(), request.getEndSequence());
+        List<DeferredStore.Result> results = new ArrayList<>();
+        for (int index = 0; index < values.size(); index++) {
+            results.add(
+                    new DeferredStore.Result(request.getSequences(index), request.getKeys(index), values.get(index)));
+        }
+        long sizeBytes = request.getSerializedSize()
+                + values.stream().mapToLong(value -> value.length).sum();
+        pendingBytes += sizeBytes;
+        // Results hold memory, so storing them precedes producing more.
+        Priority priority =
+                request.getUrgency() == ProcessRangeRequest.Urgency.CAPPED ? Priority.ACCEPTED : Priority.CATCH_UP;
+        return submitUpdate(session, environment.getWorkers(), priority, store -> {
+                    store.addResults(partitionId, range, results);
+                    store.removeResults(partitionId, request.getRetractedSequencesList());
+                })
+                .whenComplete((_, _) -> pendingBytes -= sizeBytes)
+                .thenApply(elapsedNanos -> {
+                    session.coverage
+                            .computeIfAbsent(partitionId, _ -> new SequenceSet())
+                            .addRange(range.start(), range.end());
+                    return StoreResultsResponse.newBuilder()
+                            .setStatus(getStatus(partitionId))
+                            .setCostNanos(
+                                    elapsedNanos / environment.getWorkers().getThreadCount())
+                            .build();
+                });
+    }
+
+    CompletableFuture<Packet<ResultQueryResponse>> runQuery(ResultQueryRequest request) {
+        DeferredStore store = requireSession().store;
+        if (pendingQueryCount >= MAX_PENDING_QUERY_COUNT) {
+            throw new UnavailableException("pendingQueryCount=" + pendingQueryCount + " is at its bound");
+        }
+        pendingQueryCount++;
+        return queryExecutor
+                .submit(Priority.INTERACTIVE, () -> {
+                    DeferredStore.Answer answer = store.runQuery(
+                            request.getTarget().getPartitionId(),
+                            request.getKey(),
+                            request.getQuery().toByteArray());
+                    return new Packet<>(
+                            ResultQueryResponse.newBuilder()
+                                    .addAllCoverage(answer.coverage().toDeltas())
+                                    .build(),
+                            List.of(answer.value()));
+                })
+                .whenComplete((_, _) -> pendingQueryCount--);
+    }
+
+    /** Removes the partitions that {@code filter} selects. */
+    CompletableFuture<Void> removePartitions(java.util.function.IntPredicate filter) {
+        Session session = requireSession();
+        List<Integer> partitionIds =
+                session.coverage.keySet().stream().filter(filter::test).toList();
+        if (partitionIds.isEmpty()) {
+            return CompletableFuture.allOf();
+        }
+        return submitUpdate(session, commitExecutor, Priority.DEFERRED, store -> {
+                    for (int partitionId : partitionIds) {
+                        store.removePartition(partitionId);
+                    }
+                    store.commit();
+                })
+                .thenRun(() -> {
+                    partitionIds.forEach(session.coverage::remove);
+                    session.incarnation = environment.getRandom().nextLong();
+                });
+    }
+
+    private Session requireSession() {
+        if (currentSession == null) {
+            throw new UnavailableException(
+                    "the store of stage=" + context.vertex().name() + " is not open");
+        }
+        return currentSession;
+    }
+
+    /** Runs {@code update} after all earlier ones, and returns its duration. */
+    private CompletableFuture<Long> submitUpdate(
+            Session session, TaskExecutor executor, Priority priority, Update update) {
+        CompletableFuture<Long> result = new CompletableFuture<>();
+        pendingUpdates.add(() -> Futures.handleResult(
+                environment,
+                executor.submit(priority, () -> {
+                    long startNanos = context.getNanoTime();
+                    update.applyTo(session.store);
+                    return context.getNanoTime() - startNanos;
+                }),
+                elapsedNanos -> {
+                    session.version++;
+                    result.complete(elapsedNanos);
+                    isUpdating = false;
+                    startNextUpdate();
+                },
+                failure -> {
+                    failSession(session, failure);
+                    result.completeExceptionally(failure);
+                    isUpdating = false;
+                    startNextUpdate();
+                }));
+        startNextUpdate();
+        return result;
+    }
+
+    private void startNextUpdate() {
+        Session session = currentSession;
+        if (session != null && session.store.isCommitNeeded()) {
+            // Updates wait for the commit, which bounds the store's buffer when its disk is slow.
+            commitSession(session);
+        } else if (!isUpdating && !pendingUpdates.isEmpty()) {
+            isUpdating = true;
+            pendingUpdates.remove().run();
+        }
+    }
+
+    private void runMaintenance() {
+        Session session = currentSession;
+        if (session != null) {
+            Futures.handleResult(
+                    environment,
+                    removePartitions(
+                            partitionId -> !context.listMemberIds(partitionId).contains(environment.getNodeId())),
+                    _ -> {
+                        if (session.version != session.committedVersion) {
+                            commitSession(session);
+                        }
+                    },
+                    _ -> {});
+        }
+    }
+
+    private void commitSession(Session session) {
+        if (session.isCommitting) {
+            return;
+        }
+        session.isCommitting = true;
+        session.committedVersion = session.version;
+        Futures.handleResult(
+                environment,
+                commitExecutor.submit(Priority.DEFERRED, () -> {
+                    session.store.commit();
+                    return true;
+                }),
+                _ -> {
+                    session.isCommitting = false;
+                    startNextUpdate();
+                },
+                failure -> {
+                    failSession(session, failure);
+                    startNextUpdate();
+                });
+    }
+
+    private void openSession() {
+        Futures.handleResult(
+                environment,
+                commitExecutor.submit(Priority.DEFERRED, () -> {
+                    DeferredStore store = context.vertex().stage().openStore();
+                    return new Session(
+                            store != null
+                                    ? store
+                                    : new CoverageFileStore(
+                                            environment.getDisk(),
+                                            context.vertex().name()));
+                }),
+                session -> {
+                    session.incarnation = environment.getRandom().nextLong();
+                    currentSession = session;
+                },
+                this::scheduleReopen);
+    }
+
+    private void failSession(Session session, Throwable failure) {
+        if (session.equals(currentSession)) {
+            currentSession = null;
+            Futures.handleResult(
+                    environment,
+                    commitExecutor.submit(Priority.DEFERRED, () -> {
+                        session.store.close();
+                        return true;
+                    }),
+                    _ -> scheduleReopen(failure),
+                    _ -> scheduleReopen(failure));
+        }
+    }
+
+    private void scheduleReopen(Throwable failure) {
+        LOGGER.warn(
+                "The store of stage={} failed and reopens after {}: {}",
+                context.vertex().name(),
+                REOPEN_DELAY,
+                failure.toString());
+        environment.getEventLoop().schedule(REOPEN_DELAY.toNanos(), this::openSession);
+    }
+}

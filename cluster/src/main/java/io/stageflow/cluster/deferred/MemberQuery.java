@@ -1,0 +1,86 @@
+package io.stageflow.cluster.deferred;
+
+import com.google.protobuf.ByteString;
+import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.proto.ResultQueryRequest;
+import io.stageflow.cluster.proto.ResultQueryResponse;
+import io.stageflow.cluster.rpc.Packet;
+import io.stageflow.core.graph.DeferredStore;
+import io.stageflow.core.util.SequenceSet;
+import io.stageflow.core.util.SequenceSets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One query to the members of a partition. Owned by the event loop.
+ *
+ * <p>Any two members cover everything that has two copies, so the third is awaited only briefly, unless the answers
+ * leave a gap that is too large for the caller to compute quickly.
+ */
+final class MemberQuery {
+    private static final Duration TIMEOUT = Duration.ofSeconds(10);
+    private static final long MIN_GRACE_NANOS = Duration.ofMillis(5).toNanos();
+    private static final long GRACE_NANOS_PER_SEQUENCE = 1000;
+
+    private final DeferredContext context;
+    private final CompletableFuture<List<DeferredStore.Answer>> result;
+    private final List<DeferredStore.Answer> answers = new ArrayList<>();
+    private SequenceSet uncovered;
+    private int outstandingCount;
+
+    MemberQuery(DeferredContext context, long lastSequence, CompletableFuture<List<DeferredStore.Answer>> result) {
+        this.context = context;
+        this.result = result;
+        this.uncovered = SequenceSets.createRange(1, Math.min(lastSequence, Long.MAX_VALUE - 1) + 1);
+    }
+
+    void start(String key, byte[] query) {
+        int partitionId = context.membership().getMap().findPartitionId(key);
+        Packet<ResultQueryRequest> request = Packet.of(ResultQueryRequest.newBuilder()
+                .setTarget(context.createTarget(partitionId))
+                .setKey(key)
+                .setQuery(ByteString.copyFrom(query))
+                .build());
+        for (int nodeId : context.listMemberIds(partitionId)) {
+            if (!context.membership().isSuspected(nodeId)) {
+                outstandingCount++;
+                Futures.handleResult(
+                        context.environment(),
+                        context.rpc().call(nodeId, DeferredMethods.QUERY_RESULTS, request, TIMEOUT),
+                        this::addAnswer,
+                        _ -> finishCall());
+            }
+        }
+        if (outstandingCount == 0) {
+            completeQuery();
+        }
+    }
+
+    private void addAnswer(Packet<ResultQueryResponse> reply) {
+        SequenceSet coverage = SequenceSet.fromDeltas(reply.message().getCoverageList());
+        SequenceSet remaining = SequenceSets.computeDifference(uncovered, coverage);
+        if (!remaining.equals(uncovered)) {
+            uncovered = remaining;
+            answers.add(new DeferredStore.Answer(coverage, reply.attachments().getFirst()));
+        }
+        finishCall();
+    }
+
+    private void finishCall() {
+        if (--outstandingCount == 0 || uncovered.isEmpty()) {
+            completeQuery();
+        } else if (outstandingCount == 1) {
+            long gapCount =
+                    Math.min(SequenceSets.countSequences(uncovered), TIMEOUT.toNanos() / GRACE_NANOS_PER_SEQUENCE);
+            context.environment()
+                    .getEventLoop()
+                    .schedule(MIN_GRACE_NANOS + gapCount * GRACE_NANOS_PER_SEQUENCE, this::completeQuery);
+        }
+    }
+
+    private void completeQuery() {
+        result.complete(List.copyOf(answers));
+    }
+}

@@ -1,0 +1,44 @@
+package io.stageflow.cluster.deferred;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+
+/** The last output sequence of one partition over the last 30 minutes, which gives outputs an approximate age. */
+final class OutputHistory {
+    private static final long SAMPLE_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final int MAX_SAMPLE_COUNT = 1800;
+
+    private record Sample(long timeNanos, long lastSequence) {}
+
+    private final ArrayDeque<Sample> samples = new ArrayDeque<>();
+
+    void recordSequence(long nowNanos, long lastSequence) {
+        if (samples.isEmpty() || nowNanos - samples.getLast().timeNanos() >= SAMPLE_INTERVAL_NANOS) {
+            samples.add(new Sample(nowNanos, lastSequence));
+            if (samples.size() > MAX_SAMPLE_COUNT) {
+                samples.remove();
+            }
+        }
+    }
+
+    /** Returns the last sequence that precedes this history. */
+    long getOldestSequence() {
+        return samples.isEmpty() ? 0 : samples.getFirst().lastSequence();
+    }
+
+    /** Returns the last sequence as of the newest sample, which is up to a second old. */
+    long getNewestSequence() {
+        return samples.isEmpty() ? 0 : samples.getLast().lastSequence();
+    }
+
+    long getAgeNanos(long nowNanos, long sequence) {
+        long ageNanos = 0;
+        for (Sample sample : samples.reversed()) {
+            if (sample.lastSequence() < sequence) {
+                break;
+            }
+            ageNanos = nowNanos - sample.timeNanos();
+        }
+        return ageNanos;
+    }
+}

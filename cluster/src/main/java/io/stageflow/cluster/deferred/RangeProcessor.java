@@ -1,0 +1,286 @@
+package io.stageflow.cluster.deferred;
+
+import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.proto.HolderOutcome;
+import io.stageflow.cluster.proto.ProcessRangeRequest;
+import io.stageflow.cluster.proto.ProcessRangeResponse;
+import io.stageflow.cluster.proto.StoreResultsRequest;
+import io.stageflow.cluster.rpc.Packet;
+import io.stageflow.core.graph.Body;
+import io.stageflow.core.graph.BodyReader;
+import io.stageflow.core.graph.BodyReclaimedException;
+import io.stageflow.core.graph.DeferredStage;
+import io.stageflow.core.graph.KeyedOutput;
+import io.stageflow.core.graph.UnavailableException;
+import io.stageflow.core.scheduler.Priority;
+import io.stageflow.core.scheduler.PriorityTaskQueue;
+import io.stageflow.core.scheduler.TaskExecutor;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Processes the ranges that schedulers assign to this node: it reads the outputs and their bodies, runs the stage in
+ * short tasks and sends the results to the holders. Owned by the event loop.
+ */
+final class RangeProcessor {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RangeProcessor.class);
+    /** Accepted work waits behind a task on a shared worker, so a task ends after this time. */
+    private static final long TASK_NANOS = Duration.ofMillis(2).toNanos();
+
+    private static final Duration STORE_TIMEOUT = Duration.ofSeconds(5);
+    private static final long REPLICA_POLL_NANOS = Duration.ofMillis(20).toNanos();
+    private static final long REPLICA_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
+    /** A range ends early when its results reach this size; the scheduler assigns the remainder again. */
+    private static final int MAX_RESULT_BYTES = 512 * 1024;
+
+    private static final int MAX_WAITING_JOB_COUNT = 1024;
+
+    private final DeferredContext context;
+    private final NodeEnvironment environment;
+    private final DeferredStage stage;
+    private final BodyReader bodyReader;
+    private final TaskExecutor blockingExecutor;
+    private final int readBatchSize;
+    private final PriorityTaskQueue<Job> waitingJobs = new PriorityTaskQueue<>();
+    private int runningJobCount;
+    private long processedCount;
+    private long failedCount;
+
+    RangeProcessor(DeferredContext context, BodyReader bodyReader, long maxBodyBytes) {
+        this.context = context;
+        this.environment = context.environment();
+        this.stage = context.vertex().stage();
+        this.bodyReader = bodyReader;
+        String name = context.vertex().name();
+        this.blockingExecutor = environment.createBlockingExecutor(name, context.getCreditCount());
+        this.readBatchSize = Math.clamp(
+                maxBodyBytes / context.getCreditCount() / Body.CHUNK_SIZE_BYTES, 1, RangeScheduler.RANGE_LENGTH);
+        environment
+                .getMetrics()
+                .registerCounter(
+                        "deferred_processed_items",
+                        "Outputs that this node has processed.",
+                        () -> (double) processedCount,
+                        "stage",
+                        name);
+        environment
+                .getMetrics()
+                .registerCounter(
+                        "deferred_failed_items",
+                        "Outputs that took the fallback after an exception.",
+                        () -> (double) failedCount,
+                        "stage",
+                        name);
+    }
+
+    CompletableFuture<ProcessRangeResponse> processRange(ProcessRangeRequest request) {
+        if (waitingJobs.size() >= MAX_WAITING_JOB_COUNT) {
+            throw new UnavailableException("waitingJobCount=" + waitingJobs.size() + " is at its bound");
+        }
+        Job job = new Job(request);
+        awaitReplica(job);
+        return job.response;
+    }
+
+    /** Queues {@code job} once the local replica, which may lag behind the leader, has its outputs. */
+    private void awaitReplica(Job job) {
+        if (context.outputs().getLastSequence(job.partitionId) >= job.request.getEndSequence() - 1) {
+            waitingJobs.add(job.priority, job);
+            startJobs();
+        } else if (context.getNanoTime() - job.arrivalNanos < REPLICA_TIMEOUT_NANOS) {
+            environment.getEventLoop().schedule(REPLICA_POLL_NANOS, () -> awaitReplica(job));
+        } else {
+            job.response.completeExceptionally(
+                    new UnavailableException("the replica of partitionId=" + job.partitionId + " lags"));
+        }
+    }
+
+    private void startJobs() {
+        while (runningJobCount < context.getCreditCount() && waitingJobs.poll() instanceof Job job) {
+            runningJobCount++;
+            CompletableFuture<ProcessRangeResponse> result = job.start().whenComplete((_, _) -> {
+                runningJobCount--;
+                environment.getEventLoop().execute(this::startJobs);
+            });
+            Futures.handleResult(environment, result, job.response::complete, job.response::completeExceptionally);
+        }
+    }
+
+    /** An output with its body, which is null if it has been reclaimed. */
+    private record Item(KeyedOutput output, @Nullable Body body) {}
+
+    /** One range. The event loop and one task at a time use its fields in turn. */
+    private final class Job {
+        final ProcessRangeRequest request;
+        final int partitionId;
+        final Priority priority;
+        final long arrivalNanos = context.getNanoTime();
+        final CompletableFuture<ProcessRangeResponse> response = new CompletableFuture<>();
+        private final List<KeyedOutput> outputs = new ArrayList<>();
+        private final List<Long> retractedSequences = new ArrayList<>();
+        private final ArrayDeque<Item> readItems = new ArrayDeque<>();
+        private final List<byte[]> results = new ArrayList<>();
+        private final List<Throwable> failures = new ArrayList<>();
+        private long resultBytes;
+        private long workerNanos;
+
+        Job(ProcessRangeRequest request) {
+            this.request = request;
+            this.partitionId = request.getTarget().getPartitionId();
+            this.priority = switch (request.getUrgency()) {
+                case CAPPED -> Priority.ACCEPTED;
+                case REPAIR -> Priority.REPAIR;
+                case NORMAL, UNRECOGNIZED -> Priority.DEFERRED;
+            };
+        }
+
+        CompletableFuture<ProcessRangeResponse> start() {
+            List<KeyedOutput> range =
+                    context.outputs().readOutputs(partitionId, request.getStartSequence(), request.getEndSequence());
+            if (range.size() != request.getEndSequence() - request.getStartSequence()
+                    || context.getNanoTime() - arrivalNanos > RangeScheduler.PROCESS_TIMEOUT.toNanos()) {
+                return CompletableFuture.failedFuture(new UnavailableException(
+                        "the range at startSequence=" + request.getStartSequence() + " has expired or left this node"));
+            }
+            for (KeyedOutput output : range) {
+                long retractedSequence = stage.findRetractedSequence(output);
+                if (retractedSequence == 0) {
+                    outputs.add(output);
+                } else {
+                    retractedSequences.add(retractedSequence);
+                }
+            }
+            return runNextStep();
+        }
+
+        private CompletableFuture<ProcessRangeResponse> runNextStep() {
+            if (results.size() == outputs.size() || resultBytes >= MAX_RESULT_BYTES) {
+                return sendResults();
+            }
+            if (readItems.isEmpty()) {
+                List<CompletableFuture<Item>> reads = outputs.stream()
+                        .skip(results.size())
+                        .limit(readBatchSize)
+                        .map(this::readItem)
+                        .toList();
+                return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
+                        .thenCompose(_ -> {
+                            reads.forEach(read -> readItems.add(read.resultNow()));
+                            return runNextStep();
+                        });
+            }
+            boolean isBlocking = mayBlock(readItems.element());
+            return (isBlocking ? blockingExecutor : environment.getWorkers())
+                    .submit(priority, () -> processItems(isBlocking))
+                    .thenCompose(elapsedNanos -> {
+                        workerNanos += elapsedNanos;
+                        return runNextStep();
+                    });
+        }
+
+        private CompletableFuture<Item> readItem(KeyedOutput output) {
+            return bodyReader.openBody(output.body(), priority).handle((body, failure) -> {
+                if (failure != null && !(Futures.unwrapFailure(failure) instanceof BodyReclaimedException)) {
+                    throw new java.util.concurrent.CompletionException(Futures.unwrapFailure(failure));
+                }
+                return new Item(output, body);
+            });
+        }
+
+        private boolean mayBlock(Item item) {
+            Body body = item.body();
+            return stage.isBlocking() || (body != null && body.getBytesIfInMemory() == null);
+        }
+
+        /** Runs off the event loop, and returns its duration. */
+        private long processItems(boolean isBlocking) throws IOException {
+            long startNanos = context.getNanoTime();
+            do {
+                byte[] result = processItem(readItems.remove());
+                results.add(result);
+                resultBytes += result.length;
+            } while (!readItems.isEmpty()
+                    && mayBlock(readItems.element()) == isBlocking
+                    && resultBytes < MAX_RESULT_BYTES
+                    && context.getNanoTime() - startNanos < TASK_NANOS);
+            return context.getNanoTime() - startNanos;
+        }
+
+        private byte[] processItem(Item item) throws IOException {
+            Body body = item.body();
+            try {
+                return body == null ? stage.createFallback(item.output()) : stage.processOutput(item.output(), body);
+            } catch (RuntimeException | StackOverflowError failure) {
+                if (Futures.isOperatingError(failure) && !(failure instanceof BodyReclaimedException)) {
+                    throw failure;
+                }
+                failures.add(failure);
+                return stage.createFallback(item.output());
+            }
+        }
+
+        private CompletableFuture<ProcessRangeResponse> sendResults() {
+            processedCount += results.size();
+            for (Throwable failure : failures) {
+                if (Long.bitCount(++failedCount) == 1) {
+                    LOGGER.warn(
+                            "An output of stage={} took the fallback after {}: failedCount={}",
+                            context.vertex().name(),
+                            failure.getClass().getName(),
+                            failedCount);
+                }
+            }
+            StoreResultsRequest.Builder builder = StoreResultsRequest.newBuilder()
+                    .setTarget(request.getTarget())
+                    .setUrgency(request.getUrgency())
+                    .addAllRetractedSequences(retractedSequences);
+            for (int nodeId : context.listMemberIds(partitionId)) {
+                if (!retractedSequences.isEmpty()
+                        && !request.getHolderNodeIdsList().contains(nodeId)) {
+                    context.rpc().send(nodeId, DeferredMethods.STORE_RESULTS, Packet.of(builder.build()));
+                }
+            }
+            builder.setStartSequence(request.getStartSequence())
+                    .setEndSequence(
+                            results.size() < outputs.size()
+                                    ? outputs.get(results.size()).sequence()
+                                    : request.getEndSequence());
+            outputs.subList(0, results.size())
+                    .forEach(output -> builder.addSequences(output.sequence()).addKeys(output.key()));
+            Packet<StoreResultsRequest> packet = new Packet<>(builder.build(), results);
+            ProcessRangeResponse.Builder summary = ProcessRangeResponse.newBuilder()
+                    .setOutputCount((int) (builder.getEndSequence() - builder.getStartSequence()))
+                    .setCostNanos(workerNanos / environment.getWorkers().getThreadCount());
+            return CompletableFuture.allOf(request.getHolderNodeIdsList().stream()
+                            .map(nodeId -> sendToHolder(nodeId, packet, summary))
+                            .toArray(CompletableFuture<?>[]::new))
+                    .thenApply(_ -> summary.build());
+        }
+
+        private CompletableFuture<?> sendToHolder(
+                int nodeId, Packet<StoreResultsRequest> packet, ProcessRangeResponse.Builder summary) {
+            long startNanos = context.getNanoTime();
+            return context.rpc()
+                    .call(nodeId, DeferredMethods.STORE_RESULTS, packet, STORE_TIMEOUT)
+                    .handle((reply, _) -> {
+                        HolderOutcome.Builder outcome = HolderOutcome.newBuilder()
+                                .setNodeId(nodeId)
+                                .setLatencyNanos(context.getNanoTime() - startNanos);
+                        if (reply != null) {
+                            outcome.setStatus(reply.message().getStatus());
+                            summary.setCostNanos(
+                                    summary.getCostNanos() + reply.message().getCostNanos());
+                        }
+                        return summary.addOutcomes(outcome);
+                    });
+        }
+    }
+}

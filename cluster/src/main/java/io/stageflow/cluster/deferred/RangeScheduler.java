@@ -1,0 +1,324 @@
+package io.stageflow.cluster.deferred;
+
+import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.io.Mechanism;
+import io.stageflow.cluster.proto.HolderOutcome;
+import io.stageflow.cluster.proto.ProcessRangeRequest;
+import io.stageflow.cluster.proto.ProcessRangeRequest.Urgency;
+import io.stageflow.cluster.proto.ProcessRangeResponse;
+import io.stageflow.cluster.rpc.Packet;
+import io.stageflow.core.util.SequenceSet;
+import io.stageflow.core.util.SequenceSet.Range;
+import io.stageflow.core.util.SequenceSets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Assigns the unprocessed ranges of one partition to its members, while this node leads it. Owned by the event loop.
+ *
+ * <p>A range goes to the member with a credit and the earliest expected completion, and to one more member when it is
+ * late. Its results go to the two preferred holders, which keeps their coverage contiguous; the spare member stands in
+ * for a holder that is down or slow. Recent outputs come first. Old uncovered ones, those with one copy and gaps in a
+ * fragmented coverage are repaired one range at a time, and not under overload.
+ */
+final class RangeScheduler {
+    /** Storing the results of a range is one task on a shared worker. */
+    static final int RANGE_LENGTH = 64;
+
+    static final Duration PROCESS_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
+    private static final long POLL_INTERVAL_NANOS = Duration.ofSeconds(3).toNanos();
+    private static final long RETRY_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final long MIN_HEDGE_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
+    private static final long SLOW_HOLDER_NANOS = Duration.ofMillis(250).toNanos();
+    private static final int MAX_COVERAGE_RANGE_COUNT = 256;
+
+    /** A range in progress. */
+    private static final class Assignment {
+        final Range range;
+        final Urgency urgency;
+        final List<MemberView> processors = new ArrayList<>();
+        long lastStartNanos;
+        int outstandingCount;
+
+        Assignment(Range range, Urgency urgency) {
+            this.range = range;
+            this.urgency = urgency;
+        }
+    }
+
+    private final DeferredContext context;
+    private final int partitionId;
+    private final OutputHistory history;
+    private final DeferralController deferral;
+    /** The two preferred holders, then the spare. */
+    private final List<MemberView> members;
+
+    private final List<Assignment> assignments = new ArrayList<>();
+    private long lastSequence;
+    private boolean isStopped;
+
+    RangeScheduler(
+            DeferredContext context,
+            int partitionId,
+            List<Integer> memberIds,
+            OutputHistory history,
+            DeferralController deferral) {
+        this.context = context;
+        this.partitionId = partitionId;
+        this.history = history;
+        this.deferral = deferral;
+        this.members = memberIds.stream()
+                .map(nodeId -> new MemberView(nodeId, context.getNanoTime()))
+                .toList();
+    }
+
+    List<Integer> listMemberIds() {
+        return members.stream().map(member -> member.nodeId).toList();
+    }
+
+    void stop() {
+        isStopped = true;
+    }
+
+    /** Whether enough members have reported their coverage for ranges to be assigned. */
+    boolean isReady() {
+        return !isStopped
+                && members.stream().allMatch(member -> member.wasPolled)
+                && listLiveMembers().size() >= 2;
+    }
+
+    /** Returns the sequences that no live member covers. */
+    SequenceSet findUncovered() {
+        SequenceSet covered = new SequenceSet();
+        listLiveMembers().forEach(member -> covered.addAll(member.coverage));
+        return findComplement(covered);
+    }
+
+    /** Returns the uncovered sequences that were emitted within the {@link OutputHistory}. */
+    SequenceSet findRecentBacklog() {
+        SequenceSet backlog = findUncovered();
+        backlog.removeRange(1, history.getOldestSequence() + 1);
+        return backlog;
+    }
+
+    /** Returns the sequences that fewer than two live members cover. */
+    SequenceSet findUnderReplicated() {
+        SequenceSet coveredOnce = new SequenceSet();
+        SequenceSet coveredTwice = new SequenceSet();
+        for (MemberView member : listLiveMembers()) {
+            coveredTwice.addAll(SequenceSets.computeIntersection(coveredOnce, member.coverage));
+            coveredOnce.addAll(member.coverage);
+        }
+        return findComplement(coveredTwice);
+    }
+
+    /** Returns the age of the oldest of {@code sequences}, or 0 if there is none. */
+    long getAgeNanos(SequenceSet sequences) {
+        return sequences.isEmpty()
+                ? 0
+                : history.getAgeNanos(
+                        context.getNanoTime(), sequences.listRanges().getFirst().start());
+    }
+
+    long getLastSequence() {
+        return lastSequence;
+    }
+
+    void setLastSequence(long lastSequence) {
+        this.lastSequence = lastSequence;
+    }
+
+    void onTick() {
+        long nowNanos = context.getNanoTime();
+        for (MemberView member : members) {
+            member.onTick();
+            if (!member.isPolling && nowNanos - member.nextPollNanos >= 0) {
+                pollMember(member);
+            }
+        }
+        assignments.removeIf(assignment ->
+                assignment.outstandingCount == 0 && nowNanos - assignment.lastStartNanos > RETRY_DELAY_NANOS);
+        if (isReady()) {
+            reassignLateRanges(nowNanos);
+            assignRanges();
+        }
+    }
+
+    private SequenceSet findComplement(SequenceSet sequences) {
+        return SequenceSets.computeDifference(SequenceSets.createRange(1, lastSequence + 1), sequences);
+    }
+
+    private List<MemberView> listLiveMembers() {
+        return members.stream()
+                .filter(member -> member.isReachable && !context.membership().isSuspected(member.nodeId))
+                .toList();
+    }
+
+    private void pollMember(MemberView member) {
+        member.isPolling = true;
+        Futures.handleResult(
+                context.environment(),
+                context.rpc()
+                        .call(
+                                member.nodeId,
+                                DeferredMethods.GET_COVERAGE,
+                                Packet.of(context.createTarget(partitionId)),
+                                POLL_TIMEOUT)
+                        .whenComplete((reply, _) -> {
+                            member.isPolling = false;
+                            member.wasPolled = true;
+                            member.nextPollNanos =
+                                    context.getNanoTime() + (reply != null ? POLL_INTERVAL_NANOS : RETRY_DELAY_NANOS);
+                        }),
+                reply -> member.recordStatus(reply.message()),
+                _ -> member.isReachable = false);
+    }
+
+    private void reassignLateRanges(long nowNanos) {
+        double fastestNanos = listLiveMembers().stream()
+                .mapToDouble(member -> member.processLatencyNanos)
+                .min()
+                .orElse(0);
+        for (Assignment assignment : assignments) {
+            if (assignment.outstandingCount == 0
+                    || nowNanos - assignment.lastStartNanos > MIN_HEDGE_DELAY_NANOS + 4 * fastestNanos) {
+                startAttempt(assignment, selectHolders(assignment.range));
+            }
+        }
+    }
+
+    private void assignRanges() {
+        Urgency urgency = context.environment().isEnabled(Mechanism.DEFERRAL) ? deferral.getUrgency() : Urgency.CAPPED;
+        SequenceSet backlog = findRecentBacklog();
+        while (findNextRange(backlog) instanceof Range range) {
+            // A short range at the end of the sequence waits up to a second for more outputs.
+            if (range.start() > history.getNewestSequence() && range.start() + RANGE_LENGTH > lastSequence + 1) {
+                break;
+            }
+            if (!deferral.hasBudget() || !assignRange(range, urgency, selectHolders(range))) {
+                return;
+            }
+            deferral.consumeBudget(range.end() - range.start());
+        }
+        if (!deferral.isOverloaded()
+                && assignments.stream()
+                        .noneMatch(assignment ->
+                                assignment.urgency == Urgency.REPAIR && assignment.outstandingCount > 0)) {
+            assignRepair();
+        }
+    }
+
+    private void assignRepair() {
+        // A member that is down probably returns with its copies, or else it is replaced.
+        boolean areAllLive = listLiveMembers().size() == members.size();
+        Range range = findNextRange(removeNewest(findUncovered()));
+        if (range == null && areAllLive) {
+            range = findNextRange(removeNewest(findUnderReplicated()));
+        }
+        if (range != null) {
+            assignRange(range, Urgency.REPAIR, selectHolders(range));
+            return;
+        }
+        for (MemberView member : listLiveMembers()) {
+            if (member.status.getCoverageCount() > 2 * MAX_COVERAGE_RANGE_COUNT) {
+                findComplement(member.coverage).listRanges().stream()
+                        .min(Comparator.comparingLong(gap -> gap.end() - gap.start()))
+                        .map(gap -> findNextRange(SequenceSets.createRange(gap.start(), gap.end())))
+                        .ifPresent(gap -> assignRange(gap, Urgency.REPAIR, List.of(member)));
+            }
+        }
+    }
+
+    private SequenceSet removeNewest(SequenceSet sequences) {
+        sequences.removeRange(history.getNewestSequence() + 1, lastSequence + 1);
+        return sequences;
+    }
+
+    /** Removes the assigned ranges from {@code sequences}, and returns the first range that remains. */
+    private @Nullable Range findNextRange(SequenceSet sequences) {
+        assignments.forEach(assignment -> sequences.removeRange(assignment.range.start(), assignment.range.end()));
+        if (sequences.isEmpty()) {
+            return null;
+        }
+        Range first = sequences.listRanges().getFirst();
+        return new Range(first.start(), Math.min(first.end(), first.start() + RANGE_LENGTH));
+    }
+
+    /** Returns the members that must store {@code range} for it to have two copies. */
+    private List<MemberView> selectHolders(Range range) {
+        List<MemberView> candidates = new ArrayList<>(listLiveMembers());
+        int liveCount = candidates.size();
+        candidates.removeIf(member -> member.coverage.findNextAbsent(range.start()) >= range.end());
+        double slowNanos =
+                SLOW_HOLDER_NANOS + 3 * Math.min(members.get(0).storeLatencyNanos, members.get(1).storeLatencyNanos);
+        candidates.sort(Comparator.comparingDouble(member -> Math.max(member.storeLatencyNanos, slowNanos)));
+        int copyCount = liveCount - candidates.size();
+        return candidates.subList(0, Math.clamp(2L - copyCount, 0, candidates.size()));
+    }
+
+    private boolean assignRange(Range range, Urgency urgency, List<MemberView> holders) {
+        Assignment assignment = new Assignment(range, urgency);
+        return startAttempt(assignment, holders) && assignments.add(assignment);
+    }
+
+    private boolean startAttempt(Assignment assignment, List<MemberView> holders) {
+        // A holder that processes the range saves one transfer of the results.
+        MemberView processor = listLiveMembers().stream()
+                .filter(member -> member.hasCredit() && !assignment.processors.contains(member))
+                .min(Comparator.comparingDouble(member -> (member.outstandingCount + 1)
+                        * (member.processLatencyNanos + 1)
+                        * (holders.contains(member) ? 1 : 2)))
+                .orElse(null);
+        if (processor == null || holders.isEmpty()) {
+            return false;
+        }
+        ProcessRangeRequest.Builder request = ProcessRangeRequest.newBuilder()
+                .setTarget(context.createTarget(partitionId))
+                .setStartSequence(assignment.range.start())
+                .setEndSequence(assignment.range.end())
+                .setUrgency(assignment.urgency);
+        holders.forEach(holder -> request.addHolderNodeIds(holder.nodeId));
+        long startNanos = context.getNanoTime();
+        assignment.processors.add(processor);
+        assignment.lastStartNanos = startNanos;
+        assignment.outstandingCount++;
+        processor.outstandingCount++;
+        Futures.handleResult(
+                context.environment(),
+                context.rpc()
+                        .call(
+                                processor.nodeId,
+                                DeferredMethods.PROCESS_RANGE,
+                                Packet.of(request.build()),
+                                PROCESS_TIMEOUT)
+                        .whenComplete((_, _) -> {
+                            assignment.outstandingCount--;
+                            processor.outstandingCount--;
+                        }),
+                reply -> finishAttempt(assignment, processor, context.getNanoTime() - startNanos, reply.message()),
+                _ -> {
+                    processor.hasFailed = true;
+                    processor.recordProcessLatency(Math.max(context.getNanoTime() - startNanos, RETRY_DELAY_NANOS));
+                });
+        return true;
+    }
+
+    private void finishAttempt(
+            Assignment assignment, MemberView processor, long latencyNanos, ProcessRangeResponse response) {
+        long storeNanos = 0;
+        for (HolderOutcome outcome : response.getOutcomesList()) {
+            members.get(listMemberIds().indexOf(outcome.getNodeId())).recordOutcome(outcome);
+            storeNanos = Math.max(storeNanos, outcome.getLatencyNanos());
+        }
+        processor.recordProcessLatency(Math.max(0, latencyNanos - storeNanos));
+        deferral.recordCost(response.getOutputCount(), response.getCostNanos());
+        assignments.remove(assignment);
+        if (isReady()) {
+            assignRanges();
+        }
+    }
+}

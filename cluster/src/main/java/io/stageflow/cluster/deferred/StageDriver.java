@@ -1,0 +1,181 @@
+package io.stageflow.cluster.deferred;
+
+import io.stageflow.cluster.io.Mechanism;
+import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.membership.ClusterMap;
+import io.stageflow.cluster.raft.RaftGroups;
+import io.stageflow.core.graph.BodyReader;
+import io.stageflow.core.graph.DeferredClient;
+import io.stageflow.core.graph.DeferredStore;
+import io.stageflow.core.metrics.Metrics;
+import io.stageflow.core.util.SequenceSet;
+import io.stageflow.core.util.SequenceSets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.DoubleSupplier;
+import java.util.function.Function;
+
+/**
+ * One deferred stage on one node: its store, its processor and the schedulers of the partitions that the node leads.
+ * Owned by the event loop, except for the methods of {@link DeferredClient}.
+ */
+final class StageDriver implements DeferredClient {
+    private static final Duration TICK_INTERVAL = Duration.ofMillis(200);
+
+    final LocalStore store;
+    final RangeProcessor processor;
+    final DeferralController deferral = new DeferralController();
+    private final DeferredContext context;
+    private final NodeEnvironment environment;
+    private final RaftGroups groups;
+    private final DoubleSupplier sourceLoad;
+    private final Map<Integer, OutputHistory> histories = new TreeMap<>();
+    private final Map<Integer, RangeScheduler> schedulers = new TreeMap<>();
+    private List<List<Integer>> holderOrders = List.of();
+    private long holderOrderEpoch = -1;
+    private long backlogAgeNanos;
+
+    StageDriver(
+            DeferredContext context,
+            RaftGroups groups,
+            BodyReader bodyReader,
+            DoubleSupplier sourceLoad,
+            long memoryBytes) {
+        this.context = context;
+        this.environment = context.environment();
+        this.groups = groups;
+        this.sourceLoad = sourceLoad;
+        this.store = new LocalStore(context, memoryBytes / 4);
+        this.processor = new RangeProcessor(context, bodyReader, memoryBytes * 3 / 4);
+        String[] labels = {"stage", context.vertex().name()};
+        Metrics metrics = environment.getMetrics();
+        metrics.registerGauge(
+                "deferred_backlog_items",
+                "Outputs of the partitions that this node leads that no live member has processed.",
+                () -> countOutputs(RangeScheduler::findUncovered),
+                labels);
+        metrics.registerGauge(
+                "deferred_under_replicated_items",
+                "Outputs of those partitions with results on fewer than two live members.",
+                () -> countOutputs(RangeScheduler::findUnderReplicated),
+                labels);
+        metrics.registerGauge(
+                "deferred_backlog_age_seconds",
+                "Age of the oldest output of the backlog, up to 30 minutes.",
+                () -> backlogAgeNanos / 1e9,
+                labels);
+        metrics.registerGauge(
+                "deferred_backlog_pressure_ratio", "The backlog divided by its cap.", deferral::getPressure, labels);
+    }
+
+    void start() {
+        store.start();
+        environment.getEventLoop().scheduleRepeatedly(TICK_INTERVAL, this::onTick);
+    }
+
+    @Override
+    public CompletableFuture<List<DeferredStore.Answer>> runQuery(String key, byte[] query, long lastSequence) {
+        CompletableFuture<List<DeferredStore.Answer>> result = new CompletableFuture<>();
+        environment.getEventLoop().execute(() -> new MemberQuery(context, lastSequence, result).start(key, query));
+        return result;
+    }
+
+    @Override
+    public CompletableFuture<Void> rebuildLocalStore() {
+        CompletableFuture<LocalStore> onEventLoop = new CompletableFuture<>();
+        CompletableFuture<Void> result = onEventLoop.thenCompose(localStore -> localStore.removePartitions(_ -> true));
+        environment.getEventLoop().execute(() -> onEventLoop.complete(store));
+        return result;
+    }
+
+    /** Counts the selected outputs of the led partitions, and those that were emitted since the last tick. */
+    private double countOutputs(Function<RangeScheduler, SequenceSet> selector) {
+        long count = 0;
+        for (int partitionId : listLocalPartitions()) {
+            RangeScheduler scheduler = schedulers.get(partitionId);
+            if (groups.isLocalLeader(partitionId)) {
+                count += context.outputs().getLastSequence(partitionId);
+                if (scheduler != null) {
+                    count += SequenceSets.countSequences(selector.apply(scheduler)) - scheduler.getLastSequence();
+                }
+            }
+        }
+        return (double) count;
+    }
+
+    private List<Integer> listLocalPartitions() {
+        return groups.listLocalGroups().stream()
+                .filter(groupId -> groupId != ClusterMap.MAP_GROUP_ID && groups.getLocalState(groupId) != null)
+                .toList();
+    }
+
+    private void onTick() {
+        ClusterMap map = context.membership().getMap();
+        if (map.epoch() != holderOrderEpoch) {
+            holderOrderEpoch = map.epoch();
+            holderOrders = computeHolderOrders(map);
+        }
+        List<Integer> partitionIds = listLocalPartitions();
+        histories.keySet().retainAll(partitionIds);
+        for (Map.Entry<Integer, RangeScheduler> entry : new TreeMap<>(schedulers).entrySet()) {
+            if (!groups.isLocalLeader(entry.getKey())
+                    || !entry.getValue().listMemberIds().equals(holderOrders.get(entry.getKey()))) {
+                entry.getValue().stop();
+                schedulers.remove(entry.getKey());
+            }
+        }
+        long nowNanos = context.getNanoTime();
+        long recentCount = 0;
+        long recentAgeNanos = 0;
+        backlogAgeNanos = 0;
+        for (int partitionId : partitionIds) {
+            long lastSequence = context.outputs().getLastSequence(partitionId);
+            OutputHistory history = histories.computeIfAbsent(partitionId, _ -> new OutputHistory());
+            history.recordSequence(nowNanos, lastSequence);
+            if (lastSequence == 0 || !groups.isLocalLeader(partitionId)) {
+                continue;
+            }
+            RangeScheduler scheduler = schedulers.computeIfAbsent(
+                    partitionId,
+                    _ -> new RangeScheduler(context, partitionId, holderOrders.get(partitionId), history, deferral));
+            scheduler.setLastSequence(lastSequence);
+            if (scheduler.isReady()) {
+                SequenceSet recentBacklog = scheduler.findRecentBacklog();
+                recentCount += SequenceSets.countSequences(recentBacklog);
+                recentAgeNanos = Math.max(recentAgeNanos, scheduler.getAgeNanos(recentBacklog));
+                backlogAgeNanos = Math.max(backlogAgeNanos, scheduler.getAgeNanos(scheduler.findUncovered()));
+            }
+        }
+        double load = environment.isEnabled(Mechanism.DEFERRAL) ? sourceLoad.getAsDouble() : 0;
+        deferral.updateState(TICK_INTERVAL.toNanos(), load, recentCount, recentAgeNanos);
+        // The oldest backlog has the first claim on the budget.
+        schedulers.values().stream()
+                .map(scheduler -> Map.entry(-scheduler.getAgeNanos(scheduler.findRecentBacklog()), scheduler))
+                .sorted(Map.Entry.comparingByKey())
+                .forEach(entry -> entry.getValue().onTick());
+    }
+
+    /**
+     * Returns the members of each partition with its spare last, such that each node is the spare of about a third of
+     * its partitions.
+     */
+    private static List<List<Integer>> computeHolderOrders(ClusterMap map) {
+        Map<Integer, Integer> excessByNode = new HashMap<>();
+        List<List<Integer>> orders = new ArrayList<>();
+        for (int partitionId = 0; partitionId < map.getPartitionCount(); partitionId++) {
+            List<Integer> order =
+                    new ArrayList<>(map.getGroupCopyset(partitionId).nodeIds());
+            order.forEach(nodeId -> excessByNode.merge(nodeId, 1, Integer::sum));
+            order.sort(Comparator.comparingInt(nodeId -> excessByNode.getOrDefault(nodeId, 0)));
+            excessByNode.merge(order.getLast(), -order.size(), Integer::sum);
+            orders.add(order);
+        }
+        return orders;
+    }
+}

@@ -1,0 +1,29 @@
+package io.stageflow.core.util;
+
+/** Set algebra on {@link SequenceSet}. No method modifies its arguments. */
+public final class SequenceSets {
+    private SequenceSets() {}
+
+    /** Returns the sequences in {@code [start, end)}. */
+    public static SequenceSet createRange(long start, long end) {
+        SequenceSet set = new SequenceSet();
+        set.addRange(start, end);
+        return set;
+    }
+
+    public static SequenceSet computeDifference(SequenceSet left, SequenceSet right) {
+        SequenceSet difference = left.copy();
+        right.listRanges().forEach(range -> difference.removeRange(range.start(), range.end()));
+        return difference;
+    }
+
+    public static SequenceSet computeIntersection(SequenceSet left, SequenceSet right) {
+        return computeDifference(left, computeDifference(left, right));
+    }
+
+    public static long countSequences(SequenceSet set) {
+        return set.listRanges().stream()
+                .mapToLong(range -> range.end() - range.start())
+                .sum();
+    }
+}
