@@ -1,0 +1,48 @@
+package io.stageflow.mail.sender;
+
+import io.stageflow.core.graph.Source;
+import java.util.function.LongSupplier;
+
+/**
+ * Adds the load that the source cannot see yet to {@link Source#getLoad}. Its caller synchronizes access.
+ *
+ * <p>A greeted client asks for admission some round trips later, so a step in the arrival rate would overshoot. Only
+ * the excess of such clients over their moving average counts: a steady number of distant or idle clients adds no load,
+ * which keeps admission work-conserving. The event loop's delay counts too, because TLS handshakes queue there.
+ */
+public final class LoadEstimator {
+    private static final double AVERAGE_TIME_CONSTANT_NANOS = 500e6;
+    /** A message waits for the event loop about twice, so this delay is worth one admission window. */
+    private static final double FULL_LOAD_DELAY_NANOS = 100e6;
+
+    private final Source<?> source;
+    private final LongSupplier eventLoopDelayNanos;
+    private int greetedCount;
+    private double meanGreetedCount;
+    private long updateNanos;
+
+    public LoadEstimator(Source<?> source, LongSupplier eventLoopDelayNanos) {
+        this.source = source;
+        this.eventLoopDelayNanos = eventLoopDelayNanos;
+    }
+
+    double getSourceLoad() {
+        return source.getLoad();
+    }
+
+    /** Returns the load that a client would meet if it were greeted now. */
+    double estimateLoad(long nowNanos) {
+        addGreetedClients(0, nowNanos);
+        return source.getLoad()
+                + Math.max(0, greetedCount - meanGreetedCount) / source.getWindowSize()
+                + (double) eventLoopDelayNanos.getAsLong() / FULL_LOAD_DELAY_NANOS;
+    }
+
+    /** Changes the number of clients between the greeting and their first MAIL. */
+    void addGreetedClients(int count, long nowNanos) {
+        meanGreetedCount += (greetedCount - meanGreetedCount)
+                * Math.clamp((double) (nowNanos - updateNanos) / AVERAGE_TIME_CONSTANT_NANOS, 0, 1);
+        updateNanos = nowNanos;
+        greetedCount += count;
+    }
+}

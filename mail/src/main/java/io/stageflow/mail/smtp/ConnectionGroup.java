@@ -1,0 +1,95 @@
+package io.stageflow.mail.smtp;
+
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.netty.channel.FixedRecvByteBufAllocator;
+import io.netty.channel.RecvByteBufAllocator;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.stageflow.mail.sender.SenderAdmission;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+
+/** The connections of one event loop: turns admitted sockets into channels, and runs their timeouts and shutdown. */
+final class ConnectionGroup implements Acceptor.SocketHandler {
+    /** Most messages arrive in one read. Few reads per event keep a large message from delaying other connections. */
+    private static final RecvByteBufAllocator RECEIVE_BUFFERS =
+            new FixedRecvByteBufAllocator(32 * 1024).maxMessagesPerRead(4);
+
+    private final EventLoop eventLoop;
+    private final SessionContext context;
+    private final SenderAdmission admission;
+    private final Set<SmtpConnection> connections = new HashSet<>();
+    private final Future<?> timeoutCheck;
+    private final CompletableFuture<Void> drained = new CompletableFuture<>();
+
+    ConnectionGroup(EventLoop eventLoop, SessionContext context, SenderAdmission admission) {
+        this.eventLoop = eventLoop;
+        this.context = context;
+        this.admission = admission;
+        this.timeoutCheck = eventLoop.scheduleWithFixedDelay(
+                () -> List.copyOf(connections).forEach(SmtpConnection::checkTimeouts), 1, 1, TimeUnit.SECONDS);
+    }
+
+    @Override
+    public boolean handleSocket(int descriptor, long addressHigh, long addressLow) {
+        SenderAdmission.Decision decision = admission.admitConnection(addressHigh, addressLow);
+        if (!(decision instanceof SenderAdmission.Permit permit)) {
+            countRefusal(decision).refuseSocket(descriptor);
+            return false;
+        }
+        EpollSocketChannel channel = registerChannel(descriptor);
+        InetSocketAddress peer = channel.remoteAddress();
+        if (peer == null || !channel.isRegistered()) {
+            // The client reset the connection while it was in the listen backlog.
+            permit.releaseConnection();
+            channel.close();
+        } else {
+            openConnection(channel, peer.getAddress(), permit);
+        }
+        return true;
+    }
+
+    /** Returns a future that completes when the commits in progress are answered and every connection is closed. */
+    CompletableFuture<Void> closeConnections() {
+        timeoutCheck.cancel(false);
+        List.copyOf(connections).forEach(SmtpConnection::requestShutdown);
+        checkDrained();
+        return drained;
+    }
+
+    private SocketRefuser countRefusal(SenderAdmission.Decision decision) {
+        SocketRefuser refuser =
+                decision == SenderAdmission.Refusal.BLOCKED ? SocketRefuser.BLOCKED : SocketRefuser.BUSY;
+        context.metrics().countReply(refuser.getReply());
+        return refuser;
+    }
+
+    private EpollSocketChannel registerChannel(int descriptor) {
+        EpollSocketChannel channel = new EpollSocketChannel(descriptor);
+        channel.config().setAllowHalfClosure(true).setRecvByteBufAllocator(RECEIVE_BUFFERS);
+        eventLoop.register(channel);
+        return channel;
+    }
+
+    private void openConnection(Channel channel, InetAddress clientAddress, SenderAdmission.Permit permit) {
+        SmtpConnection connection = new SmtpConnection(context, channel, clientAddress, permit);
+        connections.add(connection);
+        channel.pipeline().addLast("smtp", connection);
+        channel.closeFuture().addListener(_ -> {
+            connections.remove(connection);
+            checkDrained();
+        });
+    }
+
+    private void checkDrained() {
+        if (connections.isEmpty() && timeoutCheck.isCancelled()) {
+            drained.complete(null);
+        }
+    }
+}

@@ -1,0 +1,135 @@
+package io.stageflow.mail.smtp;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.netty.buffer.ByteBuf;
+import io.stageflow.core.graph.Upload;
+import io.stageflow.mail.directory.UserDirectory;
+import io.stageflow.mail.proto.Envelope;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One admitted message, from MAIL to its commit or abort. Owned by the connection's event loop. */
+final class MailTransaction {
+    static final int MAX_RECIPIENT_COUNT = 1000;
+
+    /** The minimum of RFC 5321 4.5.3.1.8. Further recipients need a permit from the server's shared budget. */
+    private static final int GUARANTEED_RECIPIENT_COUNT = 100;
+    /** Keeps the keys of a request, after alias expansion, within the limit of {@link Upload#commit}. */
+    private static final int MAX_MAILBOX_LIST_SIZE_BYTES = 400 * 1024;
+
+    private static final int KEY_OVERHEAD_BYTES = 4;
+    private static final CompletableFuture<Void> READY = CompletableFuture.allOf();
+
+    private final SessionContext context;
+    private final TraceHeaders.Client client;
+    private final Command.Mail mail;
+    private final Upload<Envelope> upload;
+    private final Envelope.Builder envelope = Envelope.newBuilder();
+    private final Set<String> mailboxes = new LinkedHashSet<>();
+    private int mailboxListSizeBytes;
+    private int permitCount;
+    private int headerSizeBytes;
+    private long bodySizeBytes;
+    private @Nullable Reply refusal;
+
+    MailTransaction(SessionContext context, TraceHeaders.Client client, Command.Mail mail, Upload<Envelope> upload) {
+        this.context = context;
+        this.client = client;
+        this.mail = mail;
+        this.upload = upload;
+    }
+
+    long getDeclaredSizeBytes() {
+        return mail.declaredSizeBytes();
+    }
+
+    boolean hasRecipients() {
+        return !mailboxes.isEmpty();
+    }
+
+    boolean hasContent() {
+        return headerSizeBytes > 0;
+    }
+
+    /** Adds {@code address} with all of its {@code accounts}, or with none, and returns the reply to RCPT. */
+    Reply addRecipient(String address, List<UserDirectory.Account> accounts) {
+        int listSizeBytes = mailboxListSizeBytes;
+        for (UserDirectory.Account account : accounts) {
+            listSizeBytes += io.netty.buffer.ByteBufUtil.utf8Bytes(account.mailbox()) + KEY_OVERHEAD_BYTES;
+        }
+        int entryCount = Math.max(envelope.getRecipientsCount() + 1, mailboxes.size() + accounts.size());
+        int missingPermitCount = Math.max(0, entryCount - GUARANTEED_RECIPIENT_COUNT - permitCount);
+        if (envelope.getRecipientsCount() == MAX_RECIPIENT_COUNT
+                || listSizeBytes > MAX_MAILBOX_LIST_SIZE_BYTES
+                || (missingPermitCount > 0 && !context.recipientPermits().tryAcquire(missingPermitCount))) {
+            return Reply.TOO_MANY_RECIPIENTS;
+        }
+        permitCount += missingPermitCount;
+        mailboxListSizeBytes = listSizeBytes;
+        envelope.addRecipients(address);
+        accounts.forEach(account -> mailboxes.add(account.mailbox()));
+        return Reply.RECIPIENT_OK;
+    }
+
+    /**
+     * Returns the event loop's staging buffer; the caller appends content and calls {@link #writeContent}. The first
+     * buffer starts with the trace headers, so a message that arrives in one read reaches the upload in one write.
+     */
+    ByteBuf prepareContentBuffer() {
+        ByteBuf buffer = context.contentBuffer().clear();
+        if (!hasContent()) {
+            envelope.setReceivedEpochMillis(System.currentTimeMillis());
+            buffer.writeBytes(context.traceHeaders()
+                    .formatHeaders(client, mail.reversePath(), envelope.getReceivedEpochMillis()));
+            headerSizeBytes = buffer.readableBytes();
+        }
+        return buffer;
+    }
+
+    /** Returns the future of {@link Upload#writeBody}. The content of a refused message is discarded. */
+    CompletableFuture<Void> writeContent(ByteBuf content) {
+        bodySizeBytes += content.readableBytes();
+        if (bodySizeBytes - headerSizeBytes > context.settings().maxMessageSizeBytes()) {
+            refuseMessage(Reply.MESSAGE_TOO_LARGE);
+        }
+        return refusal == null ? upload.writeBody(content.nioBuffer()) : READY;
+    }
+
+    /** Discards the message; {@code reply} is due when the client has finished sending it. */
+    void refuseMessage(Reply reply) {
+        refusal = reply;
+        abort();
+    }
+
+    @Nullable
+    Reply getRefusal() {
+        return refusal;
+    }
+
+    CompletableFuture<String> commit() {
+        releasePermits();
+        return upload.commit(
+                List.copyOf(mailboxes),
+                envelope.setReversePath(mail.reversePath())
+                        .setClientAddress(
+                                UnsafeByteOperations.unsafeWrap(client.address().getAddress()))
+                        .setHeloName(client.heloName())
+                        .setBodySizeBytes(bodySizeBytes)
+                        .build());
+    }
+
+    void abort() {
+        releasePermits();
+        upload.abort();
+    }
+
+    private void releasePermits() {
+        if (permitCount > 0) {
+            context.recipientPermits().release(permitCount);
+            permitCount = 0;
+        }
+    }
+}

@@ -1,0 +1,60 @@
+package io.stageflow.mail.smtp;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.ssl.SslContext;
+import io.stageflow.core.graph.GraphRuntime;
+import io.stageflow.core.graph.Source;
+import io.stageflow.core.metrics.Metrics;
+import io.stageflow.mail.directory.UserDirectory;
+import io.stageflow.mail.proto.Envelope;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the sessions of one event loop share. {@code traceHeaders} and {@code contentBuffer} belong to that loop; the
+ * other components are thread-safe and belong to the server.
+ */
+record SessionContext(
+        SmtpSettings settings,
+        Source<Envelope> source,
+        RecipientResolver recipientResolver,
+        Supplier<@Nullable SslContext> tlsContext,
+        Semaphore recipientPermits,
+        SmtpMetrics metrics,
+        TraceHeaders traceHeaders,
+        ByteBuf contentBuffer) {
+    private static final int RECIPIENT_PERMITS_PER_CONNECTION = 10;
+
+    static SessionContext createContext(
+            SmtpSettings settings,
+            GraphRuntime<Envelope> runtime,
+            UserDirectory directory,
+            Supplier<@Nullable SslContext> tlsContext,
+            Metrics metrics) {
+        return new SessionContext(
+                settings,
+                runtime.getSource(),
+                new RecipientResolver(directory, runtime),
+                tlsContext,
+                new Semaphore(MailTransaction.MAX_RECIPIENT_COUNT
+                        + RECIPIENT_PERMITS_PER_CONNECTION * settings.maxConnectionCount()),
+                new SmtpMetrics(metrics),
+                new TraceHeaders(settings.hostname()),
+                Unpooled.buffer());
+    }
+
+    /** Returns a context of the same server for another event loop. */
+    SessionContext copyForEventLoop() {
+        return new SessionContext(
+                settings,
+                source,
+                recipientResolver,
+                tlsContext,
+                recipientPermits,
+                metrics,
+                new TraceHeaders(settings.hostname()),
+                Unpooled.buffer());
+    }
+}

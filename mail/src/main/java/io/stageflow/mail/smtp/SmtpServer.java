@@ -1,0 +1,137 @@
+package io.stageflow.mail.smtp;
+
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.unix.Socket;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.EventExecutor;
+import io.stageflow.core.graph.GraphRuntime;
+import io.stageflow.core.metrics.Metrics;
+import io.stageflow.mail.directory.UserDirectory;
+import io.stageflow.mail.proto.Envelope;
+import io.stageflow.mail.sender.LoadEstimator;
+import io.stageflow.mail.sender.SenderAdmission;
+import java.io.IOException;
+import java.net.BindException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Receives mail over SMTP and commits it to the source of the mail graph. Thread-safe; {@link #start} and
+ * {@link #close} block, and must not run on one of the server's event loops.
+ */
+public final class SmtpServer implements AutoCloseable {
+    private record Listener(IoEventLoop eventLoop, Acceptor acceptor, ConnectionGroup connections) {}
+
+    private static final int LISTEN_BACKLOG = 4096;
+    private static final int DRAIN_TIMEOUT_SECONDS = 10;
+
+    private final EventLoopGroup eventLoops;
+    private final SessionContext context;
+    private final SenderAdmission admission;
+    private volatile List<Listener> listeners = List.of();
+    private volatile InetSocketAddress localAddress;
+
+    /** {@code eventLoops} use epoll. STARTTLS is offered while {@code tlsContext} returns a context. */
+    public SmtpServer(
+            SmtpSettings settings,
+            EventLoopGroup eventLoops,
+            GraphRuntime<Envelope> runtime,
+            UserDirectory directory,
+            Supplier<@Nullable SslContext> tlsContext,
+            Metrics metrics) {
+        this.eventLoops = eventLoops;
+        this.context = SessionContext.createContext(settings, runtime, directory, tlsContext, metrics);
+        this.admission = new SenderAdmission(
+                new LoadEstimator(runtime.getSource(), this::getEventLoopDelayNanos),
+                settings.maxConnectionCount(),
+                System::nanoTime);
+        this.localAddress = settings.listenAddress();
+        metrics.registerGauge("smtp_open_connections", "Open SMTP connections", admission::getConnectionCount);
+        metrics.registerGauge("smtp_weight_percent", "Weight for a load balancer", this::getWeightPercent);
+        metrics.registerGauge(
+                "smtp_event_loop_delay_seconds",
+                "Time that ready SMTP work waits for its thread",
+                () -> (double) getEventLoopDelayNanos() / 1e9);
+    }
+
+    /** Opens one listening socket per event loop; the kernel spreads connections over them. */
+    public synchronized void start() throws IOException {
+        List<Listener> openedListeners = new ArrayList<>();
+        for (EventExecutor executor : eventLoops) {
+            IoEventLoop eventLoop = (IoEventLoop) executor;
+            Socket socket = openSocket(openedListeners.isEmpty());
+            ConnectionGroup connections = new ConnectionGroup(eventLoop, context.copyForEventLoop(), admission);
+            Acceptor acceptor = new Acceptor(eventLoop, socket, connections, context.metrics());
+            openedListeners.add(new Listener(eventLoop, acceptor, connections));
+            listeners = List.copyOf(openedListeners);
+            acceptor.startAccepting();
+        }
+    }
+
+    public InetSocketAddress getLocalAddress() {
+        return localAddress;
+    }
+
+    /** Returns 100 while refusals stay within their CPU budget, and down to 1 while connections wait in the backlog. */
+    public int getWeightPercent() {
+        double overBudgetShare = listeners.stream()
+                .mapToDouble(listener -> listener.acceptor().getOverBudgetShare())
+                .average()
+                .orElse(1);
+        return Math.clamp(Math.round(100 * (1 - overBudgetShare)), 1, 100);
+    }
+
+    /** Stops accepting, answers the commits in progress, and closes every connection with 421. */
+    @Override
+    public synchronized void close() {
+        CompletableFuture.allOf(
+                        listeners.stream().map(SmtpServer::closeListener).toArray(CompletableFuture<?>[]::new))
+                .completeOnTimeout(null, DRAIN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .join();
+        listeners = List.of();
+    }
+
+    private static CompletableFuture<Void> closeListener(Listener listener) {
+        return listener.eventLoop()
+                .submit(() -> {
+                    listener.acceptor().close();
+                    return listener.connections().closeConnections();
+                })
+                .syncUninterruptibly()
+                .getNow();
+    }
+
+    private Socket openSocket(boolean isFirst) throws IOException {
+        Socket socket = Socket.newSocketStream();
+        try {
+            socket.setReuseAddress(true);
+            // The first socket binds without SO_REUSEPORT, so that a port in use by another server is an error.
+            socket.setReusePort(!isFirst);
+            socket.bind(localAddress);
+            socket.setReusePort(true);
+            socket.listen(LISTEN_BACKLOG);
+        } catch (IOException failure) {
+            socket.close();
+            throw new BindException("cannot listen for SMTP on %s: %s"
+                    .formatted(io.netty.util.NetUtil.toSocketAddressString(localAddress), failure.getMessage()));
+        }
+        localAddress = socket.localAddress();
+        return socket;
+    }
+
+    /** Returns the mean over the event loops, without allocation. */
+    private long getEventLoopDelayNanos() {
+        List<Listener> activeListeners = listeners;
+        long meanNanos = 0;
+        for (int index = 0; index < activeListeners.size(); index++) {
+            meanNanos += activeListeners.get(index).acceptor().getEventLoopDelayNanos() / activeListeners.size();
+        }
+        return meanNanos;
+    }
+}

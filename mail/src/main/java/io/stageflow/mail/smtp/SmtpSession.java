@@ -1,0 +1,253 @@
+package io.stageflow.mail.smtp;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.ssl.SslContext;
+import io.stageflow.core.graph.Admission;
+import io.stageflow.core.graph.OverloadReason;
+import io.stageflow.core.graph.SourceSession;
+import io.stageflow.core.graph.Upload;
+import io.stageflow.mail.proto.Envelope;
+import io.stageflow.mail.sender.SenderAdmission;
+import java.net.InetAddress;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The SMTP state machine of one connection. Owned by the connection's event loop.
+ *
+ * <p>Input is command lines, except between DATA and its terminator ({@code dataDecoder} is set) and within a BDAT
+ * chunk ({@code chunk} is set). MAIL opens {@code transaction}; the end of the message, RSET, EHLO and a disconnect end
+ * it.
+ */
+final class SmtpSession {
+    static final int MAX_LINE_SIZE_BYTES = 2048;
+    static final int MAX_COMMANDS_PER_MESSAGE = 10 * MailTransaction.MAX_RECIPIENT_COUNT;
+
+    private final SessionContext context;
+    private final SmtpConnection connection;
+    private final InetAddress clientAddress;
+    private final SenderAdmission.Permit permit;
+    private final SourceSession<Envelope> sourceSession;
+    private Command.@Nullable Hello hello;
+    private @Nullable MailTransaction transaction;
+    private @Nullable DataDecoder dataDecoder;
+    /** The part of the current chunk that has not arrived. */
+    private Command.@Nullable Chunk chunk;
+    /** The temporary refusal of the last MAIL. Commands pipelined behind it get it too, instead of a permanent 503. */
+    private @Nullable Reply mailRefusal;
+
+    private boolean isTlsActive;
+    private boolean isSkippingLine;
+    private int commandCount;
+
+    SmtpSession(
+            SessionContext context,
+            SmtpConnection connection,
+            InetAddress clientAddress,
+            SenderAdmission.Permit permit) {
+        this.context = context;
+        this.connection = connection;
+        this.clientAddress = clientAddress;
+        this.permit = permit;
+        this.sourceSession = context.source().openSession();
+    }
+
+    /** Handles one command or one run of content. Returns false if that needs more input. */
+    boolean consumeInput(ByteBuf input) {
+        if (dataDecoder != null) {
+            return consumeData(input, dataDecoder, Objects.requireNonNull(transaction));
+        }
+        return chunk != null ? consumeChunk(input, chunk) : consumeLine(input);
+    }
+
+    void abortTransaction() {
+        mailRefusal = null;
+        if (transaction != null) {
+            transaction.abort();
+            transaction = null;
+        }
+    }
+
+    private boolean consumeLine(ByteBuf input) {
+        int length = input.bytesBefore((byte) '\n');
+        if (length < 0) {
+            if (input.readableBytes() >= MAX_LINE_SIZE_BYTES) {
+                isSkippingLine = true;
+                input.skipBytes(input.readableBytes());
+            }
+            return false;
+        }
+        Command command = isSkippingLine || length >= MAX_LINE_SIZE_BYTES
+                ? new Command.Answered(Reply.LINE_TOO_LONG)
+                : CommandParser.parseCommand(input.toString(input.readerIndex(), length, UTF_8));
+        input.skipBytes(length + 1);
+        isSkippingLine = false;
+        if (++commandCount > MAX_COMMANDS_PER_MESSAGE) {
+            connection.closeWithReply(Reply.TOO_MANY_COMMANDS);
+        } else {
+            executeCommand(command);
+        }
+        return true;
+    }
+
+    private void executeCommand(Command command) {
+        switch (command) {
+            case Command.Mail mail -> connection.sendReply(openTransaction(mail));
+            case Command.Recipient(String address) -> addRecipient(address);
+            case Command.Keyword keyword -> executeKeyword(keyword);
+            case Command.Hello greeting -> greetClient(greeting);
+            case Command.Chunk nextChunk -> chunk = nextChunk;
+            // Without a valid size, the chunk that follows cannot be told from commands.
+            case Command.Answered(Reply reply) when reply == Reply.BDAT_SYNTAX -> connection.closeWithReply(reply);
+            case Command.Answered(Reply reply) -> connection.sendReply(reply);
+        }
+    }
+
+    private void executeKeyword(Command.Keyword keyword) {
+        switch (keyword) {
+            case DATA -> connection.sendReply(startData());
+            case STARTTLS -> startTls();
+            case QUIT -> connection.closeWithReply(Reply.CLOSING);
+            case RSET -> {
+                abortTransaction();
+                connection.sendReply(Reply.OK);
+            }
+        }
+    }
+
+    private void greetClient(Command.Hello greeting) {
+        abortTransaction();
+        hello = greeting;
+        SmtpSettings settings = context.settings();
+        connection.sendText(
+                greeting.isExtended()
+                        ? "250-" + settings.hostname() + "\r\n250-PIPELINING\r\n250-SIZE "
+                                + settings.maxMessageSizeBytes()
+                                + (isTlsActive || context.tlsContext().get() == null ? "" : "\r\n250-STARTTLS")
+                                + "\r\n250-ENHANCEDSTATUSCODES\r\n250-8BITMIME\r\n250-SMTPUTF8\r\n250 CHUNKING\r\n"
+                        : "250 " + settings.hostname() + "\r\n");
+    }
+
+    private void startTls() {
+        SslContext tlsContext = context.tlsContext().get();
+        if (tlsContext == null) {
+            connection.sendReply(Reply.NOT_IMPLEMENTED);
+        } else if (isTlsActive || transaction != null) {
+            connection.sendReply(isTlsActive ? Reply.TLS_ACTIVE : Reply.TRANSACTION_OPEN);
+        } else {
+            isTlsActive = true;
+            hello = null;
+            connection.startTls(tlsContext);
+        }
+    }
+
+    private Reply openTransaction(Command.Mail mail) {
+        mailRefusal = null;
+        if (hello == null || transaction != null) {
+            return hello == null ? Reply.NEED_HELO : Reply.TRANSACTION_OPEN;
+        }
+        if (mail.declaredSizeBytes() > context.settings().maxMessageSizeBytes()) {
+            return Reply.MESSAGE_TOO_LARGE;
+        }
+        String protocol = mail.isUtf8() ? "UTF8SMTP" : hello.isExtended() || isTlsActive ? "ESMTP" : "SMTP";
+        var client = new TraceHeaders.Client(clientAddress, hello.name(), isTlsActive ? protocol + "S" : protocol);
+        switch (permit.admitMessage(sourceSession, mail.declaredSizeBytes())) {
+            case Admission.Admitted(Upload<Envelope> upload) ->
+                transaction = new MailTransaction(context, client, mail, upload);
+            case Admission.Refused(OverloadReason reason) -> mailRefusal = Reply.fromOverloadReason(reason);
+        }
+        return Objects.requireNonNullElse(mailRefusal, Reply.SENDER_OK);
+    }
+
+    private void addRecipient(String address) {
+        MailTransaction message = transaction;
+        if (message == null || message.hasContent()) {
+            connection.sendReply(getSequenceError());
+            return;
+        }
+        connection.awaitResult(
+                context.recipientResolver().resolveRecipient(address),
+                resolution -> {
+                    Reply refusal = resolution.refusal();
+                    connection.sendReply(
+                            refusal != null ? refusal : message.addRecipient(address, resolution.accounts()));
+                },
+                () -> connection.sendReply(Reply.MAILBOX_UNAVAILABLE));
+    }
+
+    /** Returns the reply to a RCPT, DATA or BDAT that the state of the transaction does not allow. */
+    private Reply getSequenceError() {
+        if (transaction == null) {
+            return Objects.requireNonNullElse(mailRefusal, Reply.NEED_MAIL);
+        }
+        return transaction.hasRecipients() ? Reply.CHUNKS_STARTED : Reply.NO_VALID_RECIPIENTS;
+    }
+
+    private Reply startData() {
+        if (transaction == null || !transaction.hasRecipients() || transaction.hasContent()) {
+            return getSequenceError();
+        }
+        dataDecoder = new DataDecoder();
+        return Reply.START_DATA;
+    }
+
+    private boolean consumeData(ByteBuf input, DataDecoder decoder, MailTransaction message) {
+        if (!input.isReadable()) {
+            return false;
+        }
+        ByteBuf content = message.prepareContentBuffer();
+        boolean isComplete = decoder.decodeData(input, content);
+        dataDecoder = isComplete ? null : decoder;
+        writeContent(message, content, isComplete ? () -> endMessage(message) : () -> {});
+        return isComplete;
+    }
+
+    private boolean consumeChunk(ByteBuf input, Command.Chunk remainder) {
+        int length = (int) Math.min(remainder.sizeBytes(), input.readableBytes());
+        boolean isComplete = length == remainder.sizeBytes();
+        chunk = isComplete ? null : new Command.Chunk(remainder.sizeBytes() - length, remainder.isLast());
+        MailTransaction message = transaction;
+        if (message == null || !message.hasRecipients()) {
+            input.skipBytes(length);
+            if (isComplete) {
+                connection.sendReply(getSequenceError());
+            }
+        } else if (length > 0 || isComplete) {
+            commandCount = length > 0 ? 0 : commandCount;
+            writeContent(
+                    message,
+                    message.prepareContentBuffer().writeBytes(input, length),
+                    isComplete ? () -> endChunk(message, remainder.isLast()) : () -> {});
+        }
+        return isComplete;
+    }
+
+    private void writeContent(MailTransaction message, ByteBuf content, Runnable continuation) {
+        connection.recordContent(content.readableBytes());
+        connection.awaitCapacity(message.writeContent(content), continuation, () -> {
+            message.refuseMessage(Reply.OVERLOADED);
+            continuation.run();
+        });
+    }
+
+    private void endChunk(MailTransaction message, boolean isLast) {
+        if (isLast || message.getRefusal() != null) {
+            endMessage(message);
+        } else {
+            connection.sendReply(Reply.OK);
+        }
+    }
+
+    private void endMessage(MailTransaction message) {
+        Reply refusal = message.getRefusal();
+        if (refusal != null) {
+            connection.sendReply(refusal);
+        } else {
+            commandCount = 0;
+            connection.awaitCommit(message.commit());
+        }
+        transaction = null;
+    }
+}

@@ -1,0 +1,35 @@
+package io.stageflow.mail.smtp;
+
+import java.net.InetSocketAddress;
+
+/** The settings of an {@link SmtpServer}. {@code hostname} appears in the greeting and in Received headers. */
+public record SmtpSettings(
+        InetSocketAddress listenAddress, String hostname, long maxMessageSizeBytes, int maxConnectionCount) {
+    public static final long DEFAULT_MAX_MESSAGE_SIZE_BYTES = 50L << 20;
+    public static final int DEFAULT_MAX_CONNECTION_COUNT = 10_000;
+
+    public SmtpSettings {
+        if (!hostname.matches("[A-Za-z0-9._:\\[\\]-]{1,255}")) {
+            throw new IllegalArgumentException("hostname=%s is not a domain name".formatted(hostname));
+        }
+        if (listenAddress.isUnresolved()) {
+            throw new IllegalArgumentException("listenAddress=%s is not resolved".formatted(listenAddress));
+        }
+        if (maxMessageSizeBytes <= 0 || maxConnectionCount <= 0) {
+            throw new IllegalArgumentException("maxMessageSizeBytes=%d and maxConnectionCount=%d must be positive"
+                    .formatted(maxMessageSizeBytes, maxConnectionCount));
+        }
+    }
+
+    public static SmtpSettings createDefault(InetSocketAddress listenAddress, String hostname) {
+        return new SmtpSettings(listenAddress, hostname, DEFAULT_MAX_MESSAGE_SIZE_BYTES, DEFAULT_MAX_CONNECTION_COUNT);
+    }
+
+    public SmtpSettings withMaxMessageSizeBytes(long sizeBytes) {
+        return new SmtpSettings(listenAddress, hostname, sizeBytes, maxConnectionCount);
+    }
+
+    public SmtpSettings withMaxConnectionCount(int count) {
+        return new SmtpSettings(listenAddress, hostname, maxMessageSizeBytes, count);
+    }
+}
