@@ -152,6 +152,7 @@ public final class MicroRaftGroups implements RaftGroups {
         IntStream.range(ClusterMap.MAP_GROUP_ID, map.getPartitionCount())
                 .filter(groupId -> map.getGroupCopyset(groupId).nodeIds().contains(context.nodeId))
                 .forEach(this::openReplica);
+        context.setReplicaCount(replicas.size());
     }
 
     private Replica openReplica(int groupId) {
