@@ -1,0 +1,155 @@
+package io.stageflow.simulation;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+
+/**
+ * The sectors of a simulated file, in the page cache and on the device. A sector that is not dirty is immutable, so
+ * copies share it.
+ */
+final class FileContent {
+    private static final int SECTOR_SIZE_BYTES = 512;
+    private static final byte[] ZERO_SECTOR = new byte[SECTOR_SIZE_BYTES];
+
+    private final List<byte[]> cachedSectors = new ArrayList<>();
+    private final List<byte[]> durableSectors = new ArrayList<>();
+    private final BitSet dirtySectors = new BitSet();
+    private long sizeBytes;
+    private long durableSizeBytes;
+
+    long getSizeBytes() {
+        return sizeBytes;
+    }
+
+    void write(long offset, ByteBuffer source) {
+        if (source.hasRemaining() && offset + source.remaining() > sizeBytes) {
+            resize(offset + source.remaining());
+        }
+        for (long position = offset; source.hasRemaining(); ) {
+            int sectorOffset = (int) (position % SECTOR_SIZE_BYTES);
+            int length = Math.min(source.remaining(), SECTOR_SIZE_BYTES - sectorOffset);
+            source.get(getDirtySector(getSectorIndex(position)), sectorOffset, length);
+            position += length;
+        }
+    }
+
+    int read(long offset, ByteBuffer target) {
+        long position = offset;
+        while (target.hasRemaining() && position < sizeBytes) {
+            int sectorOffset = (int) (position % SECTOR_SIZE_BYTES);
+            int length = (int)
+                    Math.min(Math.min(target.remaining(), SECTOR_SIZE_BYTES - sectorOffset), sizeBytes - position);
+            target.put(cachedSectors.get(getSectorIndex(position)), sectorOffset, length);
+            position += length;
+        }
+        return (int) (position - offset);
+    }
+
+    void truncate(long newSizeBytes) {
+        if (newSizeBytes < sizeBytes) {
+            resize(newSizeBytes);
+        }
+    }
+
+    void sync() {
+        writeBack(sizeBytes, () -> true);
+    }
+
+    /**
+     * Models a failed fsync on Linux: some dirty sectors never reach the device, but all become clean, so a later sync
+     * succeeds without them.
+     */
+    void failSync(SplittableRandom random) {
+        writeBack(sizeBytes, random::nextBoolean);
+    }
+
+    /** Keeps none, a random subset or all of the dirty sectors, and any size between the durable and the cached one. */
+    void discardUnsyncedWrites(SplittableRandom random) {
+        double survivalProbability = random.nextInt(3) / 2.0;
+        long survivingSizeBytes = switch (random.nextInt(3)) {
+            case 0 -> durableSizeBytes;
+            case 1 -> sizeBytes;
+            default -> random.nextLong(Math.min(durableSizeBytes, sizeBytes), sizeBytes + 1);
+        };
+        writeBack(survivingSizeBytes, () -> random.nextDouble() < survivalProbability);
+        dropCache();
+    }
+
+    void flipBit(long offset, int bitIndex) {
+        int sectorIndex = getSectorIndex(offset);
+        for (List<byte[]> sectors : List.of(cachedSectors, durableSectors)) {
+            if (sectorIndex < sectors.size()) {
+                byte[] sector = sectors.get(sectorIndex).clone();
+                sector[(int) (offset % SECTOR_SIZE_BYTES)] ^= (byte) (1 << bitIndex);
+                sectors.set(sectorIndex, sector);
+            }
+        }
+    }
+
+    FileContent copyDurableContent() {
+        FileContent copy = new FileContent();
+        copy.durableSectors.addAll(durableSectors);
+        copy.durableSizeBytes = durableSizeBytes;
+        copy.dropCache();
+        return copy;
+    }
+
+    private void dropCache() {
+        cachedSectors.clear();
+        cachedSectors.addAll(durableSectors);
+        sizeBytes = durableSizeBytes;
+    }
+
+    /** Growing a file exposes only zeros, whatever the sectors held before a truncation. */
+    private void resize(long newSizeBytes) {
+        int tailOffset = (int) (sizeBytes % SECTOR_SIZE_BYTES);
+        if (newSizeBytes > sizeBytes && tailOffset > 0) {
+            Arrays.fill(getDirtySector(getSectorIndex(sizeBytes)), tailOffset, SECTOR_SIZE_BYTES, (byte) 0);
+        }
+        int oldSectorCount = cachedSectors.size();
+        resizeSectors(cachedSectors, newSizeBytes);
+        for (int index = oldSectorCount; index < Math.min(cachedSectors.size(), durableSectors.size()); index++) {
+            getDirtySector(index);
+        }
+        dirtySectors.clear(cachedSectors.size(), Integer.MAX_VALUE);
+        sizeBytes = newSizeBytes;
+    }
+
+    private void writeBack(long newDurableSizeBytes, BooleanSupplier isSectorWritten) {
+        durableSizeBytes = newDurableSizeBytes;
+        resizeSectors(durableSectors, durableSizeBytes);
+        for (int index = dirtySectors.nextSetBit(0);
+                index >= 0 && index < durableSectors.size();
+                index = dirtySectors.nextSetBit(index + 1)) {
+            if (isSectorWritten.getAsBoolean()) {
+                durableSectors.set(index, cachedSectors.get(index));
+            }
+        }
+        dirtySectors.clear();
+    }
+
+    private byte[] getDirtySector(int index) {
+        if (!dirtySectors.get(index)) {
+            dirtySectors.set(index);
+            cachedSectors.set(index, cachedSectors.get(index).clone());
+        }
+        return cachedSectors.get(index);
+    }
+
+    private static void resizeSectors(List<byte[]> sectors, long sizeBytes) {
+        int sectorCount = getSectorIndex(sizeBytes + SECTOR_SIZE_BYTES - 1);
+        while (sectors.size() < sectorCount) {
+            sectors.add(ZERO_SECTOR);
+        }
+        sectors.subList(sectorCount, sectors.size()).clear();
+    }
+
+    private static int getSectorIndex(long offset) {
+        return Math.toIntExact(offset / SECTOR_SIZE_BYTES);
+    }
+}

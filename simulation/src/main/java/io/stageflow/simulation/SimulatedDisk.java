@@ -1,0 +1,303 @@
+package io.stageflow.simulation;
+
+import io.stageflow.cluster.io.Disk;
+import io.stageflow.cluster.io.DiskFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An in-memory {@link Disk} with a page cache. Operations consume virtual time, and only what was synced is sure to
+ * survive a power loss.
+ */
+public final class SimulatedDisk implements Disk {
+    private static final long MAX_QUEUE_DELAY_NANOS = 200_000;
+    private static final long SYNC_NANOS = 300_000;
+    private static final long ACCESS_NANOS = 10_000;
+    private static final long NANOS_PER_BYTE = 1;
+
+    /** An unsynced change of one directory, which takes effect atomically. */
+    private record DirectoryChange(String directory, Consumer<Map<String, FileContent>> action) {}
+
+    private final Simulation simulation;
+    private final SplittableRandom random;
+    private final NavigableMap<String, FileContent> files = new TreeMap<>();
+    private final NavigableMap<String, FileContent> durableFiles = new TreeMap<>();
+    private final List<DirectoryChange> directoryChanges = new ArrayList<>();
+    private long capacityBytes = 1L << 40;
+    private double slowdown = 1;
+    private double syncFailureProbability;
+    private long syncCount;
+    private boolean isWritable = true;
+    private int operationsUntilInterruption;
+    private @Nullable Runnable interruption;
+
+    public SimulatedDisk(Simulation simulation) {
+        this.simulation = simulation;
+        this.random = simulation.getRandom().split();
+    }
+
+    @Override
+    public DiskFile openFile(String path) {
+        FileContent existingContent = files.get(path);
+        if (existingContent != null) {
+            return new OpenFile(existingContent);
+        }
+        FileContent content = new FileContent();
+        changeDirectory(path, target -> target.put(path, content));
+        return new OpenFile(content);
+    }
+
+    @Override
+    public List<String> listFiles(String directory) {
+        String prefix = toPrefix(directory);
+        return files.keySet().stream()
+                .filter(path -> getDirectoryPrefix(path).equals(prefix))
+                .map(path -> path.substring(prefix.length()))
+                .toList();
+    }
+
+    @Override
+    public void renameFile(String sourcePath, String targetPath) throws IOException {
+        FileContent content = files.get(sourcePath);
+        if (content == null) {
+            throw new NoSuchFileException(sourcePath);
+        }
+        changeDirectory(targetPath, target -> {
+            target.remove(sourcePath);
+            target.put(targetPath, content);
+        });
+    }
+
+    @Override
+    public void deleteFile(String path) {
+        changeDirectory(path, target -> target.remove(path));
+    }
+
+    @Override
+    public void syncDirectory(String directory) {
+        beginMutation(SYNC_NANOS);
+        Predicate<DirectoryChange> isCovered = change -> change.directory().equals(toPrefix(directory));
+        directoryChanges.stream()
+                .filter(isCovered)
+                .forEach(change -> change.action().accept(durableFiles));
+        directoryChanges.removeIf(isCovered);
+    }
+
+    @Override
+    public long getFreeBytes() {
+        return Math.max(0, capacityBytes - getUsedBytes());
+    }
+
+    public long getUsedBytes() {
+        long usedBytes = 0;
+        for (FileContent content : files.values()) {
+            usedBytes += content.getSizeBytes();
+        }
+        return usedBytes;
+    }
+
+    public long getSyncCount() {
+        return syncCount;
+    }
+
+    /** Returns the paths of all files, sorted. */
+    public List<String> listPaths() {
+        return List.copyOf(files.keySet());
+    }
+
+    /** Returns the synced bytes of each file under {@code pathPrefix} whose directory entry is synced. */
+    public List<byte[]> readDurableFiles(String pathPrefix) {
+        return durableFiles.subMap(pathPrefix, pathPrefix + Character.MAX_VALUE).values().stream()
+                .map(content -> {
+                    FileContent durableContent = content.copyDurableContent();
+                    ByteBuffer buffer = ByteBuffer.allocate(Math.toIntExact(durableContent.getSizeBytes()));
+                    durableContent.read(0, buffer);
+                    return buffer.array();
+                })
+                .toList();
+    }
+
+    /** A write that would grow the files beyond {@code capacityBytes} stores the part that fits and fails. */
+    public void setCapacityBytes(long capacityBytes) {
+        this.capacityBytes = capacityBytes;
+    }
+
+    /** Multiplies the duration of all operations by {@code factor}. */
+    public void setSlowdown(double factor) {
+        slowdown = factor;
+    }
+
+    public void setSyncFailureProbability(double probability) {
+        syncFailureProbability = probability;
+    }
+
+    public void flipBit(String path, long offset) {
+        Objects.requireNonNull(files.get(path), path).flipBit(offset, random.nextInt(Byte.SIZE));
+    }
+
+    /** Flips one bit of a random non-empty file under {@code pathPrefix}, and returns false if there is none. */
+    public boolean flipRandomBit(String pathPrefix) {
+        List<FileContent> candidates = files.subMap(pathPrefix, pathPrefix + Character.MAX_VALUE).values().stream()
+                .filter(content -> content.getSizeBytes() > 0)
+                .toList();
+        if (!candidates.isEmpty()) {
+            FileContent content = candidates.get(random.nextInt(candidates.size()));
+            content.flipBit(random.nextLong(content.getSizeBytes()), random.nextInt(Byte.SIZE));
+        }
+        return !candidates.isEmpty();
+    }
+
+    /** Applies a power loss: a prefix of the unsynced directory changes and a part of the unsynced writes survive. */
+    public void discardUnsyncedWrites() {
+        directoryChanges
+                .subList(0, random.nextInt(directoryChanges.size() + 1))
+                .forEach(change -> change.action().accept(durableFiles));
+        durableFiles.values().forEach(content -> content.discardUnsyncedWrites(random));
+        replaceFiles(new TreeMap<>(durableFiles));
+    }
+
+    Map<String, FileContent> copyDurableFiles() {
+        Map<String, FileContent> copies = new TreeMap<>(durableFiles);
+        copies.replaceAll((_, content) -> content.copyDurableContent());
+        return copies;
+    }
+
+    void replaceFiles(Map<String, FileContent> newFiles) {
+        directoryChanges.clear();
+        durableFiles.clear();
+        newFiles.forEach((path, content) -> durableFiles.put(path, content.copyDurableContent()));
+        files.clear();
+        files.putAll(durableFiles);
+    }
+
+    long drawQueueDelayNanos() {
+        return (long) (random.nextLong(MAX_QUEUE_DELAY_NANOS) * slowdown);
+    }
+
+    void setWritable(boolean isWritable) {
+        this.isWritable = isWritable;
+    }
+
+    void interruptAfterOperations(int operationCount, Runnable action) {
+        operationsUntilInterruption = operationCount;
+        interruption = action;
+    }
+
+    void cancelInterruption() {
+        interruption = null;
+    }
+
+    void checkWritable() {
+        if (!isWritable) {
+            throw new ProcessTerminatedError();
+        }
+    }
+
+    /** Takes the time of a sync, and returns whether it succeeds. */
+    boolean attemptSync() {
+        beginMutation(SYNC_NANOS);
+        syncCount++;
+        return random.nextDouble() >= syncFailureProbability;
+    }
+
+    private void beginMutation(long durationNanos) {
+        if (interruption != null && operationsUntilInterruption-- == 0) {
+            interruption.run();
+        }
+        checkWritable();
+        consumeTime(durationNanos);
+    }
+
+    private void consumeTime(long durationNanos) {
+        simulation.consumeTime((long) (durationNanos * slowdown));
+    }
+
+    private void changeDirectory(String path, Consumer<Map<String, FileContent>> action) {
+        beginMutation(ACCESS_NANOS);
+        action.accept(files);
+        directoryChanges.add(new DirectoryChange(getDirectoryPrefix(path), action));
+    }
+
+    private static String getDirectoryPrefix(String path) {
+        return path.substring(0, path.lastIndexOf('/') + 1);
+    }
+
+    private static String toPrefix(String directory) {
+        return directory.isEmpty() || directory.equals(".") ? "" : directory + "/";
+    }
+
+    private final class OpenFile implements DiskFile {
+        private final FileContent content;
+        private boolean isClosed;
+
+        OpenFile(FileContent content) {
+            this.content = content;
+        }
+
+        @Override
+        public void write(long offset, ByteBuffer source) throws IOException {
+            checkOpen();
+            beginMutation(ACCESS_NANOS + source.remaining() * NANOS_PER_BYTE);
+            int writableBytes = Math.clamp(content.getSizeBytes() - offset + getFreeBytes(), 0, source.remaining());
+            if (writableBytes < source.remaining()) {
+                content.write(offset, source.slice(source.position(), writableBytes));
+                throw new IOException("No space left on device");
+            }
+            content.write(offset, source);
+        }
+
+        @Override
+        public int read(long offset, ByteBuffer target) throws IOException {
+            checkOpen();
+            int readBytes = content.read(offset, target);
+            consumeTime(ACCESS_NANOS + readBytes * NANOS_PER_BYTE);
+            return readBytes;
+        }
+
+        @Override
+        public long getSizeBytes() throws IOException {
+            checkOpen();
+            return content.getSizeBytes();
+        }
+
+        @Override
+        public void truncate(long sizeBytes) throws IOException {
+            checkOpen();
+            beginMutation(ACCESS_NANOS);
+            content.truncate(sizeBytes);
+        }
+
+        @Override
+        public void sync() throws IOException {
+            checkOpen();
+            if (!attemptSync()) {
+                content.failSync(random);
+                throw new IOException("Input/output error");
+            }
+            content.sync();
+        }
+
+        @Override
+        public void close() {
+            isClosed = true;
+        }
+
+        private void checkOpen() throws ClosedChannelException {
+            if (isClosed) {
+                throw new ClosedChannelException();
+            }
+        }
+    }
+}

@@ -1,0 +1,143 @@
+package io.stageflow.simulation;
+
+import io.stageflow.cluster.io.KeyValueStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An in-memory {@link KeyValueStore}. The end of a process loses a random suffix of the batches after the last flush.
+ */
+public final class SimulatedKeyValueStore implements KeyValueStore {
+    private record MapReader(NavigableMap<byte[], byte[]> entries) implements Snapshot {
+        @Override
+        public byte @Nullable [] get(byte[] entryKey) {
+            return entries.get(entryKey);
+        }
+
+        @Override
+        public void scan(byte[] startKey, byte[] endKey, EntryVisitor visitor) {
+            visitEntries(selectRange(startKey, endKey), visitor);
+        }
+
+        @Override
+        public void scanBackward(byte[] startKey, byte[] endKey, EntryVisitor visitor) {
+            visitEntries(selectRange(startKey, endKey).descendingMap(), visitor);
+        }
+
+        @Override
+        public void close() {}
+
+        NavigableMap<byte[], byte[]> selectRange(byte[] startKey, byte[] endKey) {
+            return Arrays.compareUnsigned(startKey, endKey) < 0
+                    ? entries.subMap(startKey, true, endKey, false)
+                    : Collections.emptyNavigableMap();
+        }
+
+        private static void visitEntries(NavigableMap<byte[], byte[]> range, EntryVisitor visitor) {
+            for (Map.Entry<byte[], byte[]> entry : range.entrySet()) {
+                if (!visitor.visitEntry(entry.getKey(), entry.getValue())) {
+                    return;
+                }
+            }
+        }
+    }
+
+    private final SimulatedDisk disk;
+    private final NavigableMap<byte[], byte[]> entries = new TreeMap<>(Arrays::compareUnsigned);
+    private final MapReader reader = new MapReader(entries);
+
+    /** The previous values of the entries that each unflushed batch changed. */
+    private final List<List<Mutation>> undoLog = new ArrayList<>();
+
+    /** A flush takes the time of a sync of {@code disk}, and fails when that fails or {@code disk} is full. */
+    public SimulatedKeyValueStore(SimulatedDisk disk) {
+        this.disk = disk;
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] entryKey) {
+        return reader.get(entryKey);
+    }
+
+    @Override
+    public void scan(byte[] startKey, byte[] endKey, EntryVisitor visitor) {
+        reader.scan(startKey, endKey, visitor);
+    }
+
+    @Override
+    public void scanBackward(byte[] startKey, byte[] endKey, EntryVisitor visitor) {
+        reader.scanBackward(startKey, endKey, visitor);
+    }
+
+    @Override
+    public void write(List<Mutation> batch) {
+        disk.checkWritable();
+        List<Mutation> undoBatch = new ArrayList<>(batch.size());
+        batch.forEach(mutation -> undoBatch.add(applyMutation(entries, mutation)));
+        undoLog.add(undoBatch);
+    }
+
+    @Override
+    public void deleteRange(byte[] startKey, byte[] endKey) {
+        write(reader.selectRange(startKey, endKey).keySet().stream()
+                .map(key -> new Mutation(key, null))
+                .toList());
+    }
+
+    @Override
+    public Snapshot openSnapshot() {
+        return new MapReader(new TreeMap<>(entries));
+    }
+
+    @Override
+    public void flush() {
+        if (!disk.attemptSync() || (disk.getFreeBytes() == 0 && !undoLog.isEmpty())) {
+            throw new UncheckedIOException(new IOException("The flush of the key-value store failed"));
+        }
+        undoLog.clear();
+    }
+
+    public int getEntryCount() {
+        return entries.size();
+    }
+
+    void discardUnflushedBatches(SplittableRandom random) {
+        undoBatches(entries, random.nextBoolean() ? 0 : random.nextInt(undoLog.size() + 1));
+        undoLog.clear();
+    }
+
+    NavigableMap<byte[], byte[]> copyDurableEntries() {
+        NavigableMap<byte[], byte[]> copy = new TreeMap<>(entries);
+        undoBatches(copy, 0);
+        return copy;
+    }
+
+    void replaceEntries(NavigableMap<byte[], byte[]> newEntries) {
+        undoLog.clear();
+        entries.clear();
+        entries.putAll(newEntries);
+    }
+
+    private void undoBatches(NavigableMap<byte[], byte[]> target, int survivingBatchCount) {
+        for (List<Mutation> undoBatch :
+                undoLog.subList(survivingBatchCount, undoLog.size()).reversed()) {
+            undoBatch.reversed().forEach(mutation -> applyMutation(target, mutation));
+        }
+    }
+
+    /** Returns the mutation that reverts {@code mutation}. */
+    private static Mutation applyMutation(NavigableMap<byte[], byte[]> target, Mutation mutation) {
+        byte[] value = mutation.value();
+        return new Mutation(
+                mutation.key(), value == null ? target.remove(mutation.key()) : target.put(mutation.key(), value));
+    }
+}

@@ -1,0 +1,186 @@
+package io.stageflow.simulation;
+
+import io.stageflow.cluster.io.Mechanism;
+import io.stageflow.cluster.io.NodeEnvironment;
+import java.time.Duration;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One machine: its storage, which outlives processes, and at most one running process. */
+public final class SimulatedMachine<N> {
+    final Simulation simulation;
+    final SimulatedNetwork.Endpoint endpoint;
+    final Set<Mechanism> disabledMechanisms = java.util.EnumSet.noneOf(Mechanism.class);
+    int coreCount = 1;
+    long memoryBudgetBytes = 256L << 20;
+    double cpuSlowdown = 1;
+    long wallClockOffsetMillis = 1_800_000_000_000L;
+
+    /** What a power loss at one instant would leave of a machine's files and key-value store. */
+    public static final class StorageImage {
+        private final Map<String, FileContent> files;
+        private final NavigableMap<byte[], byte[]> entries;
+
+        private StorageImage(SimulatedDisk disk, SimulatedKeyValueStore store) {
+            this.files = disk.copyDurableFiles();
+            this.entries = store.copyDurableEntries();
+        }
+    }
+
+    private final Function<NodeEnvironment, N> nodeFactory;
+    private final SimulatedDisk disk;
+    private final SimulatedKeyValueStore store;
+    private Consumer<Throwable> haltHandler;
+    private @Nullable SimulatedProcess process;
+    private @Nullable N node;
+
+    SimulatedMachine(
+            Simulation simulation, SimulatedNetwork.Endpoint endpoint, Function<NodeEnvironment, N> nodeFactory) {
+        this.simulation = simulation;
+        this.endpoint = endpoint;
+        this.nodeFactory = nodeFactory;
+        this.disk = new SimulatedDisk(simulation);
+        this.store = new SimulatedKeyValueStore(disk);
+        this.haltHandler = cause -> simulation.reportFailure("nodeId=" + endpoint.nodeId + " halted: " + cause, cause);
+    }
+
+    public int getNodeId() {
+        return endpoint.nodeId;
+    }
+
+    public boolean isRunning() {
+        return node != null;
+    }
+
+    public N getNode() {
+        return Objects.requireNonNull(node, () -> "nodeId=" + getNodeId() + " is not running");
+    }
+
+    public SimulatedProcess getProcess() {
+        return Objects.requireNonNull(process, () -> "nodeId=" + getNodeId() + " is not running");
+    }
+
+    public SimulatedDisk getDisk() {
+        return disk;
+    }
+
+    public SimulatedKeyValueStore getKeyValueStore() {
+        return store;
+    }
+
+    /** Starts a process, which runs the node factory at once. */
+    public void start() {
+        if (process != null) {
+            throw new IllegalStateException("nodeId=" + getNodeId() + " is already running");
+        }
+        SimulatedProcess newProcess = new SimulatedProcess(this);
+        process = newProcess;
+        endpoint.attachProcess(newProcess);
+        newProcess.runStartup(() -> {
+            N newNode = nodeFactory.apply(newProcess);
+            node = newProcess.isAlive() ? newNode : null;
+        });
+    }
+
+    /** Ends the process as SIGKILL does: peers see their connections close, and unsynced file writes survive. */
+    public void kill() {
+        stopProcess(true);
+    }
+
+    /** Ends the process silently, and drops or tears the unsynced writes. */
+    public void cutPower() {
+        stopProcess(false);
+        disk.discardUnsyncedWrites();
+    }
+
+    /**
+     * Cuts the power inside a task: just before the disk operation that follows {@code operationCount} more writes and
+     * syncs.
+     */
+    public void cutPowerAfterDiskOperations(int operationCount) {
+        disk.interruptAfterOperations(operationCount, this::cutPower);
+    }
+
+    /** Freezes the process, as SIGSTOP does. Timers and frames wait for {@link #resume}. */
+    public void pause() {
+        getProcess().setPaused(true);
+    }
+
+    public void resume() {
+        if (process != null) {
+            process.setPaused(false);
+        }
+    }
+
+    /** While {@code isStalled}, no task of a blocking executor of the current process starts, so no sync completes. */
+    public void setDiskStalled(boolean isStalled) {
+        if (process != null) {
+            process.setDiskStalled(isStalled);
+        }
+    }
+
+    public StorageImage snapshotStorage() {
+        return new StorageImage(disk, store);
+    }
+
+    /** Cuts the power and rolls the storage back to {@code image}. */
+    public void restoreStorage(StorageImage image) {
+        cutPower();
+        disk.replaceFiles(image.files);
+        store.replaceEntries(image.entries);
+    }
+
+    /** Cuts the power and empties the storage. */
+    public void wipeStorage() {
+        SimulatedDisk emptyDisk = new SimulatedDisk(simulation);
+        restoreStorage(new StorageImage(emptyDisk, new SimulatedKeyValueStore(emptyDisk)));
+    }
+
+    /** Multiplies the CPU time of all tasks by {@code factor}. */
+    public void setCpuSlowdown(double factor) {
+        cpuSlowdown = factor;
+    }
+
+    public void shiftWallClock(Duration offset) {
+        wallClockOffsetMillis += offset.toMillis();
+    }
+
+    /** Takes effect at the next start. */
+    public void setCoreCount(int coreCount) {
+        this.coreCount = coreCount;
+    }
+
+    public void setMemoryBudgetBytes(long memoryBudgetBytes) {
+        this.memoryBudgetBytes = memoryBudgetBytes;
+    }
+
+    public void disableMechanism(Mechanism mechanism) {
+        disabledMechanisms.add(mechanism);
+    }
+
+    /** Replaces the reaction to a process that halted or threw from a task. The default fails the run. */
+    public void setHaltHandler(Consumer<Throwable> haltHandler) {
+        this.haltHandler = haltHandler;
+    }
+
+    void haltProcess(Throwable cause) {
+        kill();
+        haltHandler.accept(cause);
+    }
+
+    private void stopProcess(boolean isMachineUp) {
+        endpoint.detachProcess(isMachineUp);
+        disk.cancelInterruption();
+        if (process != null) {
+            process.terminate();
+            process = null;
+            node = null;
+            store.discardUnflushedBatches(simulation.getRandom());
+        }
+    }
+}

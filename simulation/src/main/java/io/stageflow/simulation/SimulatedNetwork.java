@@ -1,0 +1,212 @@
+package io.stageflow.simulation;
+
+import io.stageflow.cluster.io.Transport;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The network between simulated machines. Without faults it delivers each sender's frames in order, at 10 Gbit/s with a
+ * one-way latency of about 100 microseconds.
+ */
+public final class SimulatedNetwork {
+    private static final long LATENCY_NANOS = 100_000;
+    private static final long MAX_JITTER_NANOS = 20_000;
+    private static final double NANOS_PER_BYTE = 0.8;
+
+    /** The {@link Transport} of one machine. */
+    final class Endpoint implements Transport {
+        final int nodeId = endpoints.size();
+        private final BitSet blockedTargets = new BitSet();
+        private final BitSet connectedPeers = new BitSet();
+        private final Map<Integer, Long> linkDelayNanos = new HashMap<>();
+        private long nodeDelayNanos;
+        private long lastDepartureNanos;
+        private boolean isMachineUp = true;
+        private @Nullable SimulatedProcess process;
+        private @Nullable Receiver receiver;
+
+        @Override
+        public void setReceiver(Receiver receiver) {
+            this.receiver = receiver;
+        }
+
+        /** The simulation routes by node id. */
+        @Override
+        public void setAddress(int peerId, String address) {}
+
+        @Override
+        public boolean send(int targetId, Frame frame) {
+            if (process == null || targetId >= endpoints.size()) {
+                return false;
+            }
+            long sizeBytes = frame.header().length;
+            for (byte[] attachment : frame.attachments()) {
+                sizeBytes += attachment.length;
+            }
+            frameCount++;
+            sentBytes += sizeBytes;
+            simulation.recordTrace(Arrays.hashCode(frame.header()) + sizeBytes + targetId);
+            lastDepartureNanos =
+                    Math.max(lastDepartureNanos, simulation.getNanoTime() + random.nextLong(MAX_JITTER_NANOS))
+                            + (long) (sizeBytes * NANOS_PER_BYTE);
+            if (!isBlocked(nodeId, targetId) && !drawEvent(lossProbability)) {
+                transmitFrame(endpoints.get(targetId), frame);
+                if (drawEvent(duplicationProbability)) {
+                    transmitFrame(endpoints.get(targetId), frame);
+                }
+            }
+            return true;
+        }
+
+        void attachProcess(SimulatedProcess newProcess) {
+            process = newProcess;
+            isMachineUp = true;
+            // A rebooted machine resets the connections that its peers still hold.
+            closeConnections();
+        }
+
+        void detachProcess(boolean isStillUp) {
+            process = null;
+            receiver = null;
+            isMachineUp &= isStillUp;
+            if (isMachineUp) {
+                closeConnections();
+            }
+        }
+
+        private void closeConnections() {
+            connectedPeers.stream().forEach(peerId -> sendReset(endpoints.get(peerId)));
+            connectedPeers.clear();
+        }
+
+        private void transmitFrame(Endpoint target, Frame frame) {
+            long delayNanos = getDelayNanos(target)
+                    + (drawEvent(reorderingProbability) ? random.nextLong(maxReorderingNanos + 1) : 0);
+            simulation.scheduleAt(lastDepartureNanos + delayNanos, () -> target.receiveFrame(this, frame));
+        }
+
+        private void receiveFrame(Endpoint sender, Frame frame) {
+            if (process != null) {
+                connectedPeers.set(sender.nodeId);
+                sender.connectedPeers.set(nodeId);
+                notifyReceiver(currentReceiver -> currentReceiver.onFrame(sender.nodeId, frame));
+            } else if (isMachineUp) {
+                sendReset(sender);
+            }
+        }
+
+        private void sendReset(Endpoint peer) {
+            if (!isBlocked(nodeId, peer.nodeId)) {
+                simulation.scheduleAt(
+                        simulation.getNanoTime() + getDelayNanos(peer),
+                        () -> peer.notifyReceiver(peerReceiver -> peerReceiver.onDisconnect(nodeId)));
+            }
+        }
+
+        private void notifyReceiver(Consumer<Receiver> notification) {
+            Receiver currentReceiver = receiver;
+            if (process != null && currentReceiver != null) {
+                process.deliverTask(() -> notification.accept(currentReceiver));
+            }
+        }
+
+        private long getDelayNanos(Endpoint target) {
+            return LATENCY_NANOS
+                    + nodeDelayNanos
+                    + target.nodeDelayNanos
+                    + linkDelayNanos.getOrDefault(target.nodeId, 0L);
+        }
+    }
+
+    private final Simulation simulation;
+    private final SplittableRandom random;
+    private final List<Endpoint> endpoints = new ArrayList<>();
+    private double lossProbability;
+    private double duplicationProbability;
+    private double reorderingProbability;
+    private long maxReorderingNanos;
+    private long frameCount;
+    private long sentBytes;
+
+    SimulatedNetwork(Simulation simulation) {
+        this.simulation = simulation;
+        this.random = simulation.getRandom().split();
+    }
+
+    /** Silently drops what {@code senderId} sends to {@code targetId}. The other direction is not affected. */
+    public void setLinkBlocked(int senderId, int targetId, boolean isBlocked) {
+        endpoints.get(senderId).blockedTargets.set(targetId, isBlocked);
+    }
+
+    /** Blocks or unblocks all links of {@code nodeId}, in both directions. */
+    public void setNodeIsolated(int nodeId, boolean isIsolated) {
+        for (Endpoint peer : endpoints) {
+            setLinkBlocked(nodeId, peer.nodeId, isIsolated);
+            setLinkBlocked(peer.nodeId, nodeId, isIsolated);
+        }
+    }
+
+    public void setLinkDelay(int senderId, int targetId, Duration delay) {
+        endpoints.get(senderId).linkDelayNanos.put(targetId, delay.toNanos());
+    }
+
+    /** Adds {@code delay} to everything that {@code nodeId} sends or receives. */
+    public void setNodeDelay(int nodeId, Duration delay) {
+        endpoints.get(nodeId).nodeDelayNanos = delay.toNanos();
+    }
+
+    public void setLossProbability(double probability) {
+        lossProbability = probability;
+    }
+
+    public void setDuplicationProbability(double probability) {
+        duplicationProbability = probability;
+    }
+
+    /** Delays each frame, with {@code probability}, by up to {@code maxDelay}. */
+    public void setReordering(double probability, Duration maxDelay) {
+        reorderingProbability = probability;
+        maxReorderingNanos = maxDelay.toNanos();
+    }
+
+    /** Ends all partitions, delays, loss, duplication and reordering. */
+    public void clearFaults() {
+        lossProbability = 0;
+        duplicationProbability = 0;
+        reorderingProbability = 0;
+        for (Endpoint endpoint : endpoints) {
+            endpoint.blockedTargets.clear();
+            endpoint.linkDelayNanos.clear();
+            endpoint.nodeDelayNanos = 0;
+        }
+    }
+
+    public long getFrameCount() {
+        return frameCount;
+    }
+
+    public long getSentBytes() {
+        return sentBytes;
+    }
+
+    Endpoint addEndpoint() {
+        endpoints.add(new Endpoint());
+        return endpoints.getLast();
+    }
+
+    private boolean isBlocked(int senderId, int targetId) {
+        return endpoints.get(senderId).blockedTargets.get(targetId);
+    }
+
+    private boolean drawEvent(double probability) {
+        return probability > 0 && random.nextDouble() < probability;
+    }
+}
