@@ -1,0 +1,76 @@
+package io.stageflow.cluster.transport;
+
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SingleThreadEventLoop;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.ScheduledFuture;
+import io.stageflow.core.scheduler.EventLoop;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** A node's {@link EventLoop} on one Netty epoll thread, so that frames reach the runtime without a thread switch. */
+public final class NettyEventLoop implements EventLoop, AutoCloseable {
+    private final SingleThreadEventLoop nettyLoop;
+    private final Consumer<Throwable> defectHandler;
+
+    /** {@code defectHandler} receives every exception that a task throws, and must stop the node. */
+    public NettyEventLoop(String threadName, Consumer<Throwable> defectHandler) {
+        this.nettyLoop = (SingleThreadEventLoop)
+                new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(threadName), EpollIoHandler.newFactory())
+                        .next();
+        this.defectHandler = defectHandler;
+    }
+
+    /** Returns the Netty event loop, for channels whose handlers run on this loop. */
+    public io.netty.channel.EventLoop getNettyLoop() {
+        return nettyLoop;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        nettyLoop.execute(() -> runTask(task));
+    }
+
+    @Override
+    public Timer schedule(long delayNanos, Runnable task) {
+        ScheduledFuture<?> future = nettyLoop.schedule(() -> runTask(task), delayNanos, TimeUnit.NANOSECONDS);
+        return () -> future.cancel(false);
+    }
+
+    @Override
+    public long getNanoTime() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public long getEpochMillis() {
+        return System.currentTimeMillis();
+    }
+
+    /** Closes the loop's channels and waits for its thread to end. Must be called from another thread. */
+    @Override
+    public void close() {
+        nettyLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+
+    /** Runs {@code task} after the I/O events and tasks of the current iteration. */
+    void executeAfterIteration(Runnable task) {
+        nettyLoop.executeAfterEventLoopIteration(() -> runTask(task));
+    }
+
+    /** Runs {@code task} now. Netty itself would only log an exception. */
+    void runTask(Runnable task) {
+        try {
+            task.run();
+        } catch (RuntimeException | Error defect) {
+            reportDefect(defect);
+        }
+    }
+
+    void reportDefect(Throwable defect) {
+        if (!nettyLoop.isShuttingDown()) {
+            defectHandler.accept(defect);
+        }
+    }
+}

@@ -1,0 +1,175 @@
+package io.stageflow.cluster.transport;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stageflow.cluster.io.Transport;
+import io.stageflow.core.metrics.Metrics;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class NettyTransportTest {
+    private static final long MAX_BACKLOG_BYTES = 64 << 20;
+
+    private final List<TestNode> nodes = new ArrayList<>();
+    private final BlockingQueue<Throwable> defects = new LinkedBlockingQueue<>();
+
+    private final class TestNode implements Transport.Receiver {
+        final NettyEventLoop eventLoop = new NettyEventLoop("test-loop", defects::add);
+        final BlockingQueue<Transport.Frame> frames = new LinkedBlockingQueue<>();
+        final BlockingQueue<Integer> disconnectedNodeIds = new LinkedBlockingQueue<>();
+        final NettyTransport transport;
+        final int port;
+
+        TestNode(String clusterId, int nodeId, TransportConfig.@Nullable Tls tls) throws IOException {
+            transport = new NettyTransport(
+                    eventLoop, new TransportConfig(clusterId, nodeId, MAX_BACKLOG_BYTES, tls), new Metrics());
+            transport.setReceiver(this);
+            port = transport
+                    .listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+                    .getPort();
+            nodes.add(this);
+        }
+
+        boolean sendFrame(int nodeId, int peerPort, Transport.Frame frame) {
+            return CompletableFuture.supplyAsync(
+                            () -> {
+                                transport.setAddress(nodeId, "localhost:" + peerPort);
+                                return transport.send(nodeId, frame);
+                            },
+                            eventLoop)
+                    .join();
+        }
+
+        @Override
+        public void onFrame(int senderNodeId, Transport.Frame frame) {
+            if (frame.header().length == 0) {
+                throw new IllegalStateException("empty header");
+            }
+            frames.add(frame);
+        }
+
+        @Override
+        public void onDisconnect(int nodeId) {
+            disconnectedNodeIds.add(nodeId);
+        }
+    }
+
+    @AfterEach
+    void closeNodes() {
+        nodes.forEach(node -> node.eventLoop.close());
+        assertThat(defects).isEmpty();
+    }
+
+    @Test
+    void deliversFramesOfEverySizeAndAnswersWithoutAnAddress() throws Exception {
+        TestNode first = new TestNode("cluster", 0, null);
+        TestNode second = new TestNode("cluster", 1, null);
+        for (int sizeBytes : new int[] {0, 1, 4090, 100_000, 20 << 20}) {
+            Transport.Frame frame = createFrame(sizeBytes);
+            assertThat(first.sendFrame(1, second.port, frame)).isTrue();
+            assertSameContent(second.frames.take(), frame);
+            second.eventLoop.execute(() -> second.transport.send(0, frame));
+            assertSameContent(first.frames.take(), frame);
+        }
+    }
+
+    @Test
+    void rejectsAnotherClusterAndAnotherNodeId() throws Exception {
+        TestNode sender = new TestNode("cluster", 0, null);
+        TestNode otherCluster = new TestNode("other", 1, null);
+        TestNode otherNode = new TestNode("cluster", 7, null);
+        sender.sendFrame(1, otherCluster.port, createFrame(1));
+        assertThat(sender.disconnectedNodeIds.take()).isEqualTo(1);
+        sender.sendFrame(2, otherNode.port, createFrame(1));
+        assertThat(sender.disconnectedNodeIds.take()).isEqualTo(2);
+        assertThat(otherCluster.frames).isEmpty();
+        assertThat(otherNode.frames).isEmpty();
+    }
+
+    @Test
+    void closesConnectionOfAnotherProtocol() throws Exception {
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), new TestNode("cluster", 0, null).port)) {
+            socket.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(UTF_8));
+            assertThat(socket.getInputStream().read()).isEqualTo(-1);
+        }
+    }
+
+    @Test
+    void reportsDisconnectAndReconnectsToRestartedPeer() throws Exception {
+        TestNode sender = new TestNode("cluster", 0, null);
+        TestNode peer = new TestNode("cluster", 1, null);
+        sender.sendFrame(1, peer.port, createFrame(1));
+        peer.frames.take();
+        peer.eventLoop.close();
+        assertThat(sender.disconnectedNodeIds.take()).isEqualTo(1);
+        TestNode restartedPeer = new TestNode("cluster", 1, null);
+        do {
+            sender.sendFrame(1, restartedPeer.port, createFrame(1));
+        } while (restartedPeer.frames.poll(20, TimeUnit.MILLISECONDS) == null);
+    }
+
+    @Test
+    void boundsBulkBacklogOfPeerThatDoesNotReadAndStillTakesSmallFrames() throws Exception {
+        TestNode sender = new TestNode("cluster", 0, null);
+        try (ServerSocket peer = new ServerSocket(0, 2, InetAddress.getLoopbackAddress())) {
+            Transport.Frame frame = createFrame(1 << 20);
+            long acceptedBytes = 0;
+            while (sender.sendFrame(1, peer.getLocalPort(), frame)) {
+                acceptedBytes += 1 << 20;
+                assertThat(acceptedBytes).isLessThan(MAX_BACKLOG_BYTES);
+            }
+            assertThat(sender.sendFrame(1, peer.getLocalPort(), createFrame(100)))
+                    .isTrue();
+        }
+    }
+
+    @Test
+    void reportsExceptionOfReceiverAsDefect() throws Exception {
+        new TestNode("cluster", 0, null)
+                .sendFrame(1, new TestNode("cluster", 1, null).port, new Transport.Frame(new byte[0], List.of()));
+        assertThat(defects.take()).hasMessage("empty header");
+    }
+
+    @Test
+    void decodesFrameThatArrivesOneByteAtATime() throws Exception {
+        Transport.Frame frame = createFrame(300);
+        io.netty.buffer.ByteBuf encoded = io.netty.buffer.Unpooled.buffer();
+        FrameCodec.encodeFrame(frame, encoded);
+        FrameCodec codec = new FrameCodec();
+        while (encoded.readableBytes() > 1) {
+            assertThat(codec.decodeFrame(encoded.readSlice(1))).isNull();
+        }
+        assertSameContent(Objects.requireNonNull(codec.decodeFrame(encoded)), frame);
+    }
+
+    private static Transport.Frame createFrame(int attachmentSizeBytes) {
+        byte[] attachment = new byte[attachmentSizeBytes];
+        new SplittableRandom(attachmentSizeBytes).nextBytes(attachment);
+        return new Transport.Frame(new byte[] {1, 2, 3}, List.of(attachment, new byte[0]));
+    }
+
+    private static void assertSameContent(Transport.Frame actual, Transport.Frame expected) {
+        assertThat(actual.header()).isEqualTo(expected.header());
+        assertThat(Arrays.deepEquals(
+                        actual.attachments().toArray(), expected.attachments().toArray()))
+                .isTrue();
+    }
+}
