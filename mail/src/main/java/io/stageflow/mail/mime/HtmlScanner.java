@@ -1,0 +1,233 @@
+package io.stageflow.mail.mime;
+
+import org.jsoup.nodes.Entities;
+
+/**
+ * Converts HTML to its visible text and links in one pass, without a tree. Comments and inline tags do not end a word.
+ */
+final class HtmlScanner implements MimeHandler {
+    private static final int MAX_MARKUP_LENGTH = 2048;
+    private static final int MAX_ENTITY_LENGTH = 32;
+
+    private enum State {
+        TEXT,
+        TAG_START,
+        TAG,
+        QUOTED_VALUE,
+        COMMENT,
+        RAW_TEXT,
+        ENTITY
+    }
+
+    private final char[] markup = new char[MAX_MARKUP_LENGTH];
+    private final char[] output = new char[2 * PartDecoder.CHUNK_SIZE + MAX_MARKUP_LENGTH];
+    private MimeHandler handler;
+    private State state = State.TEXT;
+    private int markupLength;
+    private int outputLength;
+    private char lastTagCharacter;
+    private String rawTextEnd = "";
+    private int matchedLength;
+
+    HtmlScanner(MimeHandler handler) {
+        this.handler = handler;
+    }
+
+    void startDocument(MimeHandler handler) {
+        this.handler = handler;
+        state = State.TEXT;
+        outputLength = 0;
+    }
+
+    @Override
+    public void onText(char[] text, int offset, int length) {
+        int end = offset + length;
+        int index = offset;
+        while (index < end) {
+            index = switch (state) {
+                case TEXT -> scanText(text, index, end);
+                case TAG_START -> scanTagStart(text[index], index);
+                case TAG -> scanTag(text, index, end);
+                case QUOTED_VALUE -> scanQuotedValue(text, index, end);
+                case COMMENT -> scanComment(text, index, end);
+                case RAW_TEXT -> scanRawText(text, index, end);
+                case ENTITY -> scanEntity(text, index, end);
+            };
+        }
+        flushOutput();
+    }
+
+    void endDocument() {
+        if (state == State.ENTITY) {
+            endEntity(false);
+            flushOutput();
+        }
+    }
+
+    private int scanText(char[] text, int start, int end) {
+        int index = start;
+        while (index < end && text[index] != '<' && text[index] != '&') {
+            index++;
+        }
+        System.arraycopy(text, start, output, outputLength, index - start);
+        outputLength += index - start;
+        if (index < end) {
+            state = text[index++] == '<' ? State.TAG_START : State.ENTITY;
+            markupLength = 0;
+            matchedLength = 0;
+            lastTagCharacter = 0;
+        }
+        return index;
+    }
+
+    private int scanTagStart(char character, int index) {
+        if (character == "!--".charAt(matchedLength)) {
+            state = ++matchedLength == 3 ? State.COMMENT : State.TAG_START;
+            return index + 1;
+        }
+        if (matchedLength > 0 || isAsciiLetter(character) || character == '/' || character == '?') {
+            state = State.TAG;
+        } else {
+            output[outputLength++] = '<';
+            state = State.TEXT;
+        }
+        return index;
+    }
+
+    private int scanTag(char[] text, int start, int end) {
+        char previous = lastTagCharacter;
+        int index = start;
+        while (index < end) {
+            char character = text[index++];
+            if (character == '>') {
+                appendMarkup(text, start, index - 1);
+                endTag();
+                return index;
+            }
+            if (previous == '=' && (character == '"' || character == '\'')) {
+                previous = character;
+                state = State.QUOTED_VALUE;
+                break;
+            }
+            previous = character > ' ' ? character : previous;
+        }
+        lastTagCharacter = previous;
+        appendMarkup(text, start, index);
+        return index;
+    }
+
+    private int scanQuotedValue(char[] text, int start, int end) {
+        int index = start;
+        while (index < end && text[index] != lastTagCharacter) {
+            index++;
+        }
+        appendMarkup(text, start, index);
+        state = index < end ? State.TAG : State.QUOTED_VALUE;
+        return index;
+    }
+
+    private void endTag() {
+        state = State.TEXT;
+        HtmlTag tag = HtmlTag.classifyTag(markup, markupLength);
+        switch (tag) {
+            case INLINE -> {}
+            case BLOCK -> output[outputLength++] = '\n';
+            case LINK, IMAGE -> {
+                String url = HtmlTag.findAttribute(markup, markupLength, tag == HtmlTag.LINK ? "href" : "src");
+                if (!url.isEmpty()) {
+                    flushOutput();
+                    handler.onLink(url.replace("&amp;", "&"));
+                }
+            }
+            case SCRIPT, STYLE -> {
+                if (markup[0] != '/') {
+                    rawTextEnd = tag == HtmlTag.SCRIPT ? "</script" : "</style";
+                    matchedLength = 0;
+                    state = State.RAW_TEXT;
+                }
+            }
+        }
+        markupLength = 0;
+        lastTagCharacter = 0;
+    }
+
+    private int scanComment(char[] text, int start, int end) {
+        for (int index = start; index < end; index++) {
+            if (text[index] == '>' && matchedLength >= 2) {
+                state = State.TEXT;
+                return index + 1;
+            }
+            matchedLength = text[index] == '-' ? matchedLength + 1 : 0;
+        }
+        return end;
+    }
+
+    private int scanRawText(char[] text, int start, int end) {
+        for (int index = start; index < end; index++) {
+            if (text[index] == '<') {
+                matchedLength = 1;
+            } else if (matchedLength > 0) {
+                matchedLength = (text[index] | 0x20) == rawTextEnd.charAt(matchedLength) ? matchedLength + 1 : 0;
+                if (matchedLength == rawTextEnd.length()) {
+                    state = State.TAG;
+                    return index + 1;
+                }
+            }
+        }
+        return end;
+    }
+
+    private int scanEntity(char[] text, int start, int end) {
+        for (int index = start; index < end; index++) {
+            char character = text[index];
+            boolean isNameCharacter =
+                    isAsciiLetter(character) || (character >= '0' && character <= '9') || character == '#';
+            if (!isNameCharacter || markupLength == MAX_ENTITY_LENGTH) {
+                endEntity(character == ';');
+                return character == ';' ? index + 1 : index;
+            }
+            markup[markupLength++] = character;
+        }
+        return end;
+    }
+
+    private void endEntity(boolean hasSemicolon) {
+        String name = new String(markup, 0, markupLength);
+        String text = name.startsWith("#")
+                ? decodeNumericEntity(name)
+                : hasSemicolon || Entities.isBaseNamedEntity(name) ? Entities.getByName(name) : "";
+        if (text.isEmpty()) {
+            text = "&" + name + (hasSemicolon ? ";" : "");
+        }
+        text.getChars(0, text.length(), output, outputLength);
+        outputLength += text.length();
+        state = State.TEXT;
+    }
+
+    private static String decodeNumericEntity(String name) {
+        boolean isHexadecimal = name.startsWith("#x") || name.startsWith("#X");
+        try {
+            int codePoint = Integer.parseInt(name, isHexadecimal ? 2 : 1, name.length(), isHexadecimal ? 16 : 10);
+            return Character.getType(codePoint) == Character.SURROGATE
+                    ? ""
+                    : Character.toString(codePoint < 256 ? TextDecoder.decodeWindows1252(codePoint) : codePoint);
+        } catch (IllegalArgumentException _) {
+            return "";
+        }
+    }
+
+    private void appendMarkup(char[] text, int start, int end) {
+        int length = Math.min(end - start, markup.length - markupLength);
+        System.arraycopy(text, start, markup, markupLength, length);
+        markupLength += length;
+    }
+
+    private void flushOutput() {
+        handler.onText(output, 0, outputLength);
+        outputLength = 0;
+    }
+
+    private static boolean isAsciiLetter(char character) {
+        return (character | 0x20) >= 'a' && (character | 0x20) <= 'z';
+    }
+}

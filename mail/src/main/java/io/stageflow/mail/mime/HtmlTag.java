@@ -1,0 +1,73 @@
+package io.stageflow.mail.mime;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Arrays;
+
+/** The effect of an HTML tag on the visible text. The methods take the characters between the angle brackets. */
+enum HtmlTag {
+    BLOCK(""),
+    INLINE("abbr b big cite code del em font i ins mark nobr s small span strike strong sub sup tt u wbr"),
+    LINK("a area"),
+    IMAGE("img iframe"),
+    SCRIPT("script"),
+    STYLE("style");
+
+    // A name is packed into a long, so that a lookup does not allocate.
+    private static final Long2ObjectOpenHashMap<HtmlTag> TAGS_BY_NAME = new Long2ObjectOpenHashMap<>(128);
+
+    static {
+        for (HtmlTag tag : values()) {
+            Arrays.stream(tag.names.split(" "))
+                    .forEach(name -> TAGS_BY_NAME.put(packName(name.toCharArray(), name.length()), tag));
+        }
+    }
+
+    private final String names;
+
+    HtmlTag(String names) {
+        this.names = names;
+    }
+
+    static HtmlTag classifyTag(char[] markup, int length) {
+        return TAGS_BY_NAME.getOrDefault(packName(markup, length), BLOCK);
+    }
+
+    /** Returns the value of the attribute {@code name}, or an empty string. */
+    static String findAttribute(char[] markup, int length, String name) {
+        String tag = new String(markup, 0, length);
+        int equalsIndex = tag.indexOf('=');
+        while (equalsIndex > 0) {
+            int nameEnd = equalsIndex;
+            while (nameEnd > 0 && markup[nameEnd - 1] <= ' ') {
+                nameEnd--;
+            }
+            int start = equalsIndex + 1;
+            while (start < length && markup[start] <= ' ') {
+                start++;
+            }
+            boolean isQuoted = start < length && (markup[start] == '"' || markup[start] == '\'');
+            int end = isQuoted ? tag.indexOf(markup[start], start + 1) : start;
+            while (!isQuoted && end < length && markup[end] > ' ') {
+                end++;
+            }
+            end = end < 0 ? length : end;
+            int nameStart = nameEnd - name.length();
+            if (nameStart > 0
+                    && markup[nameStart - 1] <= '\''
+                    && tag.regionMatches(true, nameStart, name, 0, name.length())) {
+                return tag.substring(isQuoted ? start + 1 : start, end).strip();
+            }
+            equalsIndex = tag.indexOf('=', end);
+        }
+        return "";
+    }
+
+    private static long packName(char[] markup, int length) {
+        long name = 0;
+        int start = length > 0 && markup[0] == '/' ? 1 : 0;
+        for (int index = start; index < Math.min(length, start + Long.BYTES) && markup[index] > '/'; index++) {
+            name = (name << Byte.SIZE) | ((markup[index] | 0x20) & 0xff);
+        }
+        return name;
+    }
+}

@@ -1,0 +1,26 @@
+package io.stageflow.mail.mime;
+
+/** Receives the content of one message in document order. Arrays and fields are valid only during the call. */
+public interface MimeHandler {
+    /** Receives each header field of the message, of its parts and of attached messages. */
+    default void onHeader(HeaderField field) {}
+
+    /** Starts a leaf part. A preamble or epilogue that is not blank is a plain text part. */
+    default void startPart(MimePart part) {}
+
+    /** Receives a chunk of the current part, without its transfer encoding. */
+    default void onContent(byte[] bytes, int offset, int length) {}
+
+    /** Receives a chunk of the visible text of a text part. A word may span chunks; a surrogate pair does not. */
+    default void onText(char[] text, int offset, int length) {}
+
+    /** Receives the target of a link or image in an HTML part. */
+    default void onLink(String url) {}
+
+    default void endPart() {}
+
+    /** Whether the extraction may stop, because the handler ignores the rest of the message. */
+    default boolean isFinished() {
+        return false;
+    }
+}

@@ -1,0 +1,78 @@
+package io.stageflow.mail.score;
+
+import io.stageflow.mail.mime.HeaderField;
+import io.stageflow.mail.mime.MimeHandler;
+import io.stageflow.mail.mime.MimePart;
+import java.util.function.Consumer;
+
+/**
+ * Computes the classifier's features of one message at a time. One thread owns it.
+ *
+ * <p>It reads only what the author's software writes. Trace fields, list fields, recipient addresses and dates identify
+ * where and when a training corpus was collected, so their words are not features.
+ */
+final class FeatureExtractor implements MimeHandler {
+    private static final int MAX_TEXT_LENGTH = 64 * 1024;
+    private static final int TEXT_NAMESPACE = 0;
+    private static final int LINK_NAMESPACE = 0x3c6ef372;
+
+    private final FeatureSet features = new FeatureSet();
+    private final WordHasher words = new WordHasher(features);
+    private final Consumer<Rule> ruleMatches =
+            rule -> features.addFeature(rule.name().hashCode());
+    private int remainingTextLength;
+    private boolean hasPlainText;
+
+    /** Returns the empty set that the events of the next message fill. */
+    FeatureSet startMessage() {
+        words.endText(TEXT_NAMESPACE);
+        features.clear();
+        remainingTextLength = MAX_TEXT_LENGTH;
+        hasPlainText = false;
+        return features;
+    }
+
+    @Override
+    public void onHeader(HeaderField field) {
+        if (!field.isTopLevel()) {
+            return;
+        }
+        String name = field.getName();
+        int namespace = name.hashCode() * 0x85ebca6b;
+        switch (name) {
+            case "subject", "from", "x-mailer", "user-agent", "x-priority" -> {
+                String value = field.decodeValue();
+                words.addString(namespace, value);
+                Rule.checkHeader(name, value, ruleMatches);
+            }
+            case "to", "cc", "date", "message-id" -> Rule.checkHeader(name, field.decodeValue(), ruleMatches);
+            case "in-reply-to", "references", "organization" -> features.addFeature(namespace);
+            default -> {}
+        }
+    }
+
+    @Override
+    public void startPart(MimePart part) {
+        features.addFeature(part.mediaType().hashCode());
+        features.addFeature(~part.charsetName().hashCode());
+        Rule.checkPart(part, hasPlainText, ruleMatches);
+        hasPlainText |= part.mediaType().equals("text/plain");
+    }
+
+    @Override
+    public void onText(char[] text, int offset, int length) {
+        int usedLength = Math.min(length, remainingTextLength);
+        remainingTextLength -= usedLength;
+        words.addText(TEXT_NAMESPACE, text, offset, offset + usedLength);
+    }
+
+    @Override
+    public void onLink(String url) {
+        words.addString(LINK_NAMESPACE, Rule.checkUrl(url, ruleMatches));
+    }
+
+    @Override
+    public void endPart() {
+        words.endText(TEXT_NAMESPACE);
+    }
+}
