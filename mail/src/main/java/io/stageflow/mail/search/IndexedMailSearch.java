@@ -1,0 +1,122 @@
+package io.stageflow.mail.search;
+
+import io.stageflow.core.graph.Body;
+import io.stageflow.core.graph.BodyReader;
+import io.stageflow.core.graph.DeferredClient;
+import io.stageflow.core.graph.DeferredStore;
+import io.stageflow.core.graph.UnavailableException;
+import io.stageflow.core.scheduler.Priority;
+import io.stageflow.core.util.SequenceSet;
+import io.stageflow.core.util.SequenceSets;
+import io.stageflow.mail.proto.IndexAnswer;
+import io.stageflow.mail.proto.IndexHits;
+import io.stageflow.mail.proto.IndexQuery;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Merges the members' hits, and scans the messages that they name as candidates or do not cover. */
+public final class IndexedMailSearch implements MailSearch {
+    /** Bodies in flight per search, each of at most {@link Body#CHUNK_SIZE_BYTES}. */
+    private static final int READ_AHEAD_COUNT = 16;
+
+    private record PendingScan(MailSearch.Candidate candidate, CompletableFuture<Body> body) {}
+
+    private final DeferredClient index;
+    private final BodyReader bodyReader;
+
+    public IndexedMailSearch(DeferredClient index, BodyReader bodyReader) {
+        this.index = index;
+        this.bodyReader = bodyReader;
+    }
+
+    @Override
+    public List<long[]> findMatches(
+            String mailbox, List<TextCondition> conditions, long lastSequence, MailSearch.CandidateSource source) {
+        IndexQuery query = IndexQuery.newBuilder()
+                .setAnalyzerVersion(IndexSchema.ANALYZER_VERSION)
+                .addAllConditions(conditions.stream()
+                        .map(CompiledCondition::encodeCondition)
+                        .toList())
+                .build();
+        List<LongArrayList> matches =
+                conditions.stream().map(_ -> new LongArrayList()).toList();
+        try {
+            SequenceSet uncovered = SequenceSets.createRange(1, Math.min(lastSequence, Long.MAX_VALUE - 1) + 1);
+            LongArrayList candidates = new LongArrayList();
+            for (DeferredStore.Answer answer :
+                    index.runQuery(mailbox, query.toByteArray(), lastSequence).join()) {
+                uncovered = SequenceSets.computeDifference(uncovered, answer.coverage());
+                List<IndexHits> hits = IndexAnswer.parseFrom(answer.value()).getHitsList();
+                for (int conditionIndex = 0; conditionIndex < hits.size(); conditionIndex++) {
+                    IndexHits conditionHits = hits.get(conditionIndex);
+                    addSequences(
+                            matches.get(conditionIndex),
+                            conditionHits.getMatchDeltasCount(),
+                            conditionHits::getMatchDeltas);
+                    addSequences(
+                            candidates, conditionHits.getCandidateDeltasCount(), conditionHits::getCandidateDeltas);
+                }
+            }
+            SequenceSet undecided = new SequenceSet();
+            Arrays.stream(sortDistinct(candidates)).forEach(undecided::add);
+            undecided.addAll(uncovered);
+            if (!undecided.isEmpty() && !conditions.isEmpty()) {
+                scanMessages(source.listCandidates(undecided), query, matches);
+            }
+        } catch (IOException failure) {
+            throw new UnavailableException("a message could not be scanned: " + failure.getMessage());
+        } catch (java.util.concurrent.CompletionException failure) {
+            throw failure.getCause() instanceof UnavailableException unavailable ? unavailable : failure;
+        }
+        return matches.stream().map(IndexedMailSearch::sortDistinct).toList();
+    }
+
+    private void scanMessages(
+            java.util.Iterator<MailSearch.Candidate> candidates, IndexQuery query, List<LongArrayList> matches)
+            throws IOException {
+        List<CompiledCondition> conditions = query.getConditionsList().stream()
+                .map(CompiledCondition::compileCondition)
+                .toList();
+        ArrayDeque<PendingScan> pendingScans = new ArrayDeque<>();
+        while (candidates.hasNext() || !pendingScans.isEmpty()) {
+            while (pendingScans.size() < READ_AHEAD_COUNT && candidates.hasNext()) {
+                MailSearch.Candidate candidate = candidates.next();
+                pendingScans.add(
+                        new PendingScan(candidate, bodyReader.openBody(candidate.body(), Priority.INTERACTIVE)));
+            }
+            PendingScan scan = pendingScans.remove();
+            MessageScanner.scanMessage(
+                            conditions,
+                            scan.candidate().headerPrefix(),
+                            scan.body().join())
+                    .stream()
+                    .forEach(conditionIndex ->
+                            matches.get(conditionIndex).add(scan.candidate().sequence()));
+        }
+    }
+
+    private static long[] sortDistinct(LongArrayList sequences) {
+        long[] values = sequences.elements();
+        Arrays.sort(values, 0, sequences.size());
+        int count = 0;
+        for (int index = 0; index < sequences.size(); index++) {
+            if (count == 0 || values[index] != values[count - 1]) {
+                values[count++] = values[index];
+            }
+        }
+        return Arrays.copyOf(values, count);
+    }
+
+    private static void addSequences(LongArrayList sequences, int count, java.util.function.IntToLongFunction deltas) {
+        sequences.ensureCapacity(sequences.size() + count);
+        long sequence = 0;
+        for (int index = 0; index < count; index++) {
+            sequence += deltas.applyAsLong(index);
+            sequences.add(sequence);
+        }
+    }
+}

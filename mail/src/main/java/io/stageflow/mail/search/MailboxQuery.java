@@ -1,0 +1,168 @@
+package io.stageflow.mail.search;
+
+import static org.apache.lucene.search.DocIdSetIterator.NO_MORE_DOCS;
+
+import io.stageflow.mail.proto.IndexAnswer;
+import io.stageflow.mail.proto.IndexCondition;
+import io.stageflow.mail.proto.IndexHits;
+import io.stageflow.mail.proto.IndexQuery;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.lucene.index.BinaryDocValues;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.NumericDocValues;
+import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.util.BitSetIterator;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.FixedBitSet;
+import org.apache.lucene.util.StringHelper;
+
+/** Evaluates an IndexQuery on the documents of one mailbox, one segment at a time. */
+final class MailboxQuery {
+    private final BytesRef mailboxTerm;
+    private final List<Hits> hitsByCondition;
+
+    private static final class Hits {
+        final CompiledCondition condition;
+        final IndexHits.Builder builder = IndexHits.newBuilder();
+        private long lastMatch;
+        private long lastCandidate;
+
+        Hits(IndexCondition condition) {
+            this.condition = CompiledCondition.compileCondition(condition);
+        }
+
+        void addMatch(long sequence) {
+            builder.addMatchDeltas(sequence - lastMatch);
+            lastMatch = sequence;
+        }
+
+        void addCandidate(long sequence) {
+            builder.addCandidateDeltas(sequence - lastCandidate);
+            lastCandidate = sequence;
+        }
+    }
+
+    MailboxQuery(String mailbox, IndexQuery query) {
+        this.mailboxTerm = IndexSchema.createMailboxTerm(mailbox);
+        this.hitsByCondition = query.getConditionsList().stream().map(Hits::new).toList();
+    }
+
+    byte[] encodeAnswer() {
+        IndexAnswer.Builder answer = IndexAnswer.newBuilder();
+        hitsByCondition.forEach(hits -> answer.addHits(hits.builder));
+        return answer.build().toByteArray();
+    }
+
+    void searchSegment(LeafReader segment) throws IOException {
+        TermsEnum terms = segment.terms(IndexSchema.TERMS_FIELD).iterator();
+        if (!terms.seekExact(mailboxTerm)) {
+            return;
+        }
+        FixedBitSet documents = new FixedBitSet(segment.maxDoc());
+        documents.or(terms.postings(null, PostingsEnum.NONE));
+        if (segment.getLiveDocs() != null) {
+            segment.getLiveDocs().applyMask(documents, 0);
+        }
+        FixedBitSet unanalyzed =
+                filterByTerm(terms, IndexSchema.createTerm(IndexSchema.UNANALYZED, new byte[0]), false, documents);
+        documents.andNot(unanalyzed);
+        for (Hits hits : hitsByCondition) {
+            collectSequences(segment, unanalyzed, hits::addCandidate);
+            switch (hits.condition) {
+                case CompiledCondition.EveryMessage _ -> collectSequences(segment, documents, hits::addMatch);
+                case CompiledCondition.FieldValue field -> searchField(segment, documents, field, hits);
+                case CompiledCondition.Phrase phrase -> {
+                    boolean isExact = phrase.words().size() == 1
+                            && phrase.words().getFirst().length <= IndexSchema.MAX_WORD_BYTES;
+                    collectSequences(
+                            segment,
+                            filterByWords(terms, phrase, documents),
+                            isExact ? hits::addMatch : hits::addCandidate);
+                }
+            }
+        }
+    }
+
+    private static void searchField(
+            LeafReader segment, FixedBitSet documents, CompiledCondition.FieldValue field, Hits hits)
+            throws IOException {
+        int fieldIndex = HeaderSummary.FIELD_NAMES.indexOf(field.name());
+        if (fieldIndex < 0) {
+            collectSequences(segment, documents, hits::addCandidate);
+            return;
+        }
+        FixedBitSet matches = new FixedBitSet(documents.length());
+        FixedBitSet candidates = new FixedBitSet(documents.length());
+        BinaryDocValues summaries = segment.getBinaryDocValues(IndexSchema.SUMMARY_FIELD);
+        DocIdSetIterator iterator = new BitSetIterator(documents, 0);
+        while (iterator.nextDoc() != NO_MORE_DOCS && summaries.advanceExact(iterator.docID())) {
+            switch (HeaderSummary.evaluateField(summaries.binaryValue(), fieldIndex, field.predicate())) {
+                case MATCH -> matches.set(iterator.docID());
+                case UNKNOWN -> candidates.set(iterator.docID());
+                case NO_MATCH -> {}
+            }
+        }
+        collectSequences(segment, matches, hits::addMatch);
+        collectSequences(segment, candidates, hits::addCandidate);
+    }
+
+    /** Returns the {@code documents} that contain every word of {@code phrase}, at any position. */
+    private static FixedBitSet filterByWords(TermsEnum terms, CompiledCondition.Phrase phrase, FixedBitSet documents)
+            throws IOException {
+        FixedBitSet remaining = phrase.words().isEmpty() ? new FixedBitSet(documents.length()) : documents;
+        for (int index = 0; index < phrase.words().size() && !remaining.scanIsEmpty(); index++) {
+            byte[] word = phrase.words().get(index);
+            byte[] indexedWord = Arrays.copyOf(word, Math.min(word.length, IndexSchema.MAX_WORD_BYTES));
+            boolean isPrefix = index == phrase.words().size() - 1;
+            FixedBitSet matches = filterByTerm(
+                    terms, IndexSchema.createTerm(IndexSchema.BODY_WORD, indexedWord), isPrefix, remaining);
+            if (phrase.includesHeaders()) {
+                matches.or(filterByTerm(
+                        terms, IndexSchema.createTerm(IndexSchema.HEADER_WORD, indexedWord), isPrefix, remaining));
+            }
+            remaining = matches;
+        }
+        return remaining;
+    }
+
+    /**
+     * Skips through each postings list along {@code documents}, so other mailboxes' postings are mostly not decoded.
+     */
+    private static FixedBitSet filterByTerm(TermsEnum terms, BytesRef target, boolean isPrefix, FixedBitSet documents)
+            throws IOException {
+        FixedBitSet matches = new FixedBitSet(documents.length());
+        PostingsEnum postings = null;
+        BytesRef term = terms.seekCeil(target) == TermsEnum.SeekStatus.END ? null : terms.term();
+        for (;
+                term != null && (isPrefix ? StringHelper.startsWith(term, target) : term.equals(target));
+                term = terms.next()) {
+            postings = terms.postings(postings, PostingsEnum.NONE);
+            int document = postings.nextDoc();
+            while (document != NO_MORE_DOCS) {
+                if (documents.get(document)) {
+                    matches.set(document);
+                    document = postings.nextDoc();
+                } else {
+                    // For a rare term, finding the next set bit costs more than reading the whole list.
+                    document = postings.cost() < 128
+                            ? postings.nextDoc()
+                            : postings.advance(documents.nextSetBit(document));
+                }
+            }
+        }
+        return matches;
+    }
+
+    private static void collectSequences(
+            LeafReader segment, FixedBitSet documents, java.util.function.LongConsumer consumer) throws IOException {
+        NumericDocValues sequences = segment.getNumericDocValues(IndexSchema.SEQUENCE_FIELD);
+        DocIdSetIterator iterator = new BitSetIterator(documents, 0);
+        while (iterator.nextDoc() != NO_MORE_DOCS && sequences.advanceExact(iterator.docID())) {
+            consumer.accept(sequences.longValue());
+        }
+    }
+}

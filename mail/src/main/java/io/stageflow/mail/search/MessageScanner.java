@@ -1,0 +1,106 @@
+package io.stageflow.mail.search;
+
+import io.stageflow.core.graph.Body;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+
+/** Evaluates conditions on the content of one message. It defines the results that the index must reproduce. */
+final class MessageScanner extends MessageTokenizer {
+    private final List<CompiledCondition> conditions;
+    private final BitSet matches = new BitSet();
+    private final List<PhraseMatcher> phraseMatchers = new ArrayList<>();
+
+    private MessageScanner(List<CompiledCondition> conditions) {
+        this.conditions = conditions;
+        for (int index = 0; index < conditions.size(); index++) {
+            if (conditions.get(index) instanceof CompiledCondition.Phrase phrase
+                    && !phrase.words().isEmpty()) {
+                phraseMatchers.add(new PhraseMatcher(index, phrase));
+            }
+            matches.set(index, conditions.get(index) instanceof CompiledCondition.EveryMessage);
+        }
+    }
+
+    /** Returns the indexes of the conditions that the message matches. */
+    static BitSet scanMessage(List<CompiledCondition> conditions, byte[] headerPrefix, Body body) throws IOException {
+        MessageScanner scanner = new MessageScanner(conditions);
+        scanner.tokenizeMessage(headerPrefix, body);
+        return scanner.matches;
+    }
+
+    @Override
+    public boolean isFinished() {
+        return isInBody && phraseMatchers.stream().allMatch(matcher -> matches.get(matcher.conditionIndex));
+    }
+
+    @Override
+    void onMessageField(String name, String value) {
+        for (int index = 0; index < conditions.size(); index++) {
+            if (conditions.get(index) instanceof CompiledCondition.FieldValue field
+                    && field.name().equals(name)
+                    && field.predicate().test(new org.apache.lucene.util.BytesRef(TextFolding.foldText(value)))) {
+                matches.set(index);
+            }
+        }
+    }
+
+    @Override
+    void onWord(byte[] word, int length) {
+        for (PhraseMatcher matcher : phraseMatchers) {
+            matcher.addWord(word, length);
+        }
+    }
+
+    @Override
+    void onPairTail(byte[] word, int length) {
+        // A compiled phrase has no tails, so only its own single characters can match one.
+        for (PhraseMatcher matcher : phraseMatchers) {
+            BitSet lengthsBefore = (BitSet) matcher.matchedLengths.clone();
+            matcher.addWord(word, length);
+            matcher.matchedLengths.or(lengthsBefore);
+        }
+    }
+
+    @Override
+    void endSection() {
+        phraseMatchers.forEach(matcher -> matcher.matchedLengths.clear());
+    }
+
+    private final class PhraseMatcher {
+        final int conditionIndex;
+        /** Contains n if the text so far ends with the first n words of the phrase. */
+        final BitSet matchedLengths = new BitSet();
+
+        private final CompiledCondition.Phrase phrase;
+
+        PhraseMatcher(int conditionIndex, CompiledCondition.Phrase phrase) {
+            this.conditionIndex = conditionIndex;
+            this.phrase = phrase;
+        }
+
+        void addWord(byte[] word, int length) {
+            if (!isInBody && !phrase.includesHeaders()) {
+                return;
+            }
+            matchedLengths.set(0);
+            for (int index = matchedLengths.length() - 1;
+                    index >= 0;
+                    index = matchedLengths.previousSetBit(index - 1)) {
+                byte[] expected = phrase.words().get(index);
+                boolean isLast = index == phrase.words().size() - 1;
+                matchedLengths.clear(index);
+                if (Arrays.equals(
+                        word, 0, isLast ? Math.min(length, expected.length) : length, expected, 0, expected.length)) {
+                    if (isLast) {
+                        matches.set(conditionIndex);
+                    } else {
+                        matchedLengths.set(index + 1);
+                    }
+                }
+            }
+        }
+    }
+}

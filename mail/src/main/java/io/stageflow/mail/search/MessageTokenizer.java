@@ -1,0 +1,85 @@
+package io.stageflow.mail.search;
+
+import io.stageflow.core.graph.Body;
+import io.stageflow.mail.mime.HeaderField;
+import io.stageflow.mail.mime.MimeExtractor;
+import io.stageflow.mail.mime.MimeHandler;
+import io.stageflow.mail.mime.MimePart;
+import java.io.IOException;
+import java.util.Set;
+
+/**
+ * Passes the words of a message to {@link #onWord}. Indexing and scanning share it, so they see the same words.
+ *
+ * <p>The body consists of the visible text of all text parts, attachment names, and the address and subject fields of
+ * attached messages. The name and value of every other field are header words.
+ */
+abstract class MessageTokenizer extends WordTokenizer implements MimeHandler {
+    private static final Set<String> DISPLAYED_FIELDS = Set.of("from", "to", "cc", "subject");
+
+    /** Whether the current word belongs to the body. */
+    boolean isInBody;
+
+    private char[] characters = new char[1024];
+
+    /** Receives a decoded field of the message's own header. */
+    abstract void onMessageField(String name, String value);
+
+    /** Ends a field or a part. No phrase continues past it. */
+    void endSection() {}
+
+    @Override
+    public final void onHeader(HeaderField field) {
+        String value = field.decodeValue();
+        isInBody = false;
+        addWords(field.getName());
+        isInBody = !field.isTopLevel() && DISPLAYED_FIELDS.contains(field.getName());
+        addWords(value);
+        endSection();
+        if (field.isTopLevel()) {
+            onMessageField(field.getName(), value);
+        }
+    }
+
+    @Override
+    public final void startPart(MimePart part) {
+        isInBody = true;
+        addWords(part.fileName());
+        endSection();
+    }
+
+    @Override
+    public final void onText(char[] text, int offset, int length) {
+        addText(text, offset, length);
+    }
+
+    @Override
+    public final void endPart() {
+        endWord();
+        endSection();
+    }
+
+    private void addWords(String text) {
+        if (text.length() > characters.length) {
+            characters = new char[text.length()];
+        }
+        text.getChars(0, text.length(), characters, 0);
+        addText(characters, 0, text.length());
+        endWord();
+    }
+
+    /**
+     * Tokenizes {@code headerPrefix}, which holds complete fields that do not describe the content, and then
+     * {@code body}.
+     */
+    final void tokenizeMessage(byte[] headerPrefix, Body body) throws IOException {
+        discardWord();
+        MimeExtractor.extractMessage(Body.wrap(headerPrefix), new MimeHandler() {
+            @Override
+            public void onHeader(HeaderField field) {
+                MessageTokenizer.this.onHeader(field);
+            }
+        });
+        MimeExtractor.extractMessage(body, this);
+    }
+}

@@ -1,0 +1,118 @@
+package io.stageflow.mail.search;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.lang.Character.UnicodeScript;
+import java.text.Normalizer;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.Set;
+import org.apache.lucene.analysis.miscellaneous.ASCIIFoldingFilter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Folds compatibility forms, letter case and diacritics, one code point at a time. Canonically equivalent text folds
+ * alike, because the result is decomposed. Thread-safe.
+ */
+final class TextFolding {
+    /** The role of a code point in a word. */
+    enum Role {
+        SEPARATOR,
+        LETTER,
+        /** A letter of a script that is written without spaces, or a pictograph. These are indexed in pairs. */
+        UNSPACED,
+        /** Extends the preceding character. Diacritics and invisible characters fold to nothing. */
+        MARK
+    }
+
+    /** A code point's role and its folded form in UTF-8. */
+    record Folded(Role role, byte[] bytes) {}
+
+    private static final Set<UnicodeScript> UNSPACED_SCRIPTS = java.util.EnumSet.of(
+            UnicodeScript.HAN,
+            UnicodeScript.HIRAGANA,
+            UnicodeScript.KATAKANA,
+            UnicodeScript.HANGUL,
+            UnicodeScript.BOPOMOFO,
+            UnicodeScript.THAI,
+            UnicodeScript.LAO,
+            UnicodeScript.KHMER,
+            UnicodeScript.MYANMAR);
+    /**
+     * Marks that writers may omit, variation selectors and format characters. Indic vowel signs and the kana voicing
+     * marks distinguish words, so they stay.
+     */
+    private static final java.util.regex.Pattern IGNORABLE = java.util.regex.Pattern.compile(
+            "[\\p{Cf}\\u0640[\\p{Mn}&&[\\p{IsInherited}\\p{IsHebrew}\\p{IsArabic}]&&[^\\u3099\\u309a]]]");
+
+    private static final int ZERO_WIDTH_SPACE = 0x200b;
+    private static final int KANA_PROLONGED_SOUND_MARK = 0x30fc;
+    /** Filled on demand. A race computes an entry twice, and final fields publish it safely. */
+    private static final @Nullable Folded[] CACHE = new Folded[0x20000];
+
+    private TextFolding() {}
+
+    static Folded foldCodePoint(int codePoint) {
+        if (codePoint >= CACHE.length) {
+            return computeFolding(codePoint);
+        }
+        Folded folded = CACHE[codePoint];
+        if (folded == null) {
+            folded = computeFolding(codePoint);
+            CACHE[codePoint] = folded;
+        }
+        return folded;
+    }
+
+    /** Returns {@code text} folded, in UTF-8, with each run of white space as one space. */
+    static byte[] foldText(CharSequence text) {
+        org.apache.lucene.util.BytesRefBuilder folded = new org.apache.lucene.util.BytesRefBuilder();
+        folded.grow(text.length());
+        for (int index = 0; index < text.length(); ) {
+            int codePoint = Character.codePointAt(text, index);
+            index += Character.charCount(codePoint);
+            for (byte value : foldCodePoint(Math.max(codePoint, ' ')).bytes()) {
+                if (value != ' ' || folded.length() == 0 || folded.byteAt(folded.length() - 1) != ' ') {
+                    folded.append(value);
+                }
+            }
+        }
+        return Arrays.copyOf(folded.bytes(), folded.length());
+    }
+
+    private static Folded computeFolding(int codePoint) {
+        String decomposed = Normalizer.normalize(Character.toString(codePoint), Normalizer.Form.NFKD);
+        // The round trip through upper case maps the final sigma to sigma.
+        char[] lowerCase = IGNORABLE
+                .matcher(decomposed)
+                .replaceAll("")
+                .toUpperCase(Locale.ROOT)
+                .toLowerCase(Locale.ROOT)
+                .toCharArray();
+        char[] ascii = new char[4 * lowerCase.length];
+        String folded = new String(ascii, 0, ASCIIFoldingFilter.foldToASCII(lowerCase, 0, ascii, 0, lowerCase.length))
+                .toLowerCase(Locale.ROOT);
+        return new Folded(findRole(codePoint, folded), folded.getBytes(UTF_8));
+    }
+
+    private static Role findRole(int codePoint, String folded) {
+        if (folded.isEmpty()) {
+            return codePoint == ZERO_WIDTH_SPACE ? Role.SEPARATOR : Role.MARK;
+        }
+        int first = folded.codePointAt(0);
+        int type = Character.getType(first);
+        boolean isHangulVowelOrFinal = codePoint >= 0x1160 && codePoint <= 0x11ff;
+        if (type == Character.NON_SPACING_MARK || type == Character.COMBINING_SPACING_MARK || isHangulVowelOrFinal) {
+            return Role.MARK;
+        }
+        if (Character.getType(codePoint) == Character.OTHER_SYMBOL) {
+            return Character.isEmojiPresentation(codePoint) ? Role.UNSPACED : Role.SEPARATOR;
+        }
+        if (!Character.isAlphabetic(first) && !Character.isDigit(first)) {
+            return Role.SEPARATOR;
+        }
+        return first == KANA_PROLONGED_SOUND_MARK || UNSPACED_SCRIPTS.contains(UnicodeScript.of(first))
+                ? Role.UNSPACED
+                : Role.LETTER;
+    }
+}
