@@ -3,7 +3,6 @@ package io.stageflow.core.testing;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.BodyReader;
 import io.stageflow.core.graph.BodyReference;
-import io.stageflow.core.graph.DeferredClient;
 import io.stageflow.core.graph.Graph;
 import io.stageflow.core.graph.GraphRuntime;
 import java.io.IOException;
@@ -32,12 +31,17 @@ public final class InMemoryRuntime<I> implements GraphRuntime<I> {
     private final List<Body> bodies = new ArrayList<>();
     private final List<Request<I>> requests = new ArrayList<>();
     private final Map<String, BiConsumer<Object, Object>> outputListeners = new HashMap<>();
+    private final Map<String, InMemoryDeferredStage> deferredStages = new HashMap<>();
     private Supplier<byte[]> stateProducer = () -> new byte[0];
     private Consumer<byte[]> stateConsumer = _ -> {};
 
     public InMemoryRuntime(Graph<I> graph) {
         this.graph = graph;
         this.partition = new InMemoryPartition<>(this, graph.keyedVertex());
+        for (Graph.DeferredVertex vertex : graph.deferredVertices()) {
+            deferredStages.put(
+                    vertex.name(), new InMemoryDeferredStage(vertex.stage(), partition::listOutputs, getBodyReader()));
+        }
     }
 
     @Override
@@ -56,8 +60,12 @@ public final class InMemoryRuntime<I> implements GraphRuntime<I> {
     }
 
     @Override
-    public DeferredClient getDeferredClient(String stageName) {
-        throw new UnsupportedOperationException("deferred stages do not run in memory: stageName=" + stageName);
+    public InMemoryDeferredStage getDeferredClient(String stageName) {
+        InMemoryDeferredStage stage = deferredStages.get(stageName);
+        if (stage == null) {
+            throw new IllegalArgumentException("stageName=" + stageName + " is not one of " + deferredStages.keySet());
+        }
+        return stage;
     }
 
     @Override

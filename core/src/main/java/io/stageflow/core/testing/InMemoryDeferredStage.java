@@ -1,0 +1,97 @@
+package io.stageflow.core.testing;
+
+import io.stageflow.core.graph.Body;
+import io.stageflow.core.graph.BodyReader;
+import io.stageflow.core.graph.DeferredClient;
+import io.stageflow.core.graph.DeferredStage;
+import io.stageflow.core.graph.DeferredStore;
+import io.stageflow.core.graph.KeyedOutput;
+import io.stageflow.core.scheduler.Priority;
+import io.stageflow.core.util.SequenceSet;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A deferred stage of an {@link InMemoryRuntime}. Its backlog grows until the test calls {@link #processBacklog}.
+ * Thread-safe.
+ */
+public final class InMemoryDeferredStage implements DeferredClient, java.io.Closeable {
+    private static final int PARTITION_ID = 0;
+
+    private final DeferredStage stage;
+    private final Supplier<List<KeyedOutput>> outputs;
+    private final BodyReader bodyReader;
+    private @Nullable DeferredStore store;
+    private int processedCount;
+
+    public InMemoryDeferredStage(DeferredStage stage, Supplier<List<KeyedOutput>> outputs, BodyReader bodyReader) {
+        this.stage = stage;
+        this.outputs = outputs;
+        this.bodyReader = bodyReader;
+    }
+
+    /** Processes the outputs that were emitted since the previous call. */
+    public synchronized void processBacklog() throws IOException {
+        if (store == null) {
+            store = stage.openStore();
+        }
+        for (KeyedOutput output : outputs.get().stream().skip(processedCount).toList()) {
+            long retractedSequence = stage.findRetractedSequence(output);
+            List<DeferredStore.Result> results = new ArrayList<>();
+            if (retractedSequence == 0) {
+                Body body =
+                        bodyReader.openBody(output.body(), Priority.DEFERRED).join();
+                results.add(
+                        new DeferredStore.Result(output.sequence(), output.key(), stage.processOutput(output, body)));
+            }
+            if (store != null) {
+                store.addResults(
+                        PARTITION_ID, new SequenceSet.Range(output.sequence(), output.sequence() + 1), results);
+                store.removeResults(PARTITION_ID, retractedSequence == 0 ? List.of() : List.of(retractedSequence));
+            }
+            processedCount++;
+        }
+    }
+
+    public synchronized void commitStore() throws IOException {
+        if (store != null) {
+            store.commit();
+        }
+    }
+
+    @Override
+    public synchronized CompletableFuture<List<DeferredStore.Answer>> runQuery(
+            String key, byte[] query, long lastSequence) {
+        try {
+            return CompletableFuture.completedFuture(
+                    store == null ? List.of() : List.of(store.runQuery(PARTITION_ID, key, query)));
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+
+    @Override
+    public synchronized CompletableFuture<Void> rebuildLocalStore() {
+        try {
+            if (store != null) {
+                store.removePartition(PARTITION_ID);
+            }
+            processedCount = 0;
+            return CompletableFuture.allOf();
+        } catch (IOException failure) {
+            return CompletableFuture.failedFuture(failure);
+        }
+    }
+
+    @Override
+    public synchronized void close() throws IOException {
+        if (store != null) {
+            store.close();
+        }
+    }
+}

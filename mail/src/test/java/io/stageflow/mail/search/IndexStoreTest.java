@@ -1,0 +1,142 @@
+package io.stageflow.mail.search;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stageflow.core.graph.Body;
+import io.stageflow.core.graph.DeferredStore;
+import io.stageflow.core.graph.KeyedOutput;
+import io.stageflow.core.util.SequenceSet;
+import io.stageflow.core.util.SequenceSets;
+import io.stageflow.mail.proto.IndexAnswer;
+import io.stageflow.mail.proto.IndexCondition;
+import io.stageflow.mail.proto.IndexHits;
+import io.stageflow.mail.proto.IndexQuery;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class IndexStoreTest {
+    private static final byte[] QUERY = IndexQuery.newBuilder()
+            .setAnalyzerVersion(IndexSchema.ANALYZER_VERSION)
+            .addConditions(IndexCondition.newBuilder().setBodyText("invoice"))
+            .build()
+            .toByteArray();
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void losesDocumentsAndCoverageTogether() throws IOException {
+        try (DeferredStore store = openStore()) {
+            addMessage(store, 0, 1);
+            addMessage(store, 0, 1);
+            store.commit();
+            addMessage(store, 0, 2);
+        }
+        try (DeferredStore store = openStore()) {
+            assertThat(store.getCoverage()).isEqualTo(Map.of(0, SequenceSets.createRange(1, 2)));
+            assertThat(findHits(store, 0).getMatchDeltasList()).containsExactly(1L);
+        }
+    }
+
+    @Test
+    void discardsACorruptIndex() throws IOException {
+        try (DeferredStore store = openStore()) {
+            addMessage(store, 0, 1);
+            store.commit();
+        }
+        Files.write(directory.resolve("segments_1"), new byte[100]);
+        try (DeferredStore store = openStore()) {
+            assertThat(store.getCoverage()).isEmpty();
+            addMessage(store, 0, 1);
+            assertThat(findHits(store, 0).getMatchDeltasList()).containsExactly(1L);
+        }
+    }
+
+    @Test
+    void removesOnePartitionAndSingleResults() throws IOException {
+        try (DeferredStore store = openStore()) {
+            addMessage(store, 0, 1);
+            addMessage(store, 1, 1);
+            addMessage(store, 1, 2);
+            store.commit();
+            addMessage(store, 0, 2);
+            store.removePartition(0);
+            store.removeResults(1, List.of(1L));
+            store.commit();
+        }
+        try (DeferredStore store = openStore()) {
+            assertThat(store.getCoverage()).containsOnlyKeys(1);
+            assertThat(findHits(store, 0).getMatchDeltasList()).isEmpty();
+            assertThat(findHits(store, 1).getMatchDeltasList()).containsExactly(2L);
+        }
+    }
+
+    @Test
+    void namesAFallbackAsACandidate() throws IOException {
+        try (DeferredStore store = openStore()) {
+            store.addResults(
+                    0, new SequenceSet.Range(1, 2), List.of(new DeferredStore.Result(1, "user0", new byte[0])));
+            assertThat(findHits(store, 0).getCandidateDeltasList()).containsExactly(1L);
+            store.commit();
+            assertThat(findHits(store, 0).getCandidateDeltasList()).containsExactly(1L);
+        }
+    }
+
+    @Test
+    void answersCompletelyDuringUpdatesAndCommits() throws Exception {
+        try (DeferredStore store = openStore();
+                var threads = java.util.concurrent.Executors.newFixedThreadPool(2)) {
+            var commits = threads.submit(() -> {
+                for (int count = 0; count < 25; count++) {
+                    store.commit();
+                }
+                return true;
+            });
+            var updates = threads.submit(() -> {
+                for (long sequence = 1; !commits.isDone(); sequence++) {
+                    addMessage(store, 0, sequence);
+                    java.util.concurrent.locks.LockSupport.parkNanos(50_000);
+                }
+                return true;
+            });
+            do {
+                DeferredStore.Answer answer = store.runQuery(0, "user0", QUERY);
+                SequenceSet missing = answer.coverage();
+                long sequence = 0;
+                for (long delta :
+                        IndexAnswer.parseFrom(answer.value()).getHits(0).getMatchDeltasList()) {
+                    sequence += delta;
+                    missing.removeRange(sequence, sequence + 1);
+                }
+                assertThat(missing.listRanges()).isEmpty();
+            } while (!updates.isDone());
+            assertThat(commits.get() && updates.get()).isTrue();
+        }
+    }
+
+    private DeferredStore openStore() throws IOException {
+        return new IndexStage(directory, 8 << 20).openStore();
+    }
+
+    private void addMessage(DeferredStore store, int partitionId, long sequence) throws IOException {
+        KeyedOutput output = SearchFixture.createOutput(sequence, "user" + partitionId, "\r\ninvoice".getBytes(UTF_8));
+        byte[] result = new IndexStage(directory, 0)
+                .processOutput(output, Body.wrap(output.body().encoded()));
+        store.addResults(
+                partitionId,
+                new SequenceSet.Range(sequence, sequence + 1),
+                List.of(new DeferredStore.Result(sequence, output.key(), result)));
+    }
+
+    private static IndexHits findHits(DeferredStore store, int partitionId) throws IOException {
+        return IndexAnswer.parseFrom(
+                        store.runQuery(partitionId, "user" + partitionId, QUERY).value())
+                .getHits(0);
+    }
+}

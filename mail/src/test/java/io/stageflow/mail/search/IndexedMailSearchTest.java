@@ -1,0 +1,197 @@
+package io.stageflow.mail.search;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stageflow.mail.search.TextCondition.BodyText;
+import io.stageflow.mail.search.TextCondition.HeaderText;
+import io.stageflow.mail.search.TextCondition.MessageText;
+import io.stageflow.mail.search.TextCondition.SentDate;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class IndexedMailSearchTest {
+    private SearchFixture fixture;
+
+    @BeforeEach
+    void openFixture(@TempDir Path directory) {
+        fixture = new SearchFixture(directory);
+    }
+
+    @AfterEach
+    void closeFixture() throws IOException {
+        fixture.close();
+    }
+
+    @Test
+    void matchesWordsPrefixesAndPhrases() throws IOException {
+        fixture.addMessages(
+                "Subject: budget\n\nThe quarterly\nreport, at last.",
+                "Subject: report\n\nreport quarterly",
+                "\nna na na hey");
+        fixture.assertMatches(new BodyText("QUARTER"), 1, 2);
+        fixture.assertMatches(new BodyText("quarterly rep"), 1);
+        fixture.assertMatches(new BodyText("quarter report"));
+        fixture.assertMatches(new BodyText("na na hey"), 3);
+        fixture.assertMatches(new BodyText("budget"));
+        fixture.assertMatches(new MessageText("budget"), 1);
+        fixture.assertMatches(new MessageText("budget the"));
+        fixture.assertMatches(new MessageText("x-verdict: clean"), 1, 2, 3);
+        fixture.assertMatches(new BodyText(""), 1, 2, 3);
+        fixture.assertMatches(new BodyText("?!"));
+    }
+
+    @Test
+    void foldsCaseDiacriticsAndCompatibilityForms() throws IOException {
+        fixture.addMessages(
+                "\nCafé Straße ŁÓDŹ İstanbul",
+                "\ncafe\u0301 ＡＢＣ in\u00advoice",
+                "\nΟΔΌΣ Ёлка مُحَمَّد",
+                "\nकिताब Windows® 11");
+        fixture.assertMatches(new BodyText("CAFE"), 1, 2);
+        fixture.assertMatches(new BodyText("strasse lodz istanbul"), 1);
+        fixture.assertMatches(new BodyText("abc invoice"), 2);
+        fixture.assertMatches(new BodyText("οδος елка محمد"), 3);
+        fixture.assertMatches(new BodyText("किताब windows 11"), 4);
+        fixture.assertMatches(new BodyText("कतब"));
+    }
+
+    @Test
+    void findsWordsInScriptsWithoutSpaces() throws IOException {
+        fixture.addMessages("\n请在周五之前提交发\n票和合同。PDF", "\n회의는 서울에서 ｶﾞｲﾄﾞ 🎉", "\nประชุมวันศุกร์");
+        fixture.addMessage(
+                SearchFixture.MAILBOX,
+                "Content-Type: text/plain; charset=iso-2022-jp\r\n\r\n来週の会議は大阪で"
+                        .getBytes(java.nio.charset.Charset.forName("ISO-2022-JP")));
+        for (String text : List.of("发票", "同", "提交发票", "合同 pdf")) {
+            fixture.assertMatches(new BodyText(text), 1);
+        }
+        for (String text :
+                List.of("서울", java.text.Normalizer.normalize("울에", java.text.Normalizer.Form.NFD), "ガイド", "🎉")) {
+            fixture.assertMatches(new BodyText(text), 2);
+        }
+        fixture.assertMatches(new BodyText("ศุกร์"), 3);
+        fixture.assertMatches(new BodyText("会議"), 4);
+        fixture.assertMatches(new BodyText("大会"));
+    }
+
+    @Test
+    void searchesDecodedText() throws IOException {
+        fixture.addMessages(
+                "Content-Transfer-Encoding: base64\n\nWW91ciByZWZ1bmQ=\n",
+                "Content-Transfer-Encoding: quoted-printable\n\nYour ref=\nund\n",
+                "Content-Type: text/html\n\n<p class=hidden>Your&nbsp;<b>Re</b>fund</p>\n",
+                "Subject: =?utf-8?q?Your_r=C3=A9fund?=\n\n");
+        fixture.assertMatches(new BodyText("your refund"), 1, 2, 3);
+        fixture.assertMatches(new MessageText("refund"), 1, 2, 3, 4);
+        fixture.assertMatches(new HeaderText("Subject", "ur REFU"), 4);
+        fixture.assertMatches(new BodyText("hidden"));
+    }
+
+    @Test
+    void matchesSubstringsOfOneHeaderField() throws IOException {
+        fixture.addMessages(
+                "From: Accounts <billing.desk@supplier.example>\nDate: Tue, 5 Jan 2027 23:30:00 -0800\n\n",
+                "To: billing.desk@supplier.example\nList-Id: <planning>\nDate: 6 Jan 27 00:30 +0100\n\n",
+                "To: " + "someone@example.org, ".repeat(400) + "last@supplier.example\nDate: 31 Feb 2027\n\n");
+        fixture.assertMatches(new HeaderText("FROM", "desk@suppl"), 1);
+        fixture.assertMatches(new HeaderText("to", "supplier"), 2, 3);
+        fixture.assertMatches(new HeaderText("list-id", "lann"), 2);
+        fixture.assertMatches(new HeaderText("to", ""), 2, 3);
+        long day = java.time.LocalDate.of(2027, 1, 5).toEpochDay();
+        fixture.assertMatches(new SentDate(day, day + 1), 1);
+        fixture.assertMatches(new SentDate(day, Long.MAX_VALUE), 1, 2);
+    }
+
+    @Test
+    void verifiesWhatTheIndexTruncates() throws IOException {
+        String prefix = "a".repeat(40);
+        fixture.addMessages(
+                "\n" + prefix + "1",
+                "\n" + prefix + "2",
+                IntStream.range(0, 80_000)
+                        .mapToObj(number -> "word" + number)
+                        .collect(Collectors.joining(" ", "\n", " finale")));
+        fixture.assertMatches(new BodyText(prefix + "2"), 2);
+        fixture.assertMatches(new BodyText("finale"), 3);
+    }
+
+    @Test
+    void findsOnlyTheMailboxsOwnMessagesWithoutReadingBodies() throws IOException {
+        for (String mailbox : List.of("user1", "user10", "user", "user1")) {
+            fixture.addMessage(mailbox, "Subject: user1\r\n\r\nsecret muser1 user1".getBytes(UTF_8));
+        }
+        fixture.expungeMessage(4);
+        fixture.index.processBacklog();
+        assertThat(fixture.findMatches("user1", new BodyText("secret"))).containsExactly(1);
+        fixture.index.commitStore();
+        assertThat(fixture.findMatches("user1", new HeaderText("subject", "ser")))
+                .containsExactly(1);
+        assertThat(fixture.findMatches("user2", new BodyText(""))).isEmpty();
+        assertThat(fixture.bodyReadCount).isZero();
+    }
+
+    @Test
+    void givesTheSameResultsAtAnyIndexProgress(@TempDir Path directory) throws IOException {
+        java.util.SplittableRandom random = new java.util.SplittableRandom(12);
+        try (SearchFixture unindexed = new SearchFixture(directory)) {
+            for (int count = 1; count <= 600; count++) {
+                String mailbox = "user" + random.nextInt(3);
+                byte[] message = ("Subject: " + createText(random, 6) + "\r\nX-Note: " + createText(random, 4)
+                                + "\r\n\r\n" + createText(random, 40))
+                        .getBytes(UTF_8);
+                fixture.addMessage(mailbox, message);
+                unindexed.addMessage(mailbox, message);
+                if (count % 70 == 0) {
+                    fixture.index.processBacklog();
+                }
+                if (count == 100 || count == 450) {
+                    fixture.index.commitStore();
+                }
+            }
+            long matchCount = 0;
+            for (int count = 0; count < 200; count++) {
+                String text = createText(random, 1 + random.nextInt(4));
+                for (TextCondition condition :
+                        List.of(new BodyText(text), new MessageText(text), new HeaderText("subject", text))) {
+                    long[] expected = unindexed.findMatches("user1", condition);
+                    assertThat(fixture.findMatches("user1", condition))
+                            .as("%s", condition)
+                            .isEqualTo(expected);
+                    matchCount += expected.length;
+                }
+            }
+            assertThat(matchCount).isGreaterThan(1000);
+        }
+    }
+
+    private static String createText(java.util.SplittableRandom random, int fragmentCount) {
+        List<String> fragments = List.of(
+                "a",
+                "B",
+                "ab",
+                "é",
+                "7",
+                " ",
+                " ",
+                " ",
+                ".",
+                "发",
+                "票",
+                "한",
+                "\u0301",
+                "ß",
+                "x".repeat(7),
+                "x".repeat(17));
+        return random.ints(fragmentCount, 0, fragments.size())
+                .mapToObj(fragments::get)
+                .collect(Collectors.joining());
+    }
+}

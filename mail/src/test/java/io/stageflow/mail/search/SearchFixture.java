@@ -1,0 +1,96 @@
+package io.stageflow.mail.search;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.stageflow.core.graph.Body;
+import io.stageflow.core.graph.BodyReader;
+import io.stageflow.core.graph.BodyReference;
+import io.stageflow.core.graph.KeyedOutput;
+import io.stageflow.core.testing.InMemoryDeferredStage;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** One partition of mailboxes with a real index. Messages go straight to the outputs. */
+final class SearchFixture implements AutoCloseable {
+    static final String MAILBOX = "user1";
+
+    final InMemoryDeferredStage index;
+    int bodyReadCount;
+    private final List<KeyedOutput> outputs = new ArrayList<>();
+    private final MailSearch search;
+
+    SearchFixture(Path directory) {
+        BodyReader bodyReader = (reference, _) -> {
+            bodyReadCount++;
+            return CompletableFuture.completedFuture(Body.wrap(reference.encoded()));
+        };
+        index = new InMemoryDeferredStage(new IndexStage(directory, 8 << 20), () -> outputs, bodyReader);
+        search = new IndexedMailSearch(index, bodyReader);
+    }
+
+    /** Returns an output whose body reference is the message itself. */
+    static KeyedOutput createOutput(long sequence, String mailbox, byte[] message) {
+        return new KeyedOutput(
+                sequence,
+                mailbox,
+                IndexOutputs.encodeStored(ByteString.copyFromUtf8("X-Verdict: clean\r\n")),
+                new BodyReference(message));
+    }
+
+    void addMessage(String mailbox, byte[] message) {
+        outputs.add(createOutput(outputs.size() + 1L, mailbox, message));
+    }
+
+    void addMessages(String... messages) {
+        Stream.of(messages)
+                .forEach(message ->
+                        addMessage(MAILBOX, message.replace("\n", "\r\n").getBytes(UTF_8)));
+    }
+
+    void expungeMessage(long sequence) {
+        outputs.add(new KeyedOutput(
+                outputs.size() + 1L, "", IndexOutputs.encodeExpunged(sequence), new BodyReference(new byte[0])));
+    }
+
+    long[] findMatches(String mailbox, TextCondition condition) {
+        return search.findMatches(
+                        mailbox,
+                        List.of(condition),
+                        outputs.size(),
+                        sequences -> outputs.stream()
+                                .filter(output -> output.key().equals(mailbox) && sequences.contains(output.sequence()))
+                                .map(output -> new MailSearch.Candidate(
+                                        output.sequence(),
+                                        output.body(),
+                                        IndexOutputs.decodeOutput(output)
+                                                .getHeaderPrefix()
+                                                .toByteArray()))
+                                .iterator())
+                .getFirst();
+    }
+
+    /** Checks the result with no message indexed, with all of them buffered and with all of them committed. */
+    void assertMatches(TextCondition condition, long... expected) throws IOException {
+        index.rebuildLocalStore().join();
+        assertThat(findMatches(MAILBOX, condition)).as("scanned: %s", condition).containsExactly(expected);
+        index.processBacklog();
+        assertThat(findMatches(MAILBOX, condition))
+                .as("buffered: %s", condition)
+                .containsExactly(expected);
+        index.commitStore();
+        assertThat(findMatches(MAILBOX, condition))
+                .as("committed: %s", condition)
+                .containsExactly(expected);
+    }
+
+    @Override
+    public void close() throws IOException {
+        index.close();
+    }
+}
