@@ -135,7 +135,7 @@ class IndexedMailSearchTest {
         assertThat(fixture.findMatches("user1", new HeaderText("subject", "ser")))
                 .containsExactly(1);
         assertThat(fixture.findMatches("user2", new BodyText(""))).isEmpty();
-        assertThat(fixture.bodyReadCount).isZero();
+        assertThat(fixture.scannedCount).isZero();
     }
 
     @Test

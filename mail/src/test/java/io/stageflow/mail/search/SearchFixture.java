@@ -21,16 +21,19 @@ final class SearchFixture implements AutoCloseable {
     static final String MAILBOX = "user1";
 
     final InMemoryDeferredStage index;
-    int bodyReadCount;
+    int scannedCount;
     private final List<KeyedOutput> outputs = new ArrayList<>();
     private final MailSearch search;
 
     SearchFixture(Path directory) {
         BodyReader bodyReader = (reference, _) -> {
-            bodyReadCount++;
+            scannedCount++;
             return CompletableFuture.completedFuture(Body.wrap(reference.encoded()));
         };
-        index = new InMemoryDeferredStage(new IndexStage(directory, 8 << 20), () -> outputs, bodyReader);
+        index = new InMemoryDeferredStage(
+                new IndexStage(directory, 8 << 20),
+                () -> outputs,
+                (reference, _) -> CompletableFuture.completedFuture(Body.wrap(reference.encoded())));
         search = new IndexedMailSearch(index, bodyReader);
     }
 

@@ -1,0 +1,181 @@
+package io.stageflow.mail.search;
+
+import io.stageflow.core.graph.Body;
+import io.stageflow.core.graph.DeferredClient;
+import io.stageflow.core.graph.DeferredStore;
+import io.stageflow.core.graph.KeyedOutput;
+import io.stageflow.core.util.SequenceSet;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * Measures the CPU time of analysis and of one index copy, and the latency of searches; see {@code docs/search.md}.
+ *
+ * <p>Arguments: a directory of {@code .txt} messages, an empty output directory, the message count, the mailbox count
+ * and the buffer size in MiB. Each pass over the messages permutes their digits, so identifiers and numbers are new
+ * terms.
+ */
+final class IndexBenchmark {
+    private static final int WARM_UP_COUNT = 60_000;
+    private static final int RANGE_LENGTH = 64;
+
+    private final List<byte[]> messages = new ArrayList<>();
+    private final java.util.Random random = new java.util.Random(1);
+    private final int mailboxCount;
+
+    private IndexBenchmark(Path corpusDirectory, int mailboxCount) throws IOException {
+        this.mailboxCount = mailboxCount;
+        try (Stream<Path> paths = Files.walk(corpusDirectory)) {
+            for (Path path : paths.filter(file -> file.toString().endsWith(".txt"))
+                    .sorted()
+                    .toList()) {
+                messages.add(Files.readAllBytes(path));
+            }
+        }
+        java.util.Collections.shuffle(messages, random);
+    }
+
+    static void main(String[] arguments) throws IOException {
+        IndexBenchmark benchmark = new IndexBenchmark(Path.of(arguments[0]), Integer.parseInt(arguments[3]));
+        benchmark.runPass(new IndexStage(Path.of(arguments[1], "warm-up"), 4 << 20), WARM_UP_COUNT);
+        System.out.println(benchmark.runPass(
+                new IndexStage(Path.of(arguments[1], "index"), Long.parseLong(arguments[4]) << 20),
+                Integer.parseInt(arguments[2])));
+    }
+
+    private String runPass(IndexStage stage, int messageCount) throws IOException {
+        long startWrittenBytes = readWrittenBytes();
+        long startNanos = getProcessCpuNanos();
+        long generationNanos = 0;
+        long analysisNanos = 0;
+        long additionNanos = 0;
+        long resultBytes = 0;
+        try (DeferredStore store = stage.openStore()) {
+            for (long start = 1; start <= messageCount; start += RANGE_LENGTH) {
+                long generationStart = getThreadCpuNanos();
+                List<KeyedOutput> outputs = java.util.stream.LongStream.range(start, start + RANGE_LENGTH)
+                        .mapToObj(this::createOutput)
+                        .toList();
+                long analysisStart = getThreadCpuNanos();
+                List<DeferredStore.Result> results = new ArrayList<>();
+                for (KeyedOutput output : outputs) {
+                    results.add(new DeferredStore.Result(
+                            output.sequence(),
+                            output.key(),
+                            stage.processOutput(output, Body.wrap(output.body().encoded()))));
+                    resultBytes += results.getLast().value().length;
+                }
+                long additionStart = getThreadCpuNanos();
+                store.addResults(0, new SequenceSet.Range(start, start + RANGE_LENGTH), results);
+                generationNanos += analysisStart - generationStart;
+                analysisNanos += additionStart - analysisStart;
+                additionNanos += getThreadCpuNanos() - additionStart;
+                if (store.isCommitNeeded()) {
+                    store.commit();
+                }
+            }
+            store.commit();
+            double divisor = 1000.0 * messageCount;
+            return "per message: analysis %.1f us, addition %.1f us, flushes, merges, GC and JIT %.1f us, result %d B, written %d B"
+                            .formatted(
+                                    analysisNanos / divisor,
+                                    additionNanos / divisor,
+                                    (getProcessCpuNanos()
+                                                    - startNanos
+                                                    - generationNanos
+                                                    - analysisNanos
+                                                    - additionNanos)
+                                            / divisor,
+                                    resultBytes / messageCount,
+                                    (readWrittenBytes() - startWrittenBytes) / messageCount)
+                    + measureSearches(store, messageCount);
+        }
+    }
+
+    private KeyedOutput createOutput(long sequence) {
+        byte[] message = messages.get((int) (sequence % messages.size())).clone();
+        List<Character> digits = Arrays.asList('0', '1', '2', '3', '4', '5', '6', '7', '8', '9');
+        java.util.Collections.shuffle(digits, new java.util.SplittableRandom(sequence / messages.size()));
+        boolean isStructural = false;
+        for (int index = 2; index < message.length - 16; index++) {
+            if (message[index - 1] == '\n' && message[index] > ' ') {
+                String lineStart = new String(message, index, 8, java.nio.charset.StandardCharsets.ISO_8859_1);
+                isStructural = lineStart.startsWith("--") || lineStart.equalsIgnoreCase("content-");
+            }
+            if (message[index] >= '0'
+                    && message[index] <= '9'
+                    && !isStructural
+                    && message[index - 1] != '='
+                    && message[index - 2] != '=') {
+                message[index] = (byte) digits.get(message[index] - '0').charValue();
+            }
+        }
+        // Approximates Zipf(0.8).
+        return SearchFixture.createOutput(
+                sequence, "user" + (int) (mailboxCount * Math.pow(random.nextDouble(), 5)), message);
+    }
+
+    private static String measureSearches(DeferredStore store, int messageCount) {
+        MailSearch search = new IndexedMailSearch(
+                new DeferredClient() {
+                    @Override
+                    public CompletableFuture<List<DeferredStore.Answer>> runQuery(
+                            String key, byte[] query, long lastSequence) {
+                        try {
+                            return CompletableFuture.completedFuture(List.of(store.runQuery(0, key, query)));
+                        } catch (IOException failure) {
+                            throw new UncheckedIOException(failure);
+                        }
+                    }
+
+                    @Override
+                    public CompletableFuture<Void> rebuildLocalStore() {
+                        throw new UnsupportedOperationException();
+                    }
+                },
+                (_, _) -> new CompletableFuture<>());
+        StringBuilder report = new StringBuilder();
+        for (TextCondition condition : List.of(
+                new TextCondition.BodyText("invoice"),
+                new TextCondition.MessageText("linux"),
+                new TextCondition.BodyText("the"),
+                new TextCondition.MessageText("a"),
+                new TextCondition.HeaderText("from", "yahoo"))) {
+            long[] durations = new long[15];
+            int matchCount = 0;
+            for (int index = 0; index < durations.length; index++) {
+                long startNanos = getThreadCpuNanos();
+                matchCount = search.findMatches(
+                                "user0", List.of(condition), messageCount, _ -> java.util.Collections.emptyIterator())
+                        .getFirst()
+                        .length;
+                durations[index] = getThreadCpuNanos() - startNanos;
+            }
+            Arrays.sort(durations);
+            report.append("%n%s: %d matches, median %.1f ms"
+                    .formatted(condition, matchCount, durations[durations.length / 2] / 1e6));
+        }
+        return report.toString();
+    }
+
+    private static long getThreadCpuNanos() {
+        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    }
+
+    private static long getProcessCpuNanos() {
+        return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
+    }
+
+    private static long readWrittenBytes() throws IOException {
+        return Long.parseLong(
+                Files.readAllLines(Path.of("/proc/self/io")).get(1).replace("wchar: ", ""));
+    }
+}

@@ -1,0 +1,190 @@
+package io.stageflow.simulation.deferred;
+
+import io.stageflow.cluster.deferred.DeferredRunner;
+import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.keyed.PartitionOutputs;
+import io.stageflow.cluster.membership.ClusterMap;
+import io.stageflow.cluster.membership.MembershipService;
+import io.stageflow.cluster.raft.RaftGroups;
+import io.stageflow.cluster.rpc.Rpc;
+import io.stageflow.core.graph.Body;
+import io.stageflow.core.graph.BodyReader;
+import io.stageflow.core.graph.BodyReference;
+import io.stageflow.core.graph.DeferredStage;
+import io.stageflow.core.graph.DeferredStore;
+import io.stageflow.core.graph.Graph;
+import io.stageflow.core.graph.KeyValueReader;
+import io.stageflow.core.graph.KeyedOutput;
+import io.stageflow.core.scheduler.Priority;
+import io.stageflow.core.util.SequenceSet;
+import io.stageflow.core.util.SequenceSets;
+import io.stageflow.simulation.SimulatedCluster;
+import io.stageflow.simulation.SimulatedProcess;
+import io.stageflow.simulation.Simulation;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Three nodes that run one deferred stage over one partition. The test sets the partition's outputs and its leader. */
+final class DeferredFixture {
+    /** The CPU time per output, so a node processes 1,000 outputs per second and the backlog's cap is 60,000. */
+    private static final long COST_NANOS = 1_000_000;
+
+    final SimulatedCluster<DeferredRunner> cluster;
+    final Simulation simulation;
+    final long[] processedCounts = new long[3];
+    final List<Long> fallbackSequences = new ArrayList<>();
+    final Map<Long, RuntimeException> readFailures = new HashMap<>();
+    long poisonSequence;
+    long lastSequence;
+    int leaderId;
+    double sourceLoad;
+
+    DeferredFixture(long seed) {
+        cluster = new SimulatedCluster<>(seed, 3, this::createNode);
+        simulation = cluster.getSimulation();
+        cluster.listMachines().forEach(machine -> machine.setCoreCount(1));
+        cluster.startNodes();
+        simulation.advanceTime(Duration.ofSeconds(1));
+    }
+
+    void emitOutputs(int ratePerSecond, int durationSeconds) {
+        for (int step = 0; step < 10 * durationSeconds; step++) {
+            lastSequence += ratePerSecond / 10;
+            simulation.advanceTime(Duration.ofMillis(100));
+        }
+    }
+
+    double getLeaderMetric(String name) {
+        return cluster.getMachine(leaderId).getProcess().getMetrics().listMetrics().stream()
+                .filter(metric -> metric.name().equals(name))
+                .findFirst()
+                .orElseThrow()
+                .supplier()
+                .getAsDouble();
+    }
+
+    void awaitTwoCopies(Duration timeout) {
+        simulation.runUntil(() -> getLeaderMetric("deferred_under_replicated_items") == 0, timeout);
+    }
+
+    /** Returns the sequences that the answers to a query from {@code nodeId} do not cover. */
+    List<SequenceSet.Range> findQueryGaps(int nodeId) {
+        SequenceSet gaps = SequenceSets.createRange(1, lastSequence + 1);
+        for (DeferredStore.Answer answer : simulation.awaitResult(
+                cluster.getNode(nodeId).getClient("export").runQuery("key", new byte[0], lastSequence))) {
+            gaps = SequenceSets.computeDifference(gaps, answer.coverage());
+        }
+        return gaps.listRanges();
+    }
+
+    private DeferredRunner createNode(NodeEnvironment environment) {
+        ClusterMap map = SimulatedCluster.createMap(3);
+        Rpc rpc = new Rpc(environment);
+        MembershipService membership = new MembershipService(
+                environment, rpc, new ClusterMap(map.epoch(), map.nodes(), map.copysets(), List.of(0), 0));
+        membership.startHeartbeats();
+        Replica replica = new Replica(environment);
+        DeferredRunner runner = new DeferredRunner(
+                environment,
+                rpc,
+                membership,
+                replica,
+                replica,
+                replica,
+                () -> sourceLoad,
+                List.of(new Graph.DeferredVertex("export", replica)));
+        runner.start();
+        return runner;
+    }
+
+    /** Everything around the runner on one node. */
+    private final class Replica implements RaftGroups, PartitionOutputs, BodyReader, DeferredStage {
+        private final NodeEnvironment environment;
+
+        Replica(NodeEnvironment environment) {
+            this.environment = environment;
+        }
+
+        @Override
+        public byte[] processOutput(KeyedOutput output, Body body) {
+            if (output.sequence() == poisonSequence) {
+                throw new IllegalStateException("sequence=" + poisonSequence + " cannot be processed");
+            }
+            SimulatedProcess.consumeCpu(environment, COST_NANOS);
+            processedCounts[environment.getNodeId()]++;
+            return new byte[0];
+        }
+
+        @Override
+        public byte[] createFallback(KeyedOutput output) {
+            fallbackSequences.add(output.sequence());
+            return new byte[0];
+        }
+
+        @Override
+        public boolean isBlocking() {
+            return false;
+        }
+
+        @Override
+        public CompletableFuture<Body> openBody(BodyReference reference, Priority priority) {
+            RuntimeException failure =
+                    readFailures.get(ByteBuffer.wrap(reference.encoded()).getLong());
+            return failure == null
+                    ? CompletableFuture.completedFuture(Body.wrap(new byte[0]))
+                    : CompletableFuture.failedFuture(failure);
+        }
+
+        @Override
+        public long getLastSequence(int partitionId) {
+            return lastSequence;
+        }
+
+        @Override
+        public List<KeyedOutput> readOutputs(int partitionId, long startSequence, long endSequence) {
+            return java.util.stream.LongStream.range(startSequence, endSequence)
+                    .mapToObj(sequence -> new KeyedOutput(
+                            sequence,
+                            "key",
+                            new byte[0],
+                            new BodyReference(
+                                    ByteBuffer.allocate(8).putLong(sequence).array())))
+                    .toList();
+        }
+
+        @Override
+        public CompletableFuture<byte[]> replicate(int groupId, byte[] operation, Duration timeout) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public CompletableFuture<byte[]> runQuery(int groupId, byte[] query, Duration timeout) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public int getLeaderHint(int groupId) {
+            return leaderId;
+        }
+
+        @Override
+        public boolean isLocalLeader(int groupId) {
+            return leaderId == environment.getNodeId();
+        }
+
+        @Override
+        public List<Integer> listLocalGroups() {
+            return List.of(0);
+        }
+
+        @Override
+        public KeyValueReader getLocalState(int groupId) {
+            return environment.getKeyValueStore();
+        }
+    }
+}

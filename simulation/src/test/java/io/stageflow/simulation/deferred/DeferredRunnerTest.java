@@ -1,0 +1,119 @@
+package io.stageflow.simulation.deferred;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stageflow.cluster.deferred.DeferredRunner;
+import io.stageflow.core.graph.BodyReclaimedException;
+import io.stageflow.core.graph.UnavailableException;
+import io.stageflow.simulation.SimulatedMachine;
+import java.time.Duration;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+
+class DeferredRunnerTest {
+    private final DeferredFixture fixture = new DeferredFixture(1);
+
+    @Test
+    void processesEachOutputOnceWithinSeconds() {
+        fixture.emitOutputs(500, 10);
+        fixture.awaitTwoCopies(Duration.ofSeconds(2));
+        assertThat(Arrays.stream(fixture.processedCounts).sum()).isEqualTo(5000);
+        assertThat(fixture.getLeaderMetric("deferred_backlog_items")).isZero();
+    }
+
+    @Test
+    void givesASlowMemberASmallShare() {
+        fixture.cluster.getMachine(1).setCpuSlowdown(10);
+        fixture.emitOutputs(1800, 20);
+        fixture.awaitTwoCopies(Duration.ofSeconds(4));
+        assertThat(fixture.processedCounts[1]).isLessThan(fixture.lastSequence / 12);
+    }
+
+    @Test
+    void keepsUpWhileAMemberIsPaused() {
+        fixture.emitOutputs(500, 3);
+        fixture.cluster.getMachine(1).pause();
+        fixture.emitOutputs(500, 10);
+        assertThat(fixture.getLeaderMetric("deferred_backlog_items")).isLessThan(500);
+        assertThat(Arrays.stream(fixture.processedCounts).sum()).isLessThan(fixture.lastSequence + 500);
+    }
+
+    @Test
+    void continuesPastReclaimedUnreadableAndPoisonOutputs() {
+        fixture.readFailures.put(5L, new BodyReclaimedException("reclaimed"));
+        fixture.readFailures.put(300L, new UnavailableException("no copy answers"));
+        fixture.poisonSequence = 7;
+        fixture.emitOutputs(500, 5);
+        fixture.simulation.advanceTime(Duration.ofSeconds(2));
+        assertThat(fixture.getLeaderMetric("deferred_backlog_items")).isBetween(1.0, 256.0);
+        fixture.readFailures.remove(300L);
+        fixture.awaitTwoCopies(Duration.ofSeconds(3));
+        assertThat(fixture.fallbackSequences).containsExactly(5L, 7L);
+    }
+
+    @Test
+    void defersUnderOverloadUpToTheCap() {
+        fixture.emitOutputs(2000, 10);
+        fixture.sourceLoad = 1;
+        fixture.emitOutputs(500, 3);
+        long processedCount = Arrays.stream(fixture.processedCounts).sum();
+        fixture.emitOutputs(500, 45);
+        assertThat(Arrays.stream(fixture.processedCounts).sum()).isEqualTo(processedCount);
+        fixture.emitOutputs(500, 150);
+        for (int second = 0; second < 10; second++) {
+            processedCount = Arrays.stream(fixture.processedCounts).sum();
+            fixture.emitOutputs(500, 2);
+            assertThat(Arrays.stream(fixture.processedCounts).sum() - processedCount)
+                    .isBetween(850L, 1150L);
+            assertThat(fixture.cluster.getNode(0).getBacklogPressure()).isBetween(0.7, 0.8);
+        }
+        fixture.sourceLoad = 0;
+        fixture.awaitTwoCopies(Duration.ofSeconds(20));
+    }
+
+    @Test
+    void restoresTwoCopiesAfterRandomFaults() {
+        for (long seed = 1; seed <= 8; seed++) {
+            DeferredFixture run = new DeferredFixture(seed);
+            run.cluster.getNetwork().setLossProbability(0.01);
+            run.cluster.getNetwork().setDuplicationProbability(0.02);
+            run.cluster.getNetwork().setReordering(0.05, Duration.ofMillis(300));
+            for (int round = 0; round < 12; round++) {
+                injectFault(run);
+            }
+            run.cluster.getNetwork().clearFaults();
+            run.simulation.advanceTime(Duration.ofSeconds(6));
+            run.awaitTwoCopies(Duration.ofSeconds(60));
+            for (int nodeId = 0; nodeId < 3; nodeId++) {
+                run.cluster.getMachine(nodeId).pause();
+                assertThat(run.findQueryGaps((nodeId + 1) % 3))
+                        .as("seed=%d pausedNodeId=%d", seed, nodeId)
+                        .isEmpty();
+                run.cluster.getMachine(nodeId).resume();
+                run.simulation.advanceTime(Duration.ofSeconds(1));
+            }
+        }
+    }
+
+    private static void injectFault(DeferredFixture run) {
+        SimulatedMachine<DeferredRunner> machine =
+                run.cluster.getMachine(run.simulation.getRandom().nextInt(3));
+        switch (run.simulation.getRandom().nextInt(4)) {
+            case 0 -> machine.cutPower();
+            case 1 -> {
+                machine.kill();
+                machine.wipeStorage();
+            }
+            case 2 ->
+                run.simulation.awaitResult(machine.getNode().getClient("export").rebuildLocalStore());
+            default -> run.cluster.getNetwork().setNodeIsolated(machine.getNodeId(), true);
+        }
+        run.leaderId = run.simulation.getRandom().nextInt(3);
+        run.emitOutputs(100, 4);
+        run.cluster.getNetwork().setNodeIsolated(machine.getNodeId(), false);
+        if (!machine.isRunning()) {
+            machine.start();
+        }
+        run.emitOutputs(100, 5);
+    }
+}
