@@ -1,0 +1,136 @@
+package io.stageflow.mail.score;
+
+import java.io.IOException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable multi-pattern matcher whose cost per byte hardly depends on the number of signatures.
+ *
+ * <p>The scan reads one 8-byte window every {@code stride} bytes. Each signature has {@code stride} consecutive windows
+ * in the index, so every occurrence has one that the scan reads. A Bloom filter rejects nearly all other windows with
+ * one memory access.
+ */
+public final class SignatureSet {
+    private static final VarHandle LONG_VIEW =
+            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final int MAX_STRIDE = 8;
+    private static final int MAX_ANCHOR_OFFSET = 256;
+
+    private final Signature[] signatures;
+    private final int stride;
+    private final int maxLengthBytes;
+    private final int[] anchorOffsets;
+    private final long[] bloomFilter;
+    // Sorted. The high half is the hash of a window; the low half is signatureIndex * stride + windowIndex.
+    private final long[] windowEntries;
+
+    SignatureSet(List<Signature> signatureList) {
+        signatures = signatureList.toArray(Signature[]::new);
+        var lengths = signatureList.stream()
+                .mapToInt(signature -> signature.pattern().length)
+                .summaryStatistics();
+        stride = Math.min(MAX_STRIDE, lengths.getMin() - Long.BYTES + 1);
+        maxLengthBytes = lengths.getMax();
+        anchorOffsets = signatureList.stream()
+                .mapToInt(signature -> selectAnchorOffset(signature.pattern(), stride))
+                .toArray();
+        windowEntries = new long[signatures.length * stride];
+        bloomFilter = new long[Integer.highestOneBit(Math.max(16, windowEntries.length / 4))];
+        for (int index = 0; index < windowEntries.length; index++) {
+            long hash =
+                    hashWindow(signatures[index / stride].pattern(), anchorOffsets[index / stride] + index % stride);
+            bloomFilter[computeFilterIndex(hash)] |= computeFilterBits(hash);
+            windowEntries[index] = (hash >>> 32 << 32) | index;
+        }
+        Arrays.sort(windowEntries);
+    }
+
+    /** Returns GTUBE, EICAR and the signatures of the ClamAV {@code .ndb} files in {@code files}. */
+    public static SignatureSet loadFiles(List<Path> files) throws IOException {
+        List<Signature> signatures = new ArrayList<>(Signature.TEST_SIGNATURES);
+        for (Path file : files) {
+            signatures.addAll(Signature.parseFile(file));
+        }
+        return new SignatureSet(signatures);
+    }
+
+    public int getSignatureCount() {
+        return signatures.length;
+    }
+
+    int getMaxLengthBytes() {
+        return maxLengthBytes;
+    }
+
+    /** Returns a signature that lies wholly in {@code bytes[start, end)}, or null. */
+    @Nullable
+    Signature findSignature(byte[] bytes, int start, int end) {
+        for (int offset = start; offset <= end - Long.BYTES; offset += stride) {
+            long hash = hashWindow(bytes, offset);
+            if ((computeFilterBits(hash) & ~bloomFilter[computeFilterIndex(hash)]) == 0) {
+                Signature match = verifyWindow(bytes, start, end, offset);
+                if (match != null) {
+                    return match;
+                }
+            }
+        }
+        return null;
+    }
+
+    private @Nullable Signature verifyWindow(byte[] bytes, int start, int end, int offset) {
+        long key = hashWindow(bytes, offset) >>> 32;
+        int position = Arrays.binarySearch(windowEntries, key << 32);
+        for (position = position < 0 ? ~position : position;
+                position < windowEntries.length && windowEntries[position] >>> 32 == key;
+                position++) {
+            int index = (int) windowEntries[position];
+            byte[] pattern = signatures[index / stride].pattern();
+            int matchStart = offset - anchorOffsets[index / stride] - index % stride;
+            if (matchStart >= start
+                    && matchStart + pattern.length <= end
+                    && Arrays.equals(bytes, matchStart, matchStart + pattern.length, pattern, 0, pattern.length)) {
+                return signatures[index / stride];
+            }
+        }
+        return null;
+    }
+
+    /** Selects the region with the most distinct bytes, because runs of padding occur in harmless files too. */
+    private static int selectAnchorOffset(byte[] pattern, int stride) {
+        int regionLength = Long.BYTES + stride - 1;
+        int bestOffset = 0;
+        int bestDistinctCount = 0;
+        for (int offset = 0; offset <= Math.min(MAX_ANCHOR_OFFSET, pattern.length - regionLength); offset++) {
+            BitSet values = new BitSet(256);
+            for (int index = offset; index < offset + regionLength; index++) {
+                values.set(pattern[index] & 0xff);
+            }
+            if (values.cardinality() >= bestDistinctCount) {
+                bestDistinctCount = values.cardinality();
+                bestOffset = offset;
+            }
+        }
+        return bestOffset;
+    }
+
+    private static long hashWindow(byte[] bytes, int offset) {
+        long window = (long) LONG_VIEW.get(bytes, offset);
+        return (window ^ (window >>> 29)) * 0x9e3779b97f4a7c15L;
+    }
+
+    private int computeFilterIndex(long hash) {
+        return (int) (hash >>> 22) & (bloomFilter.length - 1);
+    }
+
+    private static long computeFilterBits(long hash) {
+        return (1L << (hash >>> 58)) | (1L << (hash >>> 52)) | (1L << (hash >>> 46));
+    }
+}
