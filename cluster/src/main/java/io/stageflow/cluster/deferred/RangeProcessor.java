@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -104,7 +105,8 @@ final class RangeProcessor {
     }
 
     private void startJobs() {
-        while (runningJobCount < context.getCreditCount() && waitingJobs.poll() instanceof Job job) {
+        while (runningJobCount < context.getCreditCount() && waitingJobs.size() > 0) {
+            Job job = Objects.requireNonNull(waitingJobs.poll());
             runningJobCount++;
             CompletableFuture<ProcessRangeResponse> result = job.start().whenComplete((_, _) -> {
                 runningJobCount--;

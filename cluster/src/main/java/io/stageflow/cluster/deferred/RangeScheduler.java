@@ -33,7 +33,7 @@ final class RangeScheduler {
     private static final long POLL_INTERVAL_NANOS = Duration.ofSeconds(3).toNanos();
     private static final long RETRY_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
     private static final long MIN_HEDGE_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
-    private static final long SLOW_HOLDER_NANOS = Duration.ofMillis(250).toNanos();
+    private static final long SLOW_HOLDER_NANOS = Duration.ofMillis(500).toNanos();
     private static final int MAX_COVERAGE_RANGE_COUNT = 256;
 
     /** A range in progress. */
@@ -194,7 +194,7 @@ final class RangeScheduler {
     private void assignRanges() {
         Urgency urgency = context.environment().isEnabled(Mechanism.DEFERRAL) ? deferral.getUrgency() : Urgency.CAPPED;
         SequenceSet backlog = findRecentBacklog();
-        while (findNextRange(backlog) instanceof Range range) {
+        for (Range range = findNextRange(backlog); range != null; range = findNextRange(backlog)) {
             // A short range at the end of the sequence waits up to a second for more outputs.
             if (range.start() > history.getNewestSequence() && range.start() + RANGE_LENGTH > lastSequence + 1) {
                 break;

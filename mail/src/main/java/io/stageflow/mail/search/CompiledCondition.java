@@ -52,11 +52,12 @@ sealed interface CompiledCondition {
                         condition.getFieldName().toLowerCase(Locale.ROOT), value -> containsBytes(value, text));
             }
             case START_EPOCH_DAY ->
-                new FieldValue(
-                        "date",
-                        value -> parseDate(value) instanceof LocalDate date
-                                && date.toEpochDay() >= condition.getStartEpochDay()
-                                && date.toEpochDay() < condition.getEndEpochDay());
+                new FieldValue("date", value -> {
+                    LocalDate date = parseDate(value);
+                    return date != null
+                            && date.toEpochDay() >= condition.getStartEpochDay()
+                            && date.toEpochDay() < condition.getEndEpochDay();
+                });
         };
     }
 

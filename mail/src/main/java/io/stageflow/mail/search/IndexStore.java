@@ -259,6 +259,7 @@ final class IndexStore implements DeferredStore {
 
         @Override
         public boolean incrementToken() {
+            clearAttributes();
             if (!extraTerms.isEmpty()) {
                 attribute.setBytesRef(extraTerms.remove());
                 return true;

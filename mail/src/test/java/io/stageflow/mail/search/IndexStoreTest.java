@@ -81,7 +81,11 @@ class IndexStoreTest {
     void namesAFallbackAsACandidate() throws IOException {
         try (DeferredStore store = openStore()) {
             store.addResults(
-                    0, new SequenceSet.Range(1, 2), List.of(new DeferredStore.Result(1, "user0", new byte[0])));
+                    0,
+                    new SequenceSet.Range(1, 3),
+                    List.of(
+                            new DeferredStore.Result(1, "user0", new byte[0]),
+                            new DeferredStore.Result(2, "user7", new byte[0])));
             assertThat(findHits(store, 0).getCandidateDeltasList()).containsExactly(1L);
             store.commit();
             assertThat(findHits(store, 0).getCandidateDeltasList()).containsExactly(1L);

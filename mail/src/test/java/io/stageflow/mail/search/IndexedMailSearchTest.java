@@ -128,9 +128,10 @@ class IndexedMailSearchTest {
         for (String mailbox : List.of("user1", "user10", "user", "user1")) {
             fixture.addMessage(mailbox, "Subject: user1\r\n\r\nsecret muser1 user1".getBytes(UTF_8));
         }
+        fixture.index.processBacklog();
+        assertThat(fixture.findMatches("user1", new BodyText("secret"))).containsExactly(1, 4);
         fixture.expungeMessage(4);
         fixture.index.processBacklog();
-        assertThat(fixture.findMatches("user1", new BodyText("secret"))).containsExactly(1);
         fixture.index.commitStore();
         assertThat(fixture.findMatches("user1", new HeaderText("subject", "ser")))
                 .containsExactly(1);
