@@ -9,6 +9,7 @@ import io.stageflow.cluster.raft.proto.GroupMessage;
 import io.stageflow.cluster.raft.proto.GroupMessageBatch;
 import io.stageflow.cluster.raft.proto.GroupRequest;
 import io.stageflow.cluster.raft.proto.LeaderHint;
+import io.stageflow.cluster.raft.proto.RaftEntry;
 import io.stageflow.cluster.raft.proto.ReplicaReport;
 import io.stageflow.cluster.raft.proto.StateChunk;
 import io.stageflow.cluster.raft.proto.StateChunkRequest;
@@ -166,9 +167,13 @@ public final class MicroRaftGroups implements RaftGroups {
         if (!wal.hasCapacity() || context.isGone(senderId)) {
             return;
         }
+        // A replica that stored members whom its map lacks would make others' probes take them for removed nodes.
+        boolean isMapStale = batch.getMapEpoch() > context.membership.getMap().epoch();
         for (GroupMessage message : batch.getMessagesList()) {
             Replica replica = replicas.get(message.getGroupId());
-            if (replica != null) {
+            if (replica != null
+                    && !(isMapStale
+                            && message.getAppend().getEntriesList().stream().anyMatch(RaftEntry::hasMembers))) {
                 replica.handleMessage(senderId, message);
             }
         }
@@ -215,7 +220,7 @@ public final class MicroRaftGroups implements RaftGroups {
 
     private CompletableFuture<Packet<StateChunk>> readState(int receiverId, StateChunkRequest request) {
         Replica replica = replicas.get(request.getGroupId());
-        if (replica != null && replica.isCaughtUp()) {
+        if (replica != null && replica.state.getApplied().hasMembers()) {
             return stateSender.readChunk(receiverId, request, replica.state).thenApply(Packet::of);
         }
         throw new UnavailableException("groupId=" + request.getGroupId() + " has no complete replica here");

@@ -4,7 +4,6 @@ import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.MemoryShare;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.membership.Membership;
-import io.stageflow.cluster.membership.NodeInfo;
 import io.stageflow.cluster.raft.proto.GroupMessage;
 import io.stageflow.cluster.raft.proto.GroupMessageBatch;
 import io.stageflow.cluster.rpc.Packet;
@@ -67,8 +66,7 @@ final class RaftContext {
 
     /** Whether an operator declared the node lost or removed it. */
     boolean isGone(int otherNodeId) {
-        NodeInfo node = membership.getMap().nodes().get(otherNodeId);
-        return node == null || node.state() == NodeInfo.State.LOST;
+        return membership.getMap().isLost(otherNodeId);
     }
 
     boolean isMajorityGone(List<Integer> voterIds) {
@@ -91,8 +89,10 @@ final class RaftContext {
         outbox.forEach((targetId, messages) -> rpc.send(
                 targetId,
                 RaftMethods.MESSAGES,
-                Packet.of(
-                        GroupMessageBatch.newBuilder().addAllMessages(messages).build())));
+                Packet.of(GroupMessageBatch.newBuilder()
+                        .addAllMessages(messages)
+                        .setMapEpoch(membership.getMap().epoch())
+                        .build())));
         outbox.clear();
         outboxSizeBytes = 0;
     }

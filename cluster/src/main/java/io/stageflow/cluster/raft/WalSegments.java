@@ -57,7 +57,7 @@ final class WalSegments {
         return RECORD_HEADER_SIZE_BYTES + record.getSerializedSize();
     }
 
-    /** Visits each segment's records up to its first invalid one, and returns an unused segment id. */
+    /** Visits every valid record, also those behind a damaged one, and returns an unused segment id. */
     int replayRecords(RecordVisitor visitor) throws IOException {
         int nextSegmentId = 1;
         for (int segmentId : listSegmentIds()) {
@@ -82,14 +82,19 @@ final class WalSegments {
             throw new IOException(
                     "%s has formatVersion=%d, expected %d".formatted(getPath(segmentId), version, FORMAT_VERSION));
         }
+        int skippedBytes = 0;
         while (content.hasRemaining()) {
             long position = ((long) segmentId << 32) + content.position();
             WalRecord record = decodeRecord(content, position);
             if (record == null) {
-                LOGGER.info("The valid records of {} end at offset={}", getPath(segmentId), getOffset(position));
-                return;
+                content.position(getOffset(position) + 1);
+                skippedBytes++;
+            } else {
+                visitor.visitRecord(record, position);
             }
-            visitor.visitRecord(record, position);
+        }
+        if (skippedBytes > 0) {
+            LOGGER.warn("Skipped byteCount={} of torn or damaged records in {}", skippedBytes, getPath(segmentId));
         }
     }
 

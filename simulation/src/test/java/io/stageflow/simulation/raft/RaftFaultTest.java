@@ -1,0 +1,153 @@
+package io.stageflow.simulation.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stageflow.cluster.io.Futures;
+import io.stageflow.simulation.SimulatedDisk;
+import io.stageflow.simulation.SimulatedMachine;
+import io.stageflow.simulation.SimulatedNetwork;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Random faults under load. {@code -Draft.firstSeed=N -Draft.seedCount=M} runs other seeds. */
+class RaftFaultTest {
+    private static final int NODE_COUNT = 4;
+    private static final int ROUND_COUNT = 4;
+    private static final int FAULTS_PER_ROUND = 8;
+
+    static LongStream listSeeds() {
+        long firstSeed = Long.getLong("raft.firstSeed", 0);
+        return LongStream.range(firstSeed, firstSeed + Long.getLong("raft.seedCount", 12));
+    }
+
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("listSeeds")
+    void keepsAcknowledgedOperationsAndLinearizability(long seed) {
+        runFaults(seed);
+    }
+
+    @Test
+    void seedReproducesTheRun() {
+        assertThat(runFaults(1)).isEqualTo(runFaults(1));
+    }
+
+    /** In each round any node may crash, but only one loses durable data: that is the fault model. */
+    static long runFaults(long seed) {
+        // A small budget makes segments roll and lagging followers need state transfers.
+        RaftCluster cluster = new RaftCluster(
+                seed, NODE_COUNT, machine -> machine.setMemoryBudgetBytes(seed % 2 == 0 ? 200_000 : 4_000_000));
+        SplittableRandom random = cluster.simulation.getRandom();
+        List<SimulatedMachine<RaftCluster.Node>> machines = cluster.nodes.listMachines();
+        List<SimulatedMachine.StorageImage> images = new ArrayList<>(
+                machines.stream().map(SimulatedMachine::snapshotStorage).toList());
+        cluster.startLoad(Duration.ofMillis(10), 200);
+        for (int round = 0; round < ROUND_COUNT; round++) {
+            SimulatedMachine<RaftCluster.Node> damagedMachine = machines.get(random.nextInt(NODE_COUNT));
+            for (int fault = 0; fault < FAULTS_PER_ROUND; fault++) {
+                cluster.simulation.advanceTime(Duration.ofMillis(random.nextInt(random.nextBoolean() ? 200 : 2_500)));
+                if (random.nextInt(4) == 0) {
+                    damageStorage(damagedMachine, images, random);
+                } else {
+                    injectFault(cluster, machines.get(random.nextInt(NODE_COUNT)), random);
+                }
+            }
+            cluster.simulation.advanceTime(Duration.ofSeconds(1));
+            clearFaults(cluster);
+            cluster.waitUntilHealthy();
+        }
+        cluster.verifyReplicas();
+        return cluster.simulation.getTraceHash();
+    }
+
+    private static void damageStorage(
+            SimulatedMachine<RaftCluster.Node> machine,
+            List<SimulatedMachine.StorageImage> images,
+            SplittableRandom random) {
+        switch (random.nextInt(4)) {
+            case 0 -> images.set(machine.getNodeId(), machine.snapshotStorage());
+            case 1 -> machine.restoreStorage(images.get(machine.getNodeId()));
+            case 2 -> machine.wipeStorage();
+            default -> {
+                machine.getDisk().flipRandomBit("raft/");
+                if (random.nextBoolean()) {
+                    machine.cutPower();
+                }
+            }
+        }
+        startMachine(machine);
+    }
+
+    private static void injectFault(
+            RaftCluster cluster, SimulatedMachine<RaftCluster.Node> machine, SplittableRandom random) {
+        SimulatedNetwork network = cluster.nodes.getNetwork();
+        int otherNodeId = (machine.getNodeId() + random.nextInt(1, NODE_COUNT)) % NODE_COUNT;
+        startMachine(machine);
+        switch (random.nextInt(16)) {
+            case 0 -> machine.kill();
+            case 1 -> {
+                machine.cutPowerAfterDiskOperations(random.nextInt(6));
+                cluster.simulation.advanceTime(Duration.ofMillis(100));
+                machine.cutPower();
+                startMachine(machine);
+            }
+            case 2 -> {
+                cluster.nodes.listMachines().forEach(SimulatedMachine::cutPower);
+                cluster.nodes.listMachines().forEach(RaftFaultTest::startMachine);
+            }
+            case 3 -> machine.pause();
+            case 4 -> machine.setDiskStalled(true);
+            case 5 -> machine.getDisk().setSyncFailureProbability(0.3);
+            case 6 -> machine.getDisk().setCapacityBytes(machine.getDisk().getUsedBytes() + random.nextInt(1_000));
+            case 7 -> machine.getDisk().setSlowdown(100);
+            case 8 -> network.setNodeIsolated(machine.getNodeId(), true);
+            case 9 -> network.setLinkBlocked(machine.getNodeId(), otherNodeId, true);
+            case 10 -> {
+                network.setLossProbability(0.05);
+                network.setDuplicationProbability(0.1);
+                network.setReordering(0.1, Duration.ofSeconds(1));
+            }
+            case 11, 12 -> {
+                RaftCluster.Node node = machine.getNode();
+                node.environment()
+                        .getEventLoop()
+                        .execute(() -> Futures.handleResult(
+                                node.environment(),
+                                node.membership()
+                                        .changeMap(
+                                                map -> RaftCluster.replaceNode(map, machine.getNodeId(), otherNodeId)),
+                                _ -> {},
+                                _ -> {}));
+            }
+            default -> clearFaults(cluster);
+        }
+    }
+
+    private static void clearFaults(RaftCluster cluster) {
+        cluster.nodes.getNetwork().clearFaults();
+        for (SimulatedMachine<RaftCluster.Node> machine : cluster.nodes.listMachines()) {
+            machine.resume();
+            machine.setDiskStalled(false);
+            repairDisk(machine.getDisk());
+            startMachine(machine);
+        }
+    }
+
+    private static void startMachine(SimulatedMachine<RaftCluster.Node> machine) {
+        if (!machine.isRunning()) {
+            repairDisk(machine.getDisk());
+            machine.start();
+        }
+    }
+
+    private static void repairDisk(SimulatedDisk disk) {
+        disk.setSyncFailureProbability(0);
+        disk.setCapacityBytes(1L << 40);
+        disk.setSlowdown(1);
+    }
+}

@@ -1,0 +1,52 @@
+package io.stageflow.simulation.raft;
+
+import io.stageflow.cluster.raft.GroupStateMachine;
+import io.stageflow.core.graph.KeyValueReader;
+import io.stageflow.core.graph.KeyValueTransaction;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/**
+ * Gives each distinct operation id the next sequence number, and stores the operation. A query returns the last number.
+ */
+final class SequenceStateMachine implements GroupStateMachine {
+    private static final byte[] LAST_SEQUENCE_KEY = {};
+    private static final byte[] LOSS_KEY = {(byte) 0xFF};
+
+    static byte[] encodeNumber(long number, int sizeBytes) {
+        return ByteBuffer.allocate(sizeBytes).putLong(number).array();
+    }
+
+    static long decodeNumber(byte[] value) {
+        return value == null ? 0 : ByteBuffer.wrap(value).getLong();
+    }
+
+    static long findSequence(KeyValueReader state, long operationId) {
+        return decodeNumber(state.get(encodeNumber(operationId, Long.BYTES)));
+    }
+
+    static boolean hasPossibleLoss(KeyValueReader state) {
+        return state.get(LOSS_KEY) != null;
+    }
+
+    @Override
+    public byte[] applyOperation(int groupId, KeyValueTransaction state, byte[] operation) {
+        long sequence = findSequence(state, decodeNumber(operation));
+        if (sequence == 0) {
+            sequence = decodeNumber(state.get(LAST_SEQUENCE_KEY)) + 1;
+            state.put(LAST_SEQUENCE_KEY, encodeNumber(sequence, Long.BYTES));
+            state.put(Arrays.copyOf(operation, Long.BYTES), encodeNumber(sequence, operation.length));
+        }
+        return encodeNumber(sequence, Long.BYTES);
+    }
+
+    @Override
+    public byte[] runQuery(int groupId, KeyValueReader state, byte[] query) {
+        return encodeNumber(decodeNumber(state.get(LAST_SEQUENCE_KEY)), Long.BYTES);
+    }
+
+    @Override
+    public void applyPossibleLoss(int groupId, KeyValueTransaction state) {
+        state.put(LOSS_KEY, LOSS_KEY);
+    }
+}
