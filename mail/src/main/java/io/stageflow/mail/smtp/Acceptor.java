@@ -60,7 +60,10 @@ final class Acceptor implements EpollIoHandle {
 
     /** Thread-safe. */
     void startAccepting() {
-        eventLoop.execute(() -> registration = eventLoop.register(this).resultNow());
+        eventLoop.execute(() -> {
+            registration = eventLoop.register(this).resultNow();
+            registration.submit(EpollIoOps.EPOLLIN);
+        });
     }
 
     /** Returns how long ready work waits for the event loop. Thread-safe. */

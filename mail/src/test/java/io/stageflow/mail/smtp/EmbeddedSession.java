@@ -1,0 +1,74 @@
+package io.stageflow.mail.smtp;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.stageflow.core.metrics.Metrics;
+import io.stageflow.core.testing.InMemoryRuntime;
+import io.stageflow.mail.directory.UserDirectory;
+import io.stageflow.mail.proto.Envelope;
+import io.stageflow.mail.sender.LoadEstimator;
+import io.stageflow.mail.sender.SenderAdmission;
+import java.net.InetAddress;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+
+/** One connection after EHLO, without a socket or a thread. */
+final class EmbeddedSession implements AutoCloseable {
+    static final int MAX_MESSAGE_SIZE_BYTES = 20_000;
+
+    final InMemoryRuntime<Envelope> runtime = SmtpFixture.createRuntime();
+    final EmbeddedChannel channel = new EmbeddedChannel();
+    final SenderAdmission.Permit permit;
+    final SmtpConnection connection;
+
+    EmbeddedSession(UserDirectory directory) {
+        permit = (SenderAdmission.Permit)
+                new SenderAdmission(new LoadEstimator(runtime.getSource(), () -> 0), 100, () -> 0)
+                        .admitConnection(0, 1);
+        SessionContext context = SessionContext.createContext(
+                SmtpFixture.SETTINGS.withMaxMessageSizeBytes(MAX_MESSAGE_SIZE_BYTES),
+                runtime,
+                directory,
+                () -> null,
+                new Metrics());
+        connection = new SmtpConnection(context, channel, InetAddress.ofLiteral("192.0.2.7"), permit);
+        channel.pipeline().addLast(connection);
+        assertThat(sendText("EHLO client.test\r\n")).containsExactly(220, 250);
+    }
+
+    /** Sends one byte per character in one read, and returns the codes of the replies so far. */
+    List<Integer> sendText(String text) {
+        if (channel.isOpen()) {
+            channel.writeInbound(Unpooled.copiedBuffer(text, StandardCharsets.ISO_8859_1));
+        }
+        return readCodes();
+    }
+
+    List<Integer> readCodes() {
+        channel.runPendingTasks();
+        StringBuilder replies = new StringBuilder();
+        for (ByteBuf buffer = channel.readOutbound(); buffer != null; buffer = channel.readOutbound()) {
+            replies.append(buffer.toString(UTF_8));
+            buffer.release();
+        }
+        return replies.toString()
+                .lines()
+                .filter(line -> line.charAt(3) == ' ')
+                .map(line -> Integer.parseInt(line, 0, 3, 10))
+                .toList();
+    }
+
+    List<String> listMessages() {
+        return SmtpFixture.listMessages(runtime);
+    }
+
+    @Override
+    public void close() {
+        channel.finishAndReleaseAll();
+        assertThat(runtime.getSource().getOpenUploadCount()).isZero();
+    }
+}
