@@ -1,0 +1,152 @@
+package io.stageflow.cluster;
+
+import io.stageflow.cluster.deferred.DeferredRunner;
+import io.stageflow.cluster.execution.GraphExecutor;
+import io.stageflow.cluster.execution.SharedState;
+import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.keyed.KeyWatchers;
+import io.stageflow.cluster.keyed.KeyedStateMachine;
+import io.stageflow.cluster.keyed.LocalPartitionOutputs;
+import io.stageflow.cluster.keyed.PartitionClient;
+import io.stageflow.cluster.keyed.ReleaseOutbox;
+import io.stageflow.cluster.log.ReplicatedLog;
+import io.stageflow.cluster.membership.ClusterMap;
+import io.stageflow.cluster.membership.Membership;
+import io.stageflow.cluster.membership.MembershipService;
+import io.stageflow.cluster.raft.MicroRaftGroups;
+import io.stageflow.cluster.raft.ReplicaStatus;
+import io.stageflow.cluster.rpc.Rpc;
+import io.stageflow.core.graph.BodyReader;
+import io.stageflow.core.graph.DeferredClient;
+import io.stageflow.core.graph.Graph;
+import io.stageflow.core.graph.GraphRuntime;
+import io.stageflow.core.graph.KeyedClient;
+import io.stageflow.core.graph.OverloadReason;
+import io.stageflow.core.graph.Source;
+import io.stageflow.core.scheduler.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * One node of a cluster that runs {@code graph}. Production and the simulation both use this class. It is created and
+ * started on the event loop; the methods of {@link GraphRuntime} are thread-safe.
+ */
+public final class ClusterNode<I> implements GraphRuntime<I> {
+    private final NodeEnvironment environment;
+    private final Rpc rpc;
+    private final MembershipService membership;
+    private final MicroRaftGroups groups;
+    private final ReplicatedLog log;
+    private final PartitionClient keyedClient;
+    private final GraphExecutor<I> executor;
+    private final DeferredRunner deferredRunner;
+
+    public ClusterNode(NodeEnvironment environment, ClusterMap initialMap, Graph<I> graph) {
+        this.environment = environment;
+        rpc = new Rpc(environment);
+        membership = new MembershipService(environment, rpc, initialMap);
+        KeyedStateMachine<?> stateMachine = new KeyedStateMachine<>(graph.keyedVertex(), environment.getMetrics());
+        groups = new MicroRaftGroups(environment, rpc, membership, stateMachine, membership.getStateMachine());
+        log = new ReplicatedLog(environment, rpc, membership);
+        KeyWatchers watchers = new KeyWatchers(environment, rpc, membership, groups, stateMachine);
+        keyedClient = new PartitionClient(environment.getEventLoop(), membership, groups, log, watchers);
+        executor = new GraphExecutor<>(environment, rpc, membership, groups, log, log.getRecovery(), graph);
+        deferredRunner = new DeferredRunner(
+                environment,
+                rpc,
+                membership,
+                groups,
+                new LocalPartitionOutputs(groups),
+                log,
+                executor.getSource()::getLoad,
+                graph.deferredVertices());
+    }
+
+    public void start() {
+        groups.start();
+        log.start();
+        membership.start(groups);
+        deferredRunner.start();
+        executor.start(deferredRunner::getBacklogPressure);
+        new ReleaseOutbox(environment, groups, log).start();
+    }
+
+    /** Returns why this node is not fully in service, naming the nodes that it awaits. Empty if it is. */
+    public List<String> listProblems() {
+        List<String> problems = new ArrayList<>();
+        OverloadReason closedReason = executor.getClosedReason();
+        if (closedReason != null) {
+            problems.add("refusing requests: " + closedReason.name().toLowerCase(Locale.ROOT));
+        }
+        if (!log.listAwaitedNodeIds().isEmpty()) {
+            problems.add("the message log is awaiting nodes " + log.listAwaitedNodeIds());
+        }
+        List<ReplicaStatus> replicas = groups.listReplicaStatuses().stream()
+                .filter(status ->
+                        status.phase() != ReplicaStatus.Phase.LEADER && status.phase() != ReplicaStatus.Phase.FOLLOWER)
+                .toList();
+        if (!replicas.isEmpty()) {
+            problems.add("groups %s are out of service here, awaiting nodes %s"
+                    .formatted(
+                            replicas.stream().map(ReplicaStatus::groupId).toList(),
+                            replicas.stream()
+                                    .flatMap(status -> status.awaitedNodeIds().stream())
+                                    .distinct()
+                                    .sorted()
+                                    .toList()));
+        }
+        return problems;
+    }
+
+    public Rpc getRpc() {
+        return rpc;
+    }
+
+    public MembershipService getMembership() {
+        return membership;
+    }
+
+    public MicroRaftGroups getRaftGroups() {
+        return groups;
+    }
+
+    public ReplicatedLog getLog() {
+        return log;
+    }
+
+    @Override
+    public Source<I> getSource() {
+        return executor.getSource();
+    }
+
+    @Override
+    public KeyedClient getKeyedClient() {
+        return keyedClient;
+    }
+
+    @Override
+    public BodyReader getBodyReader() {
+        return log;
+    }
+
+    @Override
+    public DeferredClient getDeferredClient(String stageName) {
+        return deferredRunner.getClient(stageName);
+    }
+
+    @Override
+    public <S, O> void addOutputListener(String stageName, BiConsumer<S, O> listener) {
+        executor.addOutputListener(stageName, listener);
+    }
+
+    @Override
+    public void shareState(Supplier<byte[]> producer, Consumer<byte[]> consumer) {
+        EventLoop eventLoop = environment.getEventLoop();
+        eventLoop.execute(() -> membership.registerHeartbeatExtension(
+                Membership.HeartbeatTopic.APPLICATION, new SharedState(eventLoop, producer, consumer)));
+    }
+}

@@ -1,0 +1,114 @@
+package io.stageflow.cluster.io;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** The production {@link Disk}: files below one directory, readable by their owner only. */
+public final class FileDisk implements Disk {
+    private final Path root;
+
+    public FileDisk(Path root) {
+        this.root = root;
+    }
+
+    @Override
+    public DiskFile openFile(String path) throws IOException {
+        Path file = root.resolve(path);
+        if (!Files.isDirectory(file.getParent())) {
+            Files.createDirectories(file.getParent(), createPermissions("rwx------"));
+            syncDirectory("");
+        }
+        return new ChannelFile(FileChannel.open(
+                file,
+                Set.of(StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE),
+                createPermissions("rw-------")));
+    }
+
+    @Override
+    public List<String> listFiles(String directory) throws IOException {
+        if (!Files.isDirectory(root.resolve(directory))) {
+            return List.of();
+        }
+        try (Stream<Path> files = Files.list(root.resolve(directory))) {
+            return files.map(file -> String.valueOf(file.getFileName()))
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    @Override
+    public void renameFile(String sourcePath, String targetPath) throws IOException {
+        Files.move(root.resolve(sourcePath), root.resolve(targetPath), StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    @Override
+    public void deleteFile(String path) throws IOException {
+        Files.deleteIfExists(root.resolve(path));
+    }
+
+    @Override
+    public void syncDirectory(String directory) throws IOException {
+        try (FileChannel channel = FileChannel.open(root.resolve(directory))) {
+            channel.force(true);
+        }
+    }
+
+    @Override
+    public long getFreeBytes() {
+        return root.toFile().getUsableSpace();
+    }
+
+    private static FileAttribute<?> createPermissions(String permissions) {
+        return PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(permissions));
+    }
+
+    private record ChannelFile(FileChannel channel) implements DiskFile {
+        @Override
+        public void write(long offset, ByteBuffer source) throws IOException {
+            int startPosition = source.position();
+            while (source.hasRemaining()) {
+                channel.write(source, offset + source.position() - startPosition);
+            }
+        }
+
+        @Override
+        public int read(long offset, ByteBuffer target) throws IOException {
+            int startPosition = target.position();
+            boolean isAtEnd = false;
+            while (target.hasRemaining() && !isAtEnd) {
+                isAtEnd = channel.read(target, offset + target.position() - startPosition) < 0;
+            }
+            return target.position() - startPosition;
+        }
+
+        @Override
+        public long getSizeBytes() throws IOException {
+            return channel.size();
+        }
+
+        @Override
+        public void truncate(long sizeBytes) throws IOException {
+            channel.truncate(sizeBytes);
+        }
+
+        @Override
+        public void sync() throws IOException {
+            channel.force(false);
+        }
+
+        @Override
+        public void close() throws IOException {
+            channel.close();
+        }
+    }
+}

@@ -1,0 +1,90 @@
+package io.stageflow.cluster.log;
+
+import io.stageflow.core.graph.Body;
+import io.stageflow.core.graph.BodyReference;
+import io.stageflow.core.graph.UnavailableException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A body whose chunks are read from the log on demand. Thread-safe. */
+record ChunkedBody(
+        List<BodyReference> chunks, byte[] tail, Function<BodyReference, CompletableFuture<RecordContent>> reader)
+        implements Body {
+    @Override
+    public long getSizeBytes() {
+        return (long) chunks.size() * CHUNK_SIZE_BYTES + tail.length;
+    }
+
+    @Override
+    public byte @Nullable [] getBytesIfInMemory() {
+        return null;
+    }
+
+    @Override
+    public CompletableFuture<byte[]> readRange(long offset, int length) {
+        byte[] result = new byte[Math.clamp(getSizeBytes() - offset, 0, length)];
+        List<CompletableFuture<Void>> copies = new ArrayList<>();
+        int copiedLength = 0;
+        while (copiedLength < result.length) {
+            int targetOffset = copiedLength;
+            int chunkOffset = (int) ((offset + targetOffset) % CHUNK_SIZE_BYTES);
+            int copyLength = Math.min(result.length - targetOffset, CHUNK_SIZE_BYTES - chunkOffset);
+            copies.add(readChunk((int) ((offset + targetOffset) / CHUNK_SIZE_BYTES))
+                    .thenAccept(chunk -> System.arraycopy(chunk, chunkOffset, result, targetOffset, copyLength)));
+            copiedLength += copyLength;
+        }
+        return CompletableFuture.allOf(copies.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> result);
+    }
+
+    @Override
+    public InputStream openStream() {
+        return new ChunkStream();
+    }
+
+    private CompletableFuture<byte[]> readChunk(int index) {
+        return index >= chunks.size()
+                ? CompletableFuture.completedFuture(tail)
+                : reader.apply(chunks.get(index)).thenApply(RecordContent::tail);
+    }
+
+    /** Reads one chunk ahead. */
+    private final class ChunkStream extends InputStream {
+        private CompletableFuture<byte[]> nextChunk = readChunk(0);
+        private int nextIndex;
+        private ByteBuffer chunk = ByteBuffer.allocate(0);
+
+        @Override
+        public int read() {
+            return hasBytes() ? chunk.get() & 0xFF : -1;
+        }
+
+        @Override
+        public int read(byte[] target, int offset, int length) {
+            if (length > 0 && !hasBytes()) {
+                return -1;
+            }
+            int copyLength = Math.min(length, chunk.remaining());
+            chunk.get(target, offset, copyLength);
+            return copyLength;
+        }
+
+        private boolean hasBytes() {
+            if (!chunk.hasRemaining() && nextIndex <= chunks.size()) {
+                try {
+                    chunk = ByteBuffer.wrap(nextChunk.join());
+                } catch (CompletionException exception) {
+                    throw exception.getCause() instanceof UnavailableException unavailable ? unavailable : exception;
+                }
+                nextChunk = readChunk(++nextIndex);
+            }
+            return chunk.hasRemaining();
+        }
+    }
+}

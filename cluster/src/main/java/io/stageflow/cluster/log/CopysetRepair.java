@@ -1,0 +1,222 @@
+package io.stageflow.cluster.log;
+
+import com.google.protobuf.ByteString;
+import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.log.proto.BatchHeader;
+import io.stageflow.cluster.log.proto.ListRequest;
+import io.stageflow.cluster.log.proto.StreamExchange;
+import io.stageflow.cluster.membership.Placement;
+import io.stageflow.core.scheduler.Priority;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Brings this node's two pairs of one copyset up to date. Owned by the event loop.
+ *
+ * <p>After every start it first catches up: it copies fences and unfinished records from both other members (I11). It
+ * then repairs: it compares all batches of each pair and copies the missing ones, at low priority.
+ */
+final class CopysetRepair {
+    private static final Logger LOGGER = LoggerFactory.getLogger(CopysetRepair.class);
+    private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+    private static final Duration REPAIR_INTERVAL = Duration.ofHours(6);
+    private static final int COPY_STEP_SIZE_BYTES = 1 << 20;
+
+    /** Repair waits this many times the duration of each step, which grows with the load on both nodes. */
+    private static final int REPAIR_PAUSE_FACTOR = 9;
+
+    private final LogContext context;
+    private final Function<BatchHeader, CompletableFuture<Void>> batchCopier;
+    private final int copysetId;
+    private final int ownSlot;
+    private final PeerTable.Peer self;
+    private final Set<Integer> awaitedNodeIds = new TreeSet<>();
+    private boolean isStopped;
+
+    CopysetRepair(LogContext context, Function<BatchHeader, CompletableFuture<Void>> batchCopier, int copysetId) {
+        this.context = context;
+        this.batchCopier = batchCopier;
+        this.copysetId = copysetId;
+        this.ownSlot = listMembers().indexOf(context.getNodeId());
+        this.self = context.peers().getPeer(context.getNodeId());
+    }
+
+    Set<Integer> getAwaitedNodeIds() {
+        return awaitedNodeIds;
+    }
+
+    /** Stops, and returns true, if the map has given this node's slot to another node. */
+    boolean stopIfReplaced() {
+        isStopped = listMembers().get(ownSlot) != context.getNodeId();
+        if (isStopped) {
+            self.readyCopysetIds.remove(copysetId);
+            self.repairedCopysetIds.remove(copysetId);
+        }
+        return isStopped;
+    }
+
+    void catchUp() {
+        runForBothPairs(this::catchUpPair, this::catchUp, () -> {
+            self.readyCopysetIds.add(copysetId);
+            repair();
+        });
+    }
+
+    private void repair() {
+        runForBothPairs(
+                (nodeId, excludedSlot) -> copyRange(
+                        nodeId,
+                        RecordLocation.createPairKey(copysetId, excludedSlot),
+                        RecordLocation.createPairKey(copysetId, excludedSlot + 1),
+                        REPAIR_PAUSE_FACTOR),
+                this::repair,
+                () -> {
+                    self.repairedCopysetIds.add(copysetId);
+                    context.schedule(REPAIR_INTERVAL.toNanos(), this::repair);
+                });
+    }
+
+    private List<Integer> listMembers() {
+        return context.getMap().copysets().get(copysetId).nodeIds();
+    }
+
+    private void runForBothPairs(
+            BiFunction<Integer, Integer, CompletableFuture<?>> task, Runnable retry, Runnable onSuccess) {
+        List<CompletableFuture<?>> futures = new ArrayList<>();
+        for (int slot = 0; slot < Placement.COPYSET_SIZE && !isStopped; slot++) {
+            if (slot != ownSlot && !context.isLost(listMembers().get(slot))) {
+                futures.add(task.apply(listMembers().get(slot), 3 - slot - ownSlot));
+            }
+        }
+        Futures.handleResult(
+                context.environment(),
+                CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new)),
+                _ -> {
+                    if (!isStopped) {
+                        awaitedNodeIds.clear();
+                        onSuccess.run();
+                    }
+                },
+                _ -> context.schedule(RETRY_DELAY.toNanos(), retry));
+    }
+
+    private CompletableFuture<?> catchUpPair(int nodeId, int excludedSlot) {
+        awaitedNodeIds.add(nodeId);
+        StreamExchange request = StreamExchange.newBuilder()
+                .setIncarnation(self.incarnation)
+                .setCopysetId(copysetId)
+                .setMapEpoch(context.getMap().epoch())
+                .build();
+        return context.call(nodeId, LogMethods.EXCHANGE, request).thenCompose(response -> {
+            awaitedNodeIds.remove(nodeId);
+            context.peers().getPeer(nodeId).incarnation = response.getIncarnation();
+            List<StreamTable.KnownStream> streams = response.getStreamsList().stream()
+                    .map(context.streams()::mergeState)
+                    .filter(stream -> !stream.isClosed)
+                    .toList();
+            CompletableFuture<Void> copied = context.streams().persistStreams();
+            for (StreamTable.KnownStream stream : streams) {
+                RecordLocation start = new RecordLocation(
+                        copysetId,
+                        excludedSlot,
+                        false,
+                        new MessageId(stream.streamId, stream.checkpoint.findNextAbsent(1)));
+                copied = copied.thenCompose(_ -> copyRange(nodeId, start.toIndexKey(), start.toStreamEndKey(), 0));
+            }
+            return copied;
+        });
+    }
+
+    private CompletableFuture<Void> copyRange(int nodeId, byte[] startKey, byte[] endKey, int pauseFactor) {
+        RangeCopy copy = new RangeCopy(
+                nodeId,
+                ListRequest.newBuilder()
+                        .setStartKey(ByteString.copyFrom(startKey))
+                        .setEndKey(ByteString.copyFrom(endKey)),
+                pauseFactor);
+        copy.runStep();
+        return copy.done;
+    }
+
+    /** Copies the batches of an index range that another node has and this one lacks. */
+    private final class RangeCopy {
+        private final int nodeId;
+        private final ListRequest.Builder request;
+        private final int pauseFactor;
+        private final ArrayDeque<BatchHeader> missingBatches = new ArrayDeque<>();
+        private final CompletableFuture<Void> done = new CompletableFuture<>();
+        private boolean isListed;
+
+        RangeCopy(int nodeId, ListRequest.Builder request, int pauseFactor) {
+            this.nodeId = nodeId;
+            this.request = request;
+            this.pauseFactor = pauseFactor;
+        }
+
+        void runStep() {
+            if (isStopped || (isListed && missingBatches.isEmpty())) {
+                done.complete(null);
+                return;
+            }
+            if (pauseFactor > 0 && context.store().isFull() && !missingBatches.isEmpty()) {
+                context.schedule(RETRY_DELAY.toNanos(), this::runStep);
+                return;
+            }
+            long startNanos = context.getNanoTime();
+            Futures.handleResult(
+                    context.environment(),
+                    missingBatches.isEmpty() ? listPage() : copyBatches(),
+                    _ -> context.schedule(
+                            Math.min(LogMethods.TIMEOUT.toNanos(), pauseFactor * (context.getNanoTime() - startNanos)),
+                            this::runStep),
+                    done::completeExceptionally);
+        }
+
+        private CompletableFuture<Void> listPage() {
+            return context.call(nodeId, LogMethods.LIST, request.build())
+                    .thenCompose(page -> {
+                        isListed = page.getBatchesCount() < LogReplica.LIST_PAGE_SIZE;
+                        if (!isListed) {
+                            request.setStartKey(ByteString.copyFrom(
+                                    RecordLocation.getLast(page.getBatchesList().getLast())
+                                            .addToSequence(1)
+                                            .toIndexKey()));
+                        }
+                        return context.store()
+                                .queryIndex(
+                                        Priority.CATCH_UP,
+                                        index -> page.getBatchesList().stream()
+                                                .filter(batch -> !index.containsBatch(batch))
+                                                .toList());
+                    })
+                    .thenAccept(missingBatches::addAll);
+        }
+
+        private CompletableFuture<Void> copyBatches() {
+            List<CompletableFuture<Void>> copies = new ArrayList<>();
+            int sizeBytes = 0;
+            while (!missingBatches.isEmpty() && sizeBytes < COPY_STEP_SIZE_BYTES) {
+                sizeBytes += missingBatches.element().getRecordSizesList().stream()
+                        .mapToInt(Integer::intValue)
+                        .sum();
+                copies.add(batchCopier.apply(missingBatches.remove()).exceptionallyCompose(failure -> {
+                    if (!(Futures.unwrapFailure(failure) instanceof RecordLostException lost)) {
+                        return CompletableFuture.failedFuture(failure);
+                    }
+                    LOGGER.error("Cannot repair a batch: {}", lost.getMessage());
+                    return CompletableFuture.completedFuture(null);
+                }));
+            }
+            return CompletableFuture.allOf(copies.toArray(CompletableFuture<?>[]::new));
+        }
+    }
+}

@@ -1,0 +1,132 @@
+package io.stageflow.cluster.log;
+
+import com.google.protobuf.ByteString;
+import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.log.proto.BatchHeader;
+import io.stageflow.cluster.membership.ClusterMap;
+import io.stageflow.cluster.membership.Copyset;
+import io.stageflow.core.metrics.Metrics;
+import io.stageflow.core.scheduler.Priority;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Catch-up, repair and checksum scrubbing of the local store. Owned by the event loop. */
+final class LogMaintenance {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LogMaintenance.class);
+    private static final Duration FIRST_SCRUB_DELAY = Duration.ofSeconds(5);
+    private static final Duration MIN_SCRUB_PAUSE = Duration.ofMillis(100);
+    private static final int SCRUB_STEP_BATCH_COUNT = 32;
+
+    /** Scrubbing waits this many times the duration of each step, so it uses 0.5% of the disk's time. */
+    private static final int SCRUB_PAUSE_FACTOR = 200;
+
+    private final LogContext context;
+    private final ReplicaSelector selector;
+    private final Map<Integer, CopysetRepair> repairs = new TreeMap<>();
+    private final Set<ByteString> corruptLocations = new HashSet<>();
+    private long repairedBytes;
+    private long corruptBatchCount;
+
+    LogMaintenance(LogContext context, ReplicaSelector selector) {
+        this.context = context;
+        this.selector = selector;
+        context.store().setCorruptionListener(this::replaceCorruptBatch);
+        Metrics metrics = context.environment().getMetrics();
+        metrics.registerCounter("log_repaired_bytes", "Record bytes that catch-up and repair copied to this node", () ->
+                (double) repairedBytes);
+        metrics.registerCounter("log_corrupt_batches", "Checksum failures found by reads and scrubbing", () ->
+                (double) corruptBatchCount);
+        metrics.registerGauge(
+                "log_unrepaired_copysets",
+                "Copysets in which this node may lack bodies",
+                () -> repairs.size()
+                        - context.peers()
+                                .getPeer(context.getNodeId())
+                                .repairedCopysetIds
+                                .size());
+    }
+
+    void start() {
+        updateCopysets(context.getMap());
+        context.membership().addMapListener(this::updateCopysets);
+        context.schedule(FIRST_SCRUB_DELAY.toNanos(), () -> scrubFrom(RecordLocation.createPairKey(0, 0)));
+    }
+
+    List<Integer> listAwaitedNodeIds() {
+        return repairs.values().stream()
+                .flatMap(repair -> repair.getAwaitedNodeIds().stream())
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    private void updateCopysets(ClusterMap map) {
+        repairs.values().removeIf(CopysetRepair::stopIfReplaced);
+        for (Copyset copyset : map.listCopysets(context.getNodeId())) {
+            if (!repairs.containsKey(copyset.copysetId())) {
+                CopysetRepair repair = new CopysetRepair(context, this::copyBatch, copyset.copysetId());
+                repairs.put(copyset.copysetId(), repair);
+                repair.catchUp();
+            }
+        }
+    }
+
+    /** Stores a batch here, taking each record from whichever copy is intact. */
+    private CompletableFuture<Void> copyBatch(BatchHeader batch) {
+        RecordLocation first = RecordLocation.getFirst(batch);
+        List<CompletableFuture<byte[]>> reads = IntStream.range(0, batch.getRecordSizesCount())
+                .mapToObj(index -> selector.readRecord(first.addToSequence(index), Priority.REPAIR))
+                .toList();
+        return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
+                .thenCompose(_ -> context.store()
+                        .appendBatch(
+                                batch,
+                                reads.stream().map(CompletableFuture::join).toList()))
+                .thenRun(() -> batch.getRecordSizesList().forEach(sizeBytes -> repairedBytes += sizeBytes));
+    }
+
+    private void replaceCorruptBatch(BatchHeader batch) {
+        if (corruptLocations.size() < SCRUB_STEP_BATCH_COUNT && corruptLocations.add(batch.getFirstLocation())) {
+            if (Long.bitCount(++corruptBatchCount) == 1) {
+                LOGGER.warn(
+                        "Replacing the corrupt batch at {} (corruptBatchCount={})",
+                        RecordLocation.getFirst(batch),
+                        corruptBatchCount);
+            }
+            Futures.handleResult(
+                    context.environment(),
+                    copyBatch(batch).whenComplete((_, _) -> corruptLocations.remove(batch.getFirstLocation())),
+                    _ -> {},
+                    _ -> {});
+        }
+    }
+
+    private void scrubFrom(byte[] startKey) {
+        long startNanos = context.getNanoTime();
+        Futures.handleResult(
+                context.environment(),
+                context.store().verifyBatches(startKey, SCRUB_STEP_BATCH_COUNT),
+                batches -> {
+                    boolean isAtEnd = batches.size() < SCRUB_STEP_BATCH_COUNT;
+                    byte[] nextKey = isAtEnd
+                            ? RecordLocation.createPairKey(0, 0)
+                            : RecordLocation.getLast(batches.getLast().getHeader())
+                                    .addToSequence(1)
+                                    .toIndexKey();
+                    long pauseNanos = Math.clamp(
+                            SCRUB_PAUSE_FACTOR * (context.getNanoTime() - startNanos),
+                            MIN_SCRUB_PAUSE.toNanos(),
+                            FIRST_SCRUB_DELAY.toNanos());
+                    context.schedule(isAtEnd ? FIRST_SCRUB_DELAY.toNanos() : pauseNanos, () -> scrubFrom(nextKey));
+                },
+                _ -> context.schedule(FIRST_SCRUB_DELAY.toNanos(), () -> scrubFrom(startKey)));
+    }
+}

@@ -1,0 +1,31 @@
+package io.stageflow.cluster.log;
+
+import io.stageflow.cluster.log.proto.AppendRequest;
+import io.stageflow.cluster.log.proto.AppendResponse;
+import io.stageflow.cluster.log.proto.ListRequest;
+import io.stageflow.cluster.log.proto.ListResponse;
+import io.stageflow.cluster.log.proto.ReadRequest;
+import io.stageflow.cluster.log.proto.ReadResponse;
+import io.stageflow.cluster.log.proto.ScanResponse;
+import io.stageflow.cluster.log.proto.StreamExchange;
+import io.stageflow.cluster.log.proto.StreamState;
+import io.stageflow.cluster.rpc.RpcMethod;
+import java.time.Duration;
+
+/** The requests of the message log. */
+final class LogMethods {
+    static final RpcMethod<AppendRequest, AppendResponse> APPEND =
+            new RpcMethod<>(20, "log-append", AppendRequest.parser(), AppendResponse.parser());
+    static final RpcMethod<ReadRequest, ReadResponse> READ =
+            new RpcMethod<>(21, "log-read", ReadRequest.parser(), ReadResponse.parser());
+    static final RpcMethod<StreamExchange, StreamExchange> EXCHANGE =
+            new RpcMethod<>(22, "log-exchange", StreamExchange.parser(), StreamExchange.parser());
+    static final RpcMethod<StreamState, ScanResponse> SCAN =
+            new RpcMethod<>(23, "log-scan", StreamState.parser(), ScanResponse.parser());
+    static final RpcMethod<ListRequest, ListResponse> LIST =
+            new RpcMethod<>(24, "log-list", ListRequest.parser(), ListResponse.parser());
+
+    static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+    private LogMethods() {}
+}

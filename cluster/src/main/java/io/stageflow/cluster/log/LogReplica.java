@@ -1,0 +1,152 @@
+package io.stageflow.cluster.log;
+
+import io.stageflow.cluster.log.StreamTable.KnownStream;
+import io.stageflow.cluster.log.proto.AppendRequest;
+import io.stageflow.cluster.log.proto.AppendResponse;
+import io.stageflow.cluster.log.proto.IndexedBatch;
+import io.stageflow.cluster.log.proto.ListRequest;
+import io.stageflow.cluster.log.proto.ListResponse;
+import io.stageflow.cluster.log.proto.ReadRequest;
+import io.stageflow.cluster.log.proto.ReadResponse;
+import io.stageflow.cluster.log.proto.ScanResponse;
+import io.stageflow.cluster.log.proto.StreamExchange;
+import io.stageflow.cluster.log.proto.StreamState;
+import io.stageflow.cluster.membership.Placement;
+import io.stageflow.cluster.rpc.Packet;
+import io.stageflow.cluster.rpc.Rpc;
+import io.stageflow.core.graph.UnavailableException;
+import io.stageflow.core.scheduler.Priority;
+import io.stageflow.core.util.SequenceSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Answers the log's requests from the local store. Owned by the event loop. */
+final class LogReplica {
+    static final int LIST_PAGE_SIZE = 512;
+
+    private final LogContext context;
+    private final PeerTable.Peer self;
+
+    LogReplica(LogContext context) {
+        this.context = context;
+        this.self = context.peers().getPeer(context.getNodeId());
+    }
+
+    void registerHandlers() {
+        Rpc rpc = context.rpc();
+        rpc.registerHandler(
+                LogMethods.APPEND,
+                (_, request) ->
+                        appendBatch(request.message(), request.attachments()).thenApply(Packet::of));
+        rpc.registerHandler(LogMethods.READ, (_, request) -> readRecords(request.message()));
+        rpc.registerHandler(
+                LogMethods.EXCHANGE,
+                (senderNodeId, request) ->
+                        exchangeStreams(senderNodeId, request.message()).thenApply(Packet::of));
+        rpc.registerHandler(
+                LogMethods.SCAN, (_, request) -> scanStream(request.message()).thenApply(Packet::of));
+        rpc.registerHandler(
+                LogMethods.LIST, (_, request) -> listBatches(request.message()).thenApply(Packet::of));
+    }
+
+    private CompletableFuture<AppendResponse> appendBatch(AppendRequest request, List<byte[]> records) {
+        RecordLocation location = RecordLocation.getFirst(request.getBatch());
+        KnownStream stream = request.hasStream() ? context.streams().mergeState(request.getStream()) : null;
+        if (stream != null && stream.isFenced) {
+            throw new UnavailableException("streamId=" + location.messageId().streamId() + " is fenced");
+        }
+        // A takeover's copy is of an accepted message, so it may use the disk reserve.
+        if (!self.readyCopysetIds.contains(location.copysetId())
+                || (request.hasStream() && context.store().isFull())) {
+            throw new UnavailableException(
+                    "this node is full, or has not caught up in copysetId=" + location.copysetId());
+        }
+        CompletableFuture<Void> streamStored = stream == null
+                ? CompletableFuture.completedFuture(null)
+                : context.streams().persistIdentity(stream);
+        return context.store().appendBatch(request.getBatch(), records).thenCombine(streamStored, (_, _) -> {
+            List<Integer> nodeIds = location.listNodeIds(context.getMap());
+            if (!nodeIds.contains(context.getNodeId())) {
+                throw new UnavailableException("this node is not in the pair " + nodeIds);
+            }
+            int peerNodeId = nodeIds.get(1 - nodeIds.indexOf(context.getNodeId()));
+            // The pair of a lost member must not complete, since sealing no longer fences that member.
+            long peerIncarnation =
+                    context.isLost(peerNodeId) ? 0 : context.peers().getPeer(peerNodeId).incarnation;
+            return AppendResponse.newBuilder()
+                    .setIncarnation(self.incarnation)
+                    .setPeerIncarnation(peerIncarnation)
+                    .build();
+        });
+    }
+
+    private CompletableFuture<Packet<ReadResponse>> readRecords(ReadRequest request) {
+        List<RecordLocation> locations = request.getLocationsList().stream()
+                .map(location -> RecordLocation.decode(location.toByteArray()))
+                .toList();
+        return context.store()
+                .readRecords(locations, Priority.valueOf(request.getPriority()))
+                .thenApply(records -> new Packet<>(ReadResponse.getDefaultInstance(), records));
+    }
+
+    private CompletableFuture<StreamExchange> exchangeStreams(int senderNodeId, StreamExchange request) {
+        if (request.getMapEpoch() > context.getMap().epoch()) {
+            throw new UnavailableException("this node does not have mapEpoch=" + request.getMapEpoch() + " yet");
+        }
+        context.peers().getPeer(senderNodeId).incarnation = request.getIncarnation();
+        CompletableFuture<?>[] durable = request.getStreamsList().stream()
+                .map(context.streams()::mergeState)
+                .map(context.streams()::persistStream)
+                .toArray(CompletableFuture<?>[]::new);
+        StreamExchange.Builder response = StreamExchange.newBuilder().setIncarnation(self.incarnation);
+        context.streams()
+                .listStreams(
+                        stream -> (request.hasWriterNodeId() && stream.streamId.nodeId() == request.getWriterNodeId())
+                                || (request.hasCopysetId() && stream.copysetIds.contains(request.getCopysetId())))
+                .forEach(stream -> response.addStreams(stream.encodeState()));
+        return CompletableFuture.allOf(durable).thenApply(_ -> response.build());
+    }
+
+    private CompletableFuture<ScanResponse> scanStream(StreamState request) {
+        KnownStream stream = context.streams().mergeState(request);
+        ScanResponse.Builder response = ScanResponse.newBuilder()
+                .addAllReadyCopysetIds(self.readyCopysetIds)
+                .setStream(stream.encodeState());
+        if (stream.isClosed) {
+            return CompletableFuture.completedFuture(response.build());
+        }
+        SequenceSet checkpoint = SequenceSet.fromDeltas(response.getStream().getCheckpointDeltasList());
+        MessageId firstUnfinished = new MessageId(stream.streamId, checkpoint.findNextAbsent(1));
+        CompletableFuture<Void> fenced = request.getIsFenced()
+                ? context.streams().persistStream(stream)
+                : CompletableFuture.completedFuture(null);
+        return fenced.thenCompose(_ -> context.store().queryIndex(Priority.ACCEPTED, index -> {
+            for (int copysetId : stream.copysetIds) {
+                for (int excludedSlot = 0; excludedSlot < Placement.COPYSET_SIZE; excludedSlot++) {
+                    index
+                            .listBatchesFrom(
+                                    new RecordLocation(copysetId, excludedSlot, false, firstUnfinished),
+                                    Integer.MAX_VALUE)
+                            .stream()
+                            .map(IndexedBatch::getHeader)
+                            .filter(batch -> checkpoint.findNextAbsent(RecordLocation.getFirst(batch)
+                                            .messageId()
+                                            .sequence())
+                                    <= RecordLocation.getLast(batch).messageId().sequence())
+                            .forEach(response::addBatches);
+                }
+            }
+            return response.build();
+        }));
+    }
+
+    private CompletableFuture<ListResponse> listBatches(ListRequest request) {
+        return context.store().queryIndex(Priority.CATCH_UP, index -> {
+            List<IndexedBatch> batches = index.listBatches(
+                    request.getStartKey().toByteArray(), request.getEndKey().toByteArray(), LIST_PAGE_SIZE);
+            return ListResponse.newBuilder()
+                    .addAllBatches(batches.stream().map(IndexedBatch::getHeader).toList())
+                    .build();
+        });
+    }
+}

@@ -1,0 +1,252 @@
+package io.stageflow.cluster.log;
+
+import io.stageflow.cluster.io.DiskFile;
+import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.io.KeyValueStore.Mutation;
+import io.stageflow.cluster.io.MemoryShare;
+import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.log.proto.BatchHeader;
+import io.stageflow.cluster.log.proto.IndexedBatch;
+import io.stageflow.cluster.log.proto.SegmentEntry;
+import io.stageflow.cluster.log.proto.StreamState;
+import io.stageflow.core.graph.UnavailableException;
+import io.stageflow.core.scheduler.Priority;
+import io.stageflow.core.scheduler.TaskExecutor;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The local storage of the message log: group commit for all streams, and checksummed reads. Owned by the event loop.
+ */
+final class LogStore {
+    /** The result of reading a record that is missing or corrupt. */
+    static final byte[] NO_RECORD = {};
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(LogStore.class);
+    private static final int MAX_COMMIT_SIZE_BYTES = 2 << 20;
+    private static final int READ_THREAD_COUNT = 4;
+    private static final Duration SPACE_CHECK_INTERVAL = Duration.ofMillis(250);
+    private static final int FAILURE_CHECK_COUNT = 8;
+
+    private record PendingEntry(SegmentFiles.Entry entry, int sizeBytes, CompletableFuture<Void> durable) {}
+
+    private final NodeEnvironment environment;
+    private final SegmentFiles segments;
+    private final LogIndex index;
+    private final TaskExecutor writeExecutor;
+    private final TaskExecutor readExecutor;
+    private final ArrayDeque<PendingEntry> pendingEntries = new ArrayDeque<>();
+    private Consumer<BatchHeader> corruptionListener = _ -> {};
+    private long pendingBytes;
+    private long writtenBytes;
+    private long syncCount;
+    private boolean isCommitting;
+    private boolean hasFreeSpace = true;
+    private int remainingFailureChecks;
+
+    LogStore(NodeEnvironment environment) {
+        this.environment = environment;
+        segments = new SegmentFiles(environment.getDisk());
+        index = new LogIndex(environment.getKeyValueStore());
+        writeExecutor = environment.createBlockingExecutor("log-write", 1);
+        readExecutor = environment.createBlockingExecutor("log-read", READ_THREAD_COUNT);
+        environment.getMetrics().registerCounter("log_written_bytes", "Record bytes that this node stored", () ->
+                (double) writtenBytes);
+        environment.getMetrics().registerCounter("log_syncs", "Group commits of the message log", () ->
+                (double) syncCount);
+    }
+
+    /** Indexes the entries that the key-value store lost, and returns the stored stream states. Blocks. */
+    List<StreamState> open() {
+        long position = index.getPosition();
+        try {
+            segments.replayEntries(
+                    position,
+                    (entry, entryPosition) -> index.addEntries(
+                            new ArrayList<>(List.of(LogIndex.createMutation(entry, entryPosition))), position));
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot replay the message log", exception);
+        }
+        checkFreeSpace();
+        return index.listStreams();
+    }
+
+    void setCorruptionListener(Consumer<BatchHeader> corruptionListener) {
+        this.corruptionListener = corruptionListener;
+    }
+
+    /** Whether new bodies must go elsewhere, because the disk has reached its reserve or a write has just failed. */
+    boolean isFull() {
+        return !hasFreeSpace || remainingFailureChecks > 0;
+    }
+
+    /** Completes when the batch and all earlier entries are durable and indexed. */
+    CompletableFuture<Void> appendBatch(BatchHeader batch, List<byte[]> records) {
+        if (pendingBytes > MemoryShare.MESSAGE_LOG.getBytes(environment) / 2) {
+            return CompletableFuture.failedFuture(
+                    new UnavailableException("the log's write queue is full: pendingBytes=" + pendingBytes));
+        }
+        return appendEntry(
+                new SegmentFiles.Entry(SegmentEntry.newBuilder().setBatch(batch).build(), records));
+    }
+
+    /** Completes when the state and all earlier entries are durable and indexed. */
+    CompletableFuture<Void> appendStream(StreamState stream) {
+        return appendEntry(new SegmentFiles.Entry(
+                SegmentEntry.newBuilder().setStream(stream).build(), List.of()));
+    }
+
+    <T> CompletableFuture<T> queryIndex(Priority priority, Function<LogIndex, T> query) {
+        return readExecutor.submit(priority, () -> query.apply(index));
+    }
+
+    /** Returns the record at each location, or {@link #NO_RECORD}. */
+    CompletableFuture<List<byte[]>> readRecords(List<RecordLocation> locations, Priority priority) {
+        return readExecutor.submit(priority, () -> {
+            try (RecordCursor cursor = new RecordCursor()) {
+                List<byte[]> records = new ArrayList<>(locations.size());
+                for (RecordLocation location : locations) {
+                    records.add(cursor.readRecord(location));
+                }
+                return records;
+            }
+        });
+    }
+
+    /**
+     * Verifies and returns the first {@code maxCount} batches from {@code startKey}; corrupt ones go to the corruption
+     * listener.
+     */
+    CompletableFuture<List<IndexedBatch>> verifyBatches(byte[] startKey, int maxCount) {
+        return readExecutor.submit(Priority.REPAIR, () -> {
+            List<IndexedBatch> batches =
+                    index.listBatches(startKey, RecordLocation.createPairKey(Integer.MAX_VALUE, 0), maxCount);
+            for (IndexedBatch batch : batches) {
+                try (DiskFile file = segments.openSegment(batch.getPosition())) {
+                    if (!SegmentFiles.isBatchIntact(file, batch.getPosition(), batch.getHeader())) {
+                        environment.getEventLoop().execute(() -> corruptionListener.accept(batch.getHeader()));
+                    }
+                }
+            }
+            return batches;
+        });
+    }
+
+    private CompletableFuture<Void> appendEntry(SegmentFiles.Entry entry) {
+        PendingEntry pending = new PendingEntry(
+                entry,
+                entry.records().stream().mapToInt(record -> record.length).sum(),
+                new CompletableFuture<>());
+        pendingEntries.add(pending);
+        pendingBytes += pending.sizeBytes();
+        if (!isCommitting) {
+            isCommitting = true;
+            environment.getEventLoop().execute(this::commitEntries);
+        }
+        return pending.durable();
+    }
+
+    private void commitEntries() {
+        isCommitting = !pendingEntries.isEmpty();
+        if (!isCommitting) {
+            return;
+        }
+        List<PendingEntry> group = new ArrayList<>();
+        long startBytes = pendingBytes;
+        while (!pendingEntries.isEmpty() && startBytes - pendingBytes < MAX_COMMIT_SIZE_BYTES) {
+            group.add(pendingEntries.remove());
+            pendingBytes -= group.getLast().sizeBytes();
+        }
+        writtenBytes += startBytes - pendingBytes;
+        syncCount++;
+        Futures.handleResult(
+                environment,
+                writeExecutor.submit(Priority.ACCEPTED, () -> writeGroup(group)),
+                _ -> {
+                    commitEntries();
+                    group.forEach(pending -> pending.durable().complete(null));
+                },
+                failure -> {
+                    if (remainingFailureChecks == 0) {
+                        LOGGER.error(
+                                "A write to the message log failed; bodies go to other nodes: {}", failure.toString());
+                    }
+                    remainingFailureChecks = FAILURE_CHECK_COUNT;
+                    commitEntries();
+                    group.forEach(pending -> pending.durable().completeExceptionally(failure));
+                });
+    }
+
+    private long writeGroup(List<PendingEntry> group) throws IOException {
+        List<Mutation> mutations = new ArrayList<>();
+        long endPosition = segments.appendEntries(
+                group.stream().map(PendingEntry::entry).toList(),
+                (entry, position) -> mutations.add(LogIndex.createMutation(entry, position)));
+        index.addEntries(mutations, endPosition);
+        return endPosition;
+    }
+
+    /** The reserve lets the partitions and the index store what has been accepted, which the memory budget bounds. */
+    private void checkFreeSpace() {
+        remainingFailureChecks = Math.max(0, remainingFailureChecks - 1);
+        readExecutor
+                .submit(Priority.ACCEPTED, environment.getDisk()::getFreeBytes)
+                .whenComplete((freeBytes, failure) -> {
+                    hasFreeSpace = failure == null && freeBytes > environment.getMemoryBudgetBytes();
+                    environment.getEventLoop().schedule(SPACE_CHECK_INTERVAL.toNanos(), this::checkFreeSpace);
+                });
+    }
+
+    /** Reads records, keeping the last segment open. */
+    private final class RecordCursor implements Closeable {
+        private @Nullable DiskFile file;
+        private long segmentId;
+
+        byte[] readRecord(RecordLocation location) throws IOException {
+            List<IndexedBatch> batches = index.listBatchesFrom(location, 1);
+            long recordIndex = batches.isEmpty()
+                    ? -1
+                    : location.messageId().sequence()
+                            - RecordLocation.getFirst(batches.getFirst().getHeader())
+                                    .messageId()
+                                    .sequence();
+            if (recordIndex < 0) {
+                return NO_RECORD;
+            }
+            BatchHeader header = batches.getFirst().getHeader();
+            long position = batches.getFirst().getPosition();
+            for (int earlierIndex = 0; earlierIndex < (int) recordIndex; earlierIndex++) {
+                position += header.getRecordSizes(earlierIndex);
+            }
+            if (file == null || segmentId != position >>> 32) {
+                close();
+                file = segments.openSegment(position);
+                segmentId = position >>> 32;
+            }
+            byte[] record = SegmentFiles.readBytes(file, position, header.getRecordSizes((int) recordIndex));
+            if (RecordCodec.isIntact(location.messageId(), record)) {
+                return record;
+            }
+            environment.getEventLoop().execute(() -> corruptionListener.accept(header));
+            return NO_RECORD;
+        }
+
+        @Override
+        public void close() throws IOException {
+            if (file != null) {
+                file.close();
+            }
+        }
+    }
+}

@@ -1,0 +1,74 @@
+package io.stageflow.cluster.log;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnsafeByteOperations;
+import io.stageflow.cluster.log.proto.RecordHeader;
+import io.stageflow.core.graph.BodyReference;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/** The bytes of one record. The writer computes the checksum, and every replica verifies it when it reads. */
+final class RecordCodec {
+    private static final int PREFIX_SIZE_BYTES = 8;
+
+    private RecordCodec() {}
+
+    static byte[] encodeRecord(MessageId messageId, RecordContent content) {
+        RecordHeader.Builder builder = RecordHeader.newBuilder()
+                .addAllKeys(content.keys())
+                .setPredecessorSequence(content.predecessorSequence())
+                .setTailSize(content.tail().length);
+        byte[] input = content.input();
+        if (input != null) {
+            builder.setInput(UnsafeByteOperations.unsafeWrap(input));
+        }
+        content.chunks().forEach(chunk -> builder.addChunkReferences(UnsafeByteOperations.unsafeWrap(chunk.encoded())));
+        byte[] header = builder.build().toByteArray();
+        ByteBuffer record = ByteBuffer.allocate(PREFIX_SIZE_BYTES + header.length + content.tail().length)
+                .putInt(0)
+                .putInt(header.length)
+                .put(header)
+                .put(content.tail());
+        return record.putInt(0, computeChecksum(messageId, record.array())).array();
+    }
+
+    static boolean isIntact(MessageId messageId, byte[] record) {
+        return record.length >= PREFIX_SIZE_BYTES
+                && ByteBuffer.wrap(record).getInt() == computeChecksum(messageId, record);
+    }
+
+    /** Decodes an intact record. */
+    static RecordContent decodeRecord(byte[] record) {
+        int headerSize = ByteBuffer.wrap(record).getInt(4);
+        try {
+            RecordHeader header = RecordHeader.parser().parseFrom(record, PREFIX_SIZE_BYTES, headerSize);
+            List<BodyReference> chunks = header.getChunkReferencesCount() == 0
+                    ? List.of()
+                    : header.getChunkReferencesList().stream()
+                            .map(chunk -> new BodyReference(chunk.toByteArray()))
+                            .toList();
+            byte[] tail = Arrays.copyOfRange(record, PREFIX_SIZE_BYTES + headerSize, record.length);
+            return new RecordContent(
+                    header.getPredecessorSequence(),
+                    header.getKeysList(),
+                    header.hasInput() ? header.getInput().toByteArray() : null,
+                    chunks,
+                    tail);
+        } catch (InvalidProtocolBufferException exception) {
+            throw new IllegalStateException("a record with a correct checksum is malformed", exception);
+        }
+    }
+
+    private static int computeChecksum(MessageId messageId, byte[] record) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(ByteBuffer.allocate(20)
+                .putInt(messageId.streamId().nodeId())
+                .putLong(messageId.streamId().epoch())
+                .putLong(messageId.sequence())
+                .array());
+        checksum.update(record, 4, record.length - 4);
+        return (int) checksum.getValue();
+    }
+}

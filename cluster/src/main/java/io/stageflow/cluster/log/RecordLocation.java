@@ -1,0 +1,107 @@
+package io.stageflow.cluster.log;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.UnsafeByteOperations;
+import io.stageflow.cluster.log.proto.BatchHeader;
+import io.stageflow.cluster.membership.ClusterMap;
+import io.stageflow.core.graph.BodyReference;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The logical address of one record on one pair, which is the copyset without {@code excludedSlot}.
+ *
+ * @param isCopy whether a takeover stored it; such copies form batches of their own
+ */
+record RecordLocation(int copysetId, int excludedSlot, boolean isCopy, MessageId messageId) {
+    static final byte INDEX_PREFIX = (byte) 0xF0;
+
+    /**
+     * Decodes {@code variant copysetId nodeId epoch sequence}, all varints. Variants from 6 are reserved for later
+     * formats.
+     */
+    static RecordLocation decode(byte[] encoded) {
+        try {
+            CodedInputStream input = CodedInputStream.newInstance(encoded);
+            int variant = input.readUInt32();
+            return new RecordLocation(
+                    input.readUInt32(),
+                    variant / 2,
+                    variant % 2 == 1,
+                    new MessageId(new StreamId(input.readUInt32(), input.readUInt64()), input.readUInt64()));
+        } catch (IOException exception) {
+            throw new IllegalArgumentException("malformed body reference " + new BodyReference(encoded), exception);
+        }
+    }
+
+    static RecordLocation getFirst(BatchHeader batch) {
+        return decode(batch.getFirstLocation().toByteArray());
+    }
+
+    static RecordLocation getLast(BatchHeader batch) {
+        return getFirst(batch).addToSequence(batch.getRecordSizesCount() - 1);
+    }
+
+    /** Returns the lowest index key of a pair; {@code excludedSlot + 1} gives the end of its range. */
+    static byte[] createPairKey(int copysetId, int excludedSlot) {
+        return new RecordLocation(copysetId, excludedSlot, false, new MessageId(new StreamId(0, 0), 0)).toIndexKey();
+    }
+
+    RecordLocation addToSequence(long offset) {
+        return new RecordLocation(
+                copysetId, excludedSlot, isCopy, new MessageId(messageId.streamId(), messageId.sequence() + offset));
+    }
+
+    List<Integer> listNodeIds(ClusterMap map) {
+        List<Integer> nodeIds = map.copysets().get(copysetId).nodeIds();
+        return List.of(nodeIds.get((excludedSlot + 1) % 3), nodeIds.get((excludedSlot + 2) % 3));
+    }
+
+    BodyReference toReference() {
+        byte[] buffer = new byte[32];
+        CodedOutputStream output = CodedOutputStream.newInstance(buffer);
+        try {
+            for (long field : new long[] {
+                getVariant(),
+                copysetId,
+                messageId.streamId().nodeId(),
+                messageId.streamId().epoch(),
+                messageId.sequence()
+            }) {
+                output.writeUInt64NoTag(field);
+            }
+        } catch (IOException exception) {
+            throw new IllegalStateException("cannot encode " + this, exception);
+        }
+        return new BodyReference(Arrays.copyOf(buffer, output.getTotalBytesWritten()));
+    }
+
+    ByteString toByteString() {
+        return UnsafeByteOperations.unsafeWrap(toReference().encoded());
+    }
+
+    byte[] toIndexKey() {
+        return ByteBuffer.allocate(27)
+                .put(INDEX_PREFIX)
+                .put((byte) 1)
+                .putInt(copysetId)
+                .put((byte) getVariant())
+                .putInt(messageId.streamId().nodeId())
+                .putLong(messageId.streamId().epoch())
+                .putLong(messageId.sequence())
+                .array();
+    }
+
+    /** Returns an index key above all those of this stream on this pair. */
+    byte[] toStreamEndKey() {
+        return addToSequence(Long.MAX_VALUE - messageId.sequence()).toIndexKey();
+    }
+
+    private int getVariant() {
+        return 2 * excludedSlot + (isCopy ? 1 : 0);
+    }
+}

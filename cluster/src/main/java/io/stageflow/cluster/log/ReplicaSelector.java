@@ -1,0 +1,177 @@
+package io.stageflow.cluster.log;
+
+import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.io.Mechanism;
+import io.stageflow.cluster.log.proto.ReadRequest;
+import io.stageflow.cluster.rpc.Packet;
+import io.stageflow.core.graph.UnavailableException;
+import io.stageflow.core.metrics.Metrics;
+import io.stageflow.core.scheduler.EventLoop;
+import io.stageflow.core.scheduler.Priority;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * Graduated declustering: sends each read to the copy with the earliest expected completion, which under saturation
+ * splits reads in proportion to speed. A late, missing or corrupt record is read from the other copy. Owned by the
+ * event loop; callers bound their outstanding reads.
+ */
+final class ReplicaSelector {
+    private static final int MAX_BATCH_SIZE = 16;
+    private static final double MIN_HEDGE_DELAY_NANOS = 100e6;
+
+    /** A remote read costs CPU on two nodes, so it must save this much. */
+    private static final double REMOTE_PENALTY_NANOS = 20e6;
+
+    private static final class Read {
+        final RecordLocation location;
+        final Priority priority;
+        final List<Integer> untriedNodeIds;
+        final CompletableFuture<byte[]> record = new CompletableFuture<>();
+        int outstandingCount;
+        boolean hasUnansweredCopy;
+
+        Read(RecordLocation location, Priority priority, List<Integer> nodeIds) {
+            this.location = location;
+            this.priority = priority;
+            this.untriedNodeIds = new ArrayList<>(nodeIds);
+        }
+    }
+
+    private record Destination(int nodeId, Priority priority) {}
+
+    private final LogContext context;
+    private Map<Destination, List<Read>> pendingReads = new LinkedHashMap<>();
+    private long remoteCount;
+    private long localCount;
+    private long hedgedCount;
+
+    ReplicaSelector(LogContext context) {
+        this.context = context;
+        Metrics metrics = context.environment().getMetrics();
+        metrics.registerCounter(
+                "log_reads", "Record reads that this node issued", () -> (double) localCount, "replica", "local");
+        metrics.registerCounter(
+                "log_reads", "Record reads that this node issued", () -> (double) remoteCount, "replica", "remote");
+        metrics.registerCounter("log_hedged_reads", "Record reads that were late", () -> (double) hedgedCount);
+    }
+
+    CompletableFuture<byte[]> readRecord(RecordLocation location, Priority priority) {
+        if (location.copysetId() >= context.getMap().copysets().size()) {
+            return CompletableFuture.failedFuture(
+                    new UnavailableException("this node's map lacks copysetId=" + location.copysetId()));
+        }
+        Read read = new Read(location, priority, location.listNodeIds(context.getMap()));
+        tryNextCopy(read);
+        return read.record;
+    }
+
+    private void tryNextCopy(Read read) {
+        if (read.record.isDone()) {
+            return;
+        }
+        if (read.untriedNodeIds.isEmpty()) {
+            if (read.outstandingCount == 0) {
+                String message = "messageId=" + read.location.messageId() + " is not available on nodeIds="
+                        + read.location.listNodeIds(context.getMap());
+                read.record.completeExceptionally(
+                        read.hasUnansweredCopy ? new UnavailableException(message) : new RecordLostException(message));
+            }
+            return;
+        }
+        boolean prefersSecond = read.untriedNodeIds.size() == 2
+                && context.environment().isEnabled(Mechanism.GRADUATED_DECLUSTERING)
+                && estimateCost(read.untriedNodeIds.get(1)) < estimateCost(read.untriedNodeIds.get(0));
+        int nodeId = prefersSecond ? read.untriedNodeIds.removeLast() : read.untriedNodeIds.removeFirst();
+        read.outstandingCount++;
+        context.peers().getPeer(nodeId).outstandingReadCount++;
+        if (pendingReads.isEmpty()) {
+            context.environment().getEventLoop().execute(this::sendReads);
+        }
+        pendingReads
+                .computeIfAbsent(new Destination(nodeId, read.priority), _ -> new ArrayList<>())
+                .add(read);
+    }
+
+    private double estimateCost(int nodeId) {
+        if (context.membership().isSuspected(nodeId)) {
+            return Double.POSITIVE_INFINITY;
+        }
+        return estimateCompletionNanos(context.peers().getPeer(nodeId))
+                + (nodeId == context.getNodeId() ? 0 : REMOTE_PENALTY_NANOS);
+    }
+
+    private double estimateCompletionNanos(PeerTable.Peer peer) {
+        return (peer.outstandingReadCount + 1) * Math.max(1, peer.readLatencyPerRecord.getNanos(context.getNanoTime()));
+    }
+
+    private void sendReads() {
+        Map<Destination, List<Read>> readsByDestination = pendingReads;
+        pendingReads = new LinkedHashMap<>();
+        readsByDestination.forEach((destination, reads) -> {
+            for (int start = 0; start < reads.size(); start += MAX_BATCH_SIZE) {
+                sendBatch(destination, reads.subList(start, Math.min(reads.size(), start + MAX_BATCH_SIZE)));
+            }
+        });
+    }
+
+    private void sendBatch(Destination destination, List<Read> reads) {
+        PeerTable.Peer peer = context.peers().getPeer(destination.nodeId());
+        long startNanos = context.getNanoTime();
+        int queuedCount = peer.outstandingReadCount;
+        EventLoop.Timer hedgeTimer =
+                context.schedule((long) (MIN_HEDGE_DELAY_NANOS + 2 * estimateCompletionNanos(peer)), () -> {
+                    if (context.environment().isEnabled(Mechanism.GRADUATED_DECLUSTERING)) {
+                        hedgedCount += reads.size();
+                        peer.readLatencyPerRecord.recordSample(
+                                (double) (context.getNanoTime() - startNanos) / queuedCount, context.getNanoTime());
+                        reads.forEach(this::tryNextCopy);
+                    }
+                });
+        Consumer<List<byte[]>> completeReads = records -> {
+            hedgeTimer.cancel();
+            peer.outstandingReadCount -= reads.size();
+            for (int index = 0; index < reads.size(); index++) {
+                Read read = reads.get(index);
+                read.outstandingCount--;
+                if (RecordCodec.isIntact(read.location.messageId(), records.get(index))) {
+                    read.record.complete(records.get(index));
+                }
+                tryNextCopy(read);
+            }
+        };
+        Futures.handleResult(
+                context.environment(),
+                requestRecords(
+                        destination, reads.stream().map(read -> read.location).toList()),
+                records -> {
+                    peer.readLatencyPerRecord.recordSample(
+                            (double) (context.getNanoTime() - startNanos) / queuedCount, context.getNanoTime());
+                    completeReads.accept(records);
+                },
+                _ -> {
+                    peer.readLatencyPerRecord.recordFailure(context.getNanoTime());
+                    reads.forEach(read -> read.hasUnansweredCopy |= !context.isLost(destination.nodeId()));
+                    completeReads.accept(Collections.nCopies(reads.size(), LogStore.NO_RECORD));
+                });
+    }
+
+    private CompletableFuture<List<byte[]>> requestRecords(Destination destination, List<RecordLocation> locations) {
+        if (destination.nodeId() == context.getNodeId()) {
+            localCount += locations.size();
+            return context.store().readRecords(locations, destination.priority());
+        }
+        remoteCount += locations.size();
+        ReadRequest.Builder request =
+                ReadRequest.newBuilder().setPriority(destination.priority().name());
+        locations.forEach(location -> request.addLocations(location.toByteString()));
+        return context.rpc()
+                .call(destination.nodeId(), LogMethods.READ, Packet.of(request.build()), LogMethods.TIMEOUT)
+                .thenApply(Packet::attachments);
+    }
+}

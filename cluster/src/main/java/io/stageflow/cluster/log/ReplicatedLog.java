@@ -1,0 +1,179 @@
+package io.stageflow.cluster.log;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.log.StreamTable.KnownStream;
+import io.stageflow.cluster.log.proto.LogHeartbeat;
+import io.stageflow.cluster.membership.Membership;
+import io.stageflow.cluster.rpc.Rpc;
+import io.stageflow.core.graph.Body;
+import io.stageflow.core.graph.BodyReference;
+import io.stageflow.core.graph.OverloadReason;
+import io.stageflow.core.graph.UnavailableException;
+import io.stageflow.core.scheduler.EventLoop;
+import io.stageflow.core.scheduler.Priority;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Assembles one node's message log. Owned by the event loop. */
+public final class ReplicatedLog implements MessageLog {
+    private static final Duration STREAM_CHECK_INTERVAL = Duration.ofMillis(100);
+    private static final Duration CHECKPOINT_INTERVAL = Duration.ofSeconds(2);
+
+    private final LogContext context;
+    private final PeerTable.Peer self;
+    private final ReplicaSelector selector;
+    private final PairAppender appender;
+    private final StreamOpener opener;
+    private final StreamScanner scanner;
+    private final LogMaintenance maintenance;
+    private @Nullable StreamWriter writer;
+
+    public ReplicatedLog(NodeEnvironment environment, Rpc rpc, Membership membership) {
+        LogStore store = new LogStore(environment);
+        context = new LogContext(environment, rpc, membership, store, new StreamTable(store), new PeerTable());
+        self = context.peers().getPeer(environment.getNodeId());
+        self.incarnation = environment.getRandom().nextLong() | 1;
+        selector = new ReplicaSelector(context);
+        appender = new PairAppender(context);
+        opener = new StreamOpener(context);
+        scanner = new StreamScanner(context, selector, appender, opener);
+        maintenance = new LogMaintenance(context, selector);
+    }
+
+    public void start() {
+        context.streams().restoreStreams(context.store().open());
+        new LogReplica(context).registerHandlers();
+        context.membership().registerHeartbeatExtension(Membership.HeartbeatTopic.MESSAGE_LOG, new Heartbeats());
+        maintenance.start();
+        EventLoop eventLoop = context.environment().getEventLoop();
+        eventLoop.scheduleRepeatedly(STREAM_CHECK_INTERVAL, () -> opener.ensureStream(appender.listOwnCopysetIds()));
+        eventLoop.schedule(CHECKPOINT_INTERVAL.toNanos(), this::persistCheckpoints);
+    }
+
+    public StreamRecovery getRecovery() {
+        return scanner;
+    }
+
+    /** Returns the nodes without which this node cannot catch up in one of its copysets. */
+    public List<Integer> listAwaitedNodeIds() {
+        return maintenance.listAwaitedNodeIds();
+    }
+
+    /** Whether this node or a partner, since its start, has copied every body of its pairs in the copyset. */
+    public boolean isRepaired(int nodeId, int copysetId) {
+        return context.peers().getPeer(nodeId).repairedCopysetIds.contains(copysetId);
+    }
+
+    @Override
+    public @Nullable StreamId getCurrentStream() {
+        KnownStream stream = opener.getCurrentStream();
+        return stream == null ? null : stream.streamId;
+    }
+
+    @Override
+    public @Nullable OverloadReason checkWritable() {
+        return opener.getCurrentStream() == null ? OverloadReason.NOT_READY : appender.checkWritable();
+    }
+
+    @Override
+    public Append append(RecordContent content) {
+        KnownStream stream = opener.getCurrentStream();
+        if (stream == null) {
+            throw new UnavailableException("this node has no open stream");
+        }
+        if (writer == null || !writer.getStreamId().equals(stream.streamId)) {
+            writer = new StreamWriter(context, appender, stream);
+        }
+        return writer.append(content);
+    }
+
+    @Override
+    public CompletableFuture<BodyReference> appendChunk(byte[] chunk) {
+        return CompletableFuture.completedFuture(chunk)
+                .thenCompose(tail -> append(new RecordContent(0, List.of(), null, List.of(), tail))
+                        .durable());
+    }
+
+    @Override
+    public void discardChunks(List<BodyReference> chunks) {
+        // Space is not reclaimed: the chunks stay in their segments, unreferenced.
+    }
+
+    @Override
+    public CompletableFuture<Void> releaseBody(BodyReference reference, String key) {
+        return CompletableFuture.failedFuture(
+                new UnavailableException("space is not reclaimed; the release stays in its outbox"));
+    }
+
+    @Override
+    public void markFinished(MessageId messageId) {
+        context.streams().getStream(messageId.streamId()).checkpoint.add(messageId.sequence());
+    }
+
+    @Override
+    public CompletableFuture<Body> openBody(BodyReference reference, Priority priority) {
+        return readContent(reference, priority).thenApply(content -> createBody(content, priority));
+    }
+
+    @Override
+    public Body createBody(RecordContent content, Priority priority) {
+        return content.chunks().isEmpty()
+                ? Body.wrap(content.tail())
+                : new ChunkedBody(content.chunks(), content.tail(), chunk -> readContent(chunk, priority));
+    }
+
+    private CompletableFuture<RecordContent> readContent(BodyReference reference, Priority priority) {
+        return CompletableFuture.supplyAsync(
+                        () -> selector.readRecord(RecordLocation.decode(reference.encoded()), priority),
+                        context.environment().getEventLoop())
+                .thenCompose(Function.identity())
+                .thenApply(RecordCodec::decodeRecord);
+    }
+
+    private void persistCheckpoints() {
+        context.streams()
+                .persistStreams()
+                .whenComplete((_, _) -> context.schedule(CHECKPOINT_INTERVAL.toNanos(), this::persistCheckpoints));
+    }
+
+    private final class Heartbeats implements Membership.HeartbeatExtension {
+        @Override
+        public ByteString createPayload(int partnerNodeId) {
+            LogHeartbeat.Builder heartbeat = LogHeartbeat.newBuilder()
+                    .setCurrentEpoch(self.currentEpoch)
+                    .setIncarnation(self.incarnation)
+                    .addAllReadyCopysetIds(self.readyCopysetIds)
+                    .addAllRepairedCopysetIds(self.repairedCopysetIds)
+                    .setIsFull(context.store().isFull());
+            KnownStream ownStream = opener.getCurrentStream();
+            if (ownStream != null) {
+                heartbeat.addStreams(ownStream.encodeState());
+            }
+            KnownStream partnerStream = context.streams()
+                    .findStream(new StreamId(partnerNodeId, context.peers().getPeer(partnerNodeId).currentEpoch));
+            if (partnerStream != null && partnerStream.isFenced) {
+                heartbeat.addStreams(partnerStream.encodeState());
+            }
+            return heartbeat.build().toByteString();
+        }
+
+        @Override
+        public void onPayload(int partnerNodeId, ByteString payload) throws InvalidProtocolBufferException {
+            LogHeartbeat heartbeat = LogHeartbeat.parseFrom(payload);
+            PeerTable.Peer peer = context.peers().getPeer(partnerNodeId);
+            peer.currentEpoch = heartbeat.getCurrentEpoch();
+            peer.incarnation = heartbeat.getIncarnation();
+            peer.isFull = heartbeat.getIsFull();
+            peer.readyCopysetIds.clear();
+            peer.readyCopysetIds.addAll(heartbeat.getReadyCopysetIdsList());
+            peer.repairedCopysetIds.clear();
+            peer.repairedCopysetIds.addAll(heartbeat.getRepairedCopysetIdsList());
+            heartbeat.getStreamsList().forEach(context.streams()::mergeState);
+        }
+    }
+}

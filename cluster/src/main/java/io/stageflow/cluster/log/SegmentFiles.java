@@ -1,0 +1,173 @@
+package io.stageflow.cluster.log;
+
+import io.stageflow.cluster.io.Disk;
+import io.stageflow.cluster.io.DiskFile;
+import io.stageflow.cluster.log.proto.BatchHeader;
+import io.stageflow.cluster.log.proto.SegmentEntry;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The segment files of a node. Every method blocks. One thread writes; any thread reads.
+ *
+ * <p>A position holds a segment id in its high 32 bits and an offset in its low 32 bits. A process never appends to a
+ * segment of an earlier process or after a failed write, so a torn entry is always the last of its segment.
+ */
+final class SegmentFiles {
+    /** An entry with the records of its batch. */
+    record Entry(SegmentEntry header, List<byte[]> records) {}
+
+    /** Receives an entry and the position of its first record. */
+    interface EntryVisitor {
+        void visitEntry(SegmentEntry header, long position);
+    }
+
+    private static final String DIRECTORY = "log";
+    private static final int MAGIC = 0x53464C47;
+    private static final int FORMAT_VERSION = 1;
+    private static final int PREFIX_SIZE_BYTES = 12;
+    private static final int MAX_HEADER_SIZE_BYTES = 16 << 20;
+    private static final int SEGMENT_SIZE_BYTES = 128 << 20;
+
+    private final Disk disk;
+    private ByteBuffer buffer = ByteBuffer.allocate(0);
+    private @Nullable DiskFile activeFile;
+    private long activeSegmentId;
+    private int activeOffset;
+
+    SegmentFiles(Disk disk) {
+        this.disk = disk;
+    }
+
+    /** Visits the entries from {@code startPosition} on, after making them durable. */
+    void replayEntries(long startPosition, EntryVisitor visitor) throws IOException {
+        activeSegmentId = startPosition >>> 32;
+        for (String name : disk.listFiles(DIRECTORY)) {
+            long segmentId = name.matches("[0-9a-f]{8}\\.segment") ? Long.parseLong(name.substring(0, 8), 16) : -1;
+            if (segmentId >= startPosition >>> 32) {
+                activeSegmentId = segmentId;
+                try (DiskFile file = openSegment(segmentId << 32)) {
+                    file.sync();
+                    replaySegment(file, Math.max(startPosition, segmentId << 32 | PREFIX_SIZE_BYTES), visitor);
+                }
+            }
+        }
+    }
+
+    /** Writes and syncs {@code entries}, and returns the position after them. {@code visitor} runs before the sync. */
+    long appendEntries(List<Entry> entries, EntryVisitor visitor) throws IOException {
+        DiskFile file = activeFile;
+        activeFile = null;
+        buffer.clear();
+        if (file == null) {
+            activeOffset = 0;
+            file = openSegment(++activeSegmentId << 32);
+            reserveBytes(PREFIX_SIZE_BYTES).putInt(MAGIC).putInt(FORMAT_VERSION).putInt(~FORMAT_VERSION);
+        }
+        try {
+            long startPosition = activeSegmentId << 32 | activeOffset;
+            for (Entry entry : entries) {
+                byte[] header = entry.header().toByteArray();
+                int payloadSize = entry.records().stream()
+                        .mapToInt(record -> record.length)
+                        .sum();
+                int checksum = computeChecksum(startPosition + buffer.position(), payloadSize, header);
+                reserveBytes(PREFIX_SIZE_BYTES + header.length + payloadSize)
+                        .putInt(header.length)
+                        .putInt(payloadSize)
+                        .putInt(checksum)
+                        .put(header);
+                visitor.visitEntry(entry.header(), startPosition + buffer.position());
+                entry.records().forEach(buffer::put);
+            }
+            file.write(activeOffset, buffer.flip());
+            file.sync();
+            if (activeOffset == 0) {
+                disk.syncDirectory(DIRECTORY);
+            }
+            activeOffset += buffer.limit();
+            activeFile = activeOffset < SEGMENT_SIZE_BYTES ? file : null;
+            return startPosition + buffer.limit();
+        } finally {
+            if (activeFile == null) {
+                file.close();
+            }
+        }
+    }
+
+    DiskFile openSegment(long position) throws IOException {
+        return disk.openFile(
+                DIRECTORY + "/" + java.util.HexFormat.of().toHexDigits((int) (position >>> 32)) + ".segment");
+    }
+
+    /**
+     * Reads {@code sizeBytes} at {@code position}; bytes beyond the end of the file are zero, which no checksum
+     * accepts.
+     */
+    static byte[] readBytes(DiskFile file, long position, int sizeBytes) throws IOException {
+        byte[] bytes = new byte[sizeBytes];
+        file.read(position & 0xFFFFFFFFL, ByteBuffer.wrap(bytes));
+        return bytes;
+    }
+
+    /** Stops at a torn or corrupt entry. Catch-up and repair restore whatever follows it. */
+    private static void replaySegment(DiskFile file, long startPosition, EntryVisitor visitor) throws IOException {
+        ByteBuffer fileHeader = ByteBuffer.wrap(readBytes(file, 0, PREFIX_SIZE_BYTES));
+        if (fileHeader.getInt(4) != FORMAT_VERSION && fileHeader.getInt(4) == ~fileHeader.getInt(8)) {
+            throw new IllegalStateException("segmentId=%d has the unsupported formatVersion=%d"
+                    .formatted(startPosition >>> 32, fileHeader.getInt(4)));
+        }
+        long position = startPosition;
+        while (true) {
+            ByteBuffer prefix = ByteBuffer.wrap(readBytes(file, position, PREFIX_SIZE_BYTES));
+            int headerSize = prefix.getInt();
+            int payloadSize = prefix.getInt();
+            if (headerSize <= 0 || headerSize > MAX_HEADER_SIZE_BYTES) {
+                return;
+            }
+            byte[] header = readBytes(file, position + PREFIX_SIZE_BYTES, headerSize);
+            if (prefix.getInt() != computeChecksum(position, payloadSize, header)) {
+                return;
+            }
+            position += PREFIX_SIZE_BYTES + headerSize;
+            SegmentEntry entry = SegmentEntry.parseFrom(header);
+            // A torn batch was never acknowledged, and indexing it would make a takeover wait for it.
+            if (!entry.hasBatch() || isBatchIntact(file, position, entry.getBatch())) {
+                visitor.visitEntry(entry, position);
+            }
+            position += payloadSize;
+        }
+    }
+
+    static boolean isBatchIntact(DiskFile file, long position, BatchHeader batch) throws IOException {
+        RecordLocation first = RecordLocation.getFirst(batch);
+        long recordPosition = position;
+        for (int index = 0; index < batch.getRecordSizesCount(); index++) {
+            if (!RecordCodec.isIntact(
+                    first.addToSequence(index).messageId(),
+                    readBytes(file, recordPosition, batch.getRecordSizes(index)))) {
+                return false;
+            }
+            recordPosition += batch.getRecordSizes(index);
+        }
+        return true;
+    }
+
+    private ByteBuffer reserveBytes(int sizeBytes) {
+        if (buffer.remaining() < sizeBytes) {
+            buffer = ByteBuffer.allocate(2 * buffer.position() + sizeBytes).put(buffer.flip());
+        }
+        return buffer;
+    }
+
+    private static int computeChecksum(long position, int payloadSize, byte[] header) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(
+                ByteBuffer.allocate(12).putLong(position).putInt(payloadSize).array());
+        checksum.update(header);
+        return (int) checksum.getValue();
+    }
+}

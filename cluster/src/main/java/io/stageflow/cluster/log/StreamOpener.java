@@ -1,0 +1,101 @@
+package io.stageflow.cluster.log;
+
+import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.log.StreamTable.KnownStream;
+import io.stageflow.cluster.log.proto.StreamExchange;
+import io.stageflow.cluster.log.proto.StreamState;
+import io.stageflow.core.graph.UnavailableException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a stream open for this node. Owned by the event loop.
+ *
+ * <p>A stream is registered on a majority of the partners before its first append, and a new epoch exceeds all that a
+ * majority knows. Epochs therefore increase even if this node loses its disk and its clock. An epoch also exceeds the
+ * wall clock and ends in random bits, which covers the loss of the partners' disks too.
+ */
+final class StreamOpener {
+    private static final int RANDOM_BIT_COUNT = 16;
+
+    private final LogContext context;
+    private final PeerTable.Peer self;
+    private @Nullable KnownStream currentStream;
+    private boolean isOpening;
+
+    StreamOpener(LogContext context) {
+        this.context = context;
+        this.self = context.peers().getPeer(context.getNodeId());
+        self.currentEpoch = 0;
+    }
+
+    @Nullable
+    KnownStream getCurrentStream() {
+        return currentStream == null || currentStream.isFenced ? null : currentStream;
+    }
+
+    /** Opens a stream unless the current one has exactly {@code copysetIds}. */
+    void ensureStream(List<Integer> copysetIds) {
+        KnownStream stream = getCurrentStream();
+        if (isOpening
+                || self.readyCopysetIds.isEmpty()
+                || (stream != null
+                        && stream.streamId.epoch() == self.currentEpoch
+                        && stream.copysetIds.equals(copysetIds))) {
+            return;
+        }
+        isOpening = true;
+        CompletableFuture<KnownStream> opened = exchangeWithMajority(List.of()).thenCompose(_ -> {
+            KnownStream candidate = createStream(copysetIds);
+            return exchangeWithMajority(List.of(candidate.encodeState())).thenApply(_ -> candidate);
+        });
+        Futures.handleResult(
+                context.environment(),
+                opened.whenComplete((_, _) -> isOpening = false),
+                candidate -> currentStream = candidate,
+                _ -> {});
+    }
+
+    private KnownStream createStream(List<Integer> copysetIds) {
+        List<KnownStream> earlierStreams =
+                context.streams().listStreams(stream -> stream.streamId.nodeId() == context.getNodeId());
+        long lastEpoch =
+                earlierStreams.isEmpty() ? 0 : earlierStreams.getLast().streamId.epoch();
+        long counter = Math.max(
+                (lastEpoch >> RANDOM_BIT_COUNT) + 1,
+                context.environment().getEventLoop().getEpochMillis() / 1000);
+        self.currentEpoch =
+                counter << RANDOM_BIT_COUNT | context.environment().getRandom().nextInt(1 << RANDOM_BIT_COUNT);
+        return context.streams()
+                .mergeState(StreamState.newBuilder()
+                        .setNodeId(context.getNodeId())
+                        .setEpoch(self.currentEpoch)
+                        .addAllCopysetIds(copysetIds)
+                        .build());
+    }
+
+    private CompletableFuture<Void> exchangeWithMajority(List<StreamState> states) {
+        List<Integer> partnerIds = context.getMap().listPartners(context.getNodeId()).stream()
+                .filter(nodeId -> !context.isLost(nodeId))
+                .toList();
+        StreamExchange request = StreamExchange.newBuilder()
+                .addAllStreams(states)
+                .setIncarnation(self.incarnation)
+                .setWriterNodeId(context.getNodeId())
+                .build();
+        Predicate<Map<Integer, StreamExchange>> isMajority = responses -> 2 * responses.size() > partnerIds.size();
+        return context.callAll(partnerIds, LogMethods.EXCHANGE, request, LogMethods.TIMEOUT, isMajority)
+                .thenAccept(responses -> {
+                    responses
+                            .values()
+                            .forEach(response -> response.getStreamsList().forEach(context.streams()::mergeState));
+                    if (!isMajority.test(responses)) {
+                        throw new UnavailableException(
+                                "only nodeIds=" + responses.keySet() + " of partnerIds=" + partnerIds + " answered");
+                    }
+                });
+    }
+}

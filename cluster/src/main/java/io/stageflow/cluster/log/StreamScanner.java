@@ -1,0 +1,203 @@
+package io.stageflow.cluster.log;
+
+import io.stageflow.cluster.log.StreamTable.KnownStream;
+import io.stageflow.cluster.log.proto.BatchHeader;
+import io.stageflow.cluster.log.proto.ScanResponse;
+import io.stageflow.cluster.rpc.Packet;
+import io.stageflow.core.graph.UnavailableException;
+import io.stageflow.core.scheduler.Priority;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/** Finds, fences and closes streams on their holders. Owned by the event loop. */
+final class StreamScanner implements StreamRecovery {
+    private static final Duration PROMPT_TIMEOUT = Duration.ofSeconds(1);
+
+    private final LogContext context;
+    private final ReplicaSelector selector;
+    private final PairAppender appender;
+    private final StreamOpener opener;
+    private List<Integer> partnerIds;
+
+    StreamScanner(LogContext context, ReplicaSelector selector, PairAppender appender, StreamOpener opener) {
+        this.context = context;
+        this.selector = selector;
+        this.appender = appender;
+        this.opener = opener;
+        partnerIds = context.getMap().listPartners(context.getNodeId());
+        context.membership().addMapListener(map -> partnerIds = map.listPartners(context.getNodeId()));
+    }
+
+    @Override
+    public List<OpenStream> listOpenStreams() {
+        int copysetCount = context.getMap().copysets().size();
+        return context.streams().listOpenStreams().stream()
+                .filter(stream -> stream.copysetIds.stream().allMatch(copysetId -> copysetId < copysetCount))
+                .map(stream -> new OpenStream(stream.streamId, listHolders(stream), isSuperseded(stream)))
+                .toList();
+    }
+
+    @Override
+    public CompletableFuture<StreamScan> scanStream(StreamId streamId) {
+        KnownStream stream = context.streams().getStream(streamId);
+        List<Integer> nodeIds = listHolders(stream).stream()
+                .filter(nodeId -> !context.membership().isSuspected(nodeId))
+                .toList();
+        return context.callAll(nodeIds, LogMethods.SCAN, stream.encodeState(), PROMPT_TIMEOUT, _ -> false)
+                .thenApply(responses -> mergeResponses(stream, responses));
+    }
+
+    @Override
+    public CompletableFuture<StreamScan> fenceAndScanStream(StreamId streamId) {
+        KnownStream stream = context.streams().getStream(streamId);
+        stream.isFenced = true;
+        List<Integer> nodeIds = listHolders(stream);
+        // Further responses show more records on two machines, which then need no copy.
+        Predicate<Map<Integer, ScanResponse>> isComplete = responses -> isSealed(stream, responses)
+                && nodeIds.stream()
+                        .allMatch(nodeId -> responses.containsKey(nodeId)
+                                || context.membership().isSuspected(nodeId));
+        return context.callAll(nodeIds, LogMethods.SCAN, stream.encodeState(), LogMethods.TIMEOUT, isComplete)
+                .thenApply(responses -> {
+                    StreamScan scan = mergeResponses(stream, responses);
+                    if (!stream.isClosed && !isSealed(stream, responses)) {
+                        throw new UnavailableException("cannot fence streamId=" + streamId + ": only nodeIds="
+                                + responses.keySet() + " answered");
+                    }
+                    return scan;
+                });
+    }
+
+    @Override
+    public CompletableFuture<Long> closeStream(StreamId streamId) {
+        KnownStream stream = context.streams().getStream(streamId);
+        stream.isClosed = true;
+        // A holder that misses this request learns of the close from its own attempt to seal.
+        listHolders(stream)
+                .forEach(nodeId -> context.rpc().send(nodeId, LogMethods.SCAN, Packet.of(stream.encodeState())));
+        return context.streams().persistStream(stream).thenApply(_ -> computeFloor(streamId.nodeId()));
+    }
+
+    /** Only a writer with an open stream has heard of all its earlier streams. */
+    private long computeFloor(int writerNodeId) {
+        if (writerNodeId != context.getNodeId() || opener.getCurrentStream() == null) {
+            return 0;
+        }
+        return context.streams().listOpenStreams().stream()
+                .filter(stream -> stream.streamId.nodeId() == writerNodeId)
+                .mapToLong(stream -> stream.streamId.epoch())
+                .min()
+                .orElse(0);
+    }
+
+    private boolean isSuperseded(KnownStream stream) {
+        int writerNodeId = stream.streamId.nodeId();
+        long currentEpoch = context.peers().getPeer(writerNodeId).currentEpoch;
+        return stream.isFenced
+                || context.isLost(writerNodeId)
+                || (currentEpoch != PeerTable.UNKNOWN_EPOCH && currentEpoch != stream.streamId.epoch())
+                || (writerNodeId != context.getNodeId()
+                        && !partnerIds.contains(writerNodeId)
+                        && listHolders(stream).contains(context.getNodeId()));
+    }
+
+    private List<Integer> listMembers(int copysetId) {
+        return context.getMap().copysets().get(copysetId).nodeIds().stream()
+                .filter(nodeId -> !context.isLost(nodeId))
+                .toList();
+    }
+
+    private List<Integer> listHolders(KnownStream stream) {
+        return stream.copysetIds.stream()
+                .flatMap(copysetId -> listMembers(copysetId).stream())
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    /** Any pair contains one of two fenced members, provided that both have caught up (I11). */
+    private boolean isSealed(KnownStream stream, Map<Integer, ScanResponse> responses) {
+        return stream.copysetIds.stream().allMatch(copysetId -> {
+            List<Integer> memberIds = listMembers(copysetId);
+            long fencedCount = memberIds.stream()
+                    .filter(nodeId -> responses
+                            .getOrDefault(nodeId, ScanResponse.getDefaultInstance())
+                            .getReadyCopysetIdsList()
+                            .contains(copysetId))
+                    .count();
+            return fencedCount >= Math.min(2, memberIds.size());
+        });
+    }
+
+    private StreamScan mergeResponses(KnownStream stream, Map<Integer, ScanResponse> responses) {
+        responses.values().forEach(response -> context.streams().mergeState(response.getStream()));
+        Map<Long, ScannedRecord> records = new TreeMap<>();
+        responses.forEach((nodeId, response) -> {
+            for (BatchHeader batch : response.getBatchesList()) {
+                RecordLocation first = RecordLocation.getFirst(batch);
+                for (int index = 0;
+                        index < batch.getRecordSizesCount()
+                                && first.listNodeIds(context.getMap()).contains(nodeId);
+                        index++) {
+                    RecordLocation location = first.addToSequence(index);
+                    long sequence = location.messageId().sequence();
+                    long distance = batch.getPredecessorDistances(index);
+                    if (distance >= 0 && !stream.isClosed && !stream.checkpoint.contains(sequence)) {
+                        records.computeIfAbsent(
+                                        sequence,
+                                        _ -> new ScannedRecord(location, distance == 0 ? 0 : sequence - distance))
+                                .addCopy(location);
+                    }
+                }
+            }
+        });
+        return new StreamScan(stream.checkpoint.copy(), List.copyOf(records.values()));
+    }
+
+    private final class ScannedRecord implements FoundRecord {
+        private final long predecessorSequence;
+        private final Set<RecordLocation> foundLocations = new HashSet<>();
+        private RecordLocation bestLocation;
+        private boolean hasTwoCopies;
+
+        ScannedRecord(RecordLocation location, long predecessorSequence) {
+            this.bestLocation = location;
+            this.predecessorSequence = predecessorSequence;
+        }
+
+        void addCopy(RecordLocation location) {
+            if (!foundLocations.add(location)) {
+                bestLocation = location;
+                hasTwoCopies = true;
+            }
+        }
+
+        @Override
+        public MessageId getMessageId() {
+            return bestLocation.messageId();
+        }
+
+        @Override
+        public long getPredecessorSequence() {
+            return predecessorSequence;
+        }
+
+        @Override
+        public CompletableFuture<RecoveredRecord> recover() {
+            return selector.readRecord(bestLocation, Priority.ACCEPTED).thenCompose(record -> {
+                CompletableFuture<RecordLocation> durable = hasTwoCopies
+                        ? CompletableFuture.completedFuture(bestLocation)
+                        : appender.appendBatch(
+                                new PairAppender.Batch(getMessageId(), List.of(record), List.of(0L)), null);
+                return durable.thenApply(
+                        location -> new RecoveredRecord(RecordCodec.decodeRecord(record), location.toReference()));
+            });
+        }
+    }
+}

@@ -1,0 +1,120 @@
+package io.stageflow.cluster.log;
+
+import io.stageflow.cluster.log.proto.StreamState;
+import io.stageflow.core.util.SequenceSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** What this node knows about each stream. Knowledge only grows. Owned by the event loop. */
+final class StreamTable {
+    /** Bounds a published checkpoint. Leaving out finished sequences only repeats work. */
+    private static final int MAX_CHECKPOINT_DELTA_COUNT = 16_384;
+
+    /** One stream. */
+    static final class KnownStream {
+        final StreamId streamId;
+        final List<Integer> copysetIds;
+        final SequenceSet checkpoint = new SequenceSet();
+        boolean isFenced;
+        boolean isClosed;
+        private StreamState durableState = StreamState.getDefaultInstance();
+
+        private KnownStream(StreamId streamId, List<Integer> copysetIds) {
+            this.streamId = streamId;
+            this.copysetIds = copysetIds;
+        }
+
+        StreamState.Builder encodeIdentity() {
+            return StreamState.newBuilder()
+                    .setNodeId(streamId.nodeId())
+                    .setEpoch(streamId.epoch())
+                    .addAllCopysetIds(copysetIds);
+        }
+
+        StreamState encodeState() {
+            List<Long> deltas = isClosed ? List.of() : checkpoint.toDeltas();
+            return encodeIdentity()
+                    .addAllCheckpointDeltas(deltas.subList(0, Math.min(deltas.size(), MAX_CHECKPOINT_DELTA_COUNT)))
+                    .setIsFenced(isFenced)
+                    .setIsClosed(isClosed)
+                    .build();
+        }
+    }
+
+    private final LogStore store;
+    private final Map<StreamId, KnownStream> streams = new TreeMap<>();
+
+    /** The streams that are not durably closed. */
+    private final Map<StreamId, KnownStream> activeStreams = new TreeMap<>();
+
+    StreamTable(LogStore store) {
+        this.store = store;
+    }
+
+    void restoreStreams(List<StreamState> states) {
+        states.forEach(state -> markDurable(mergeState(state), state));
+    }
+
+    KnownStream mergeState(StreamState state) {
+        KnownStream stream = streams.computeIfAbsent(new StreamId(state.getNodeId(), state.getEpoch()), streamId -> {
+            KnownStream created = new KnownStream(streamId, state.getCopysetIdsList());
+            activeStreams.put(streamId, created);
+            return created;
+        });
+        stream.checkpoint.addAll(SequenceSet.fromDeltas(state.getCheckpointDeltasList()));
+        stream.isClosed |= state.getIsClosed();
+        stream.isFenced |= state.getIsFenced() || stream.isClosed;
+        return stream;
+    }
+
+    @Nullable
+    KnownStream findStream(StreamId streamId) {
+        return streams.get(streamId);
+    }
+
+    /** Stores a stream ahead of its first batch, so that a restarted node knows every stream whose records it holds. */
+    CompletableFuture<Void> persistIdentity(KnownStream stream) {
+        return stream.durableState.getEpoch() == 0 ? persistStream(stream) : CompletableFuture.completedFuture(null);
+    }
+
+    KnownStream getStream(StreamId streamId) {
+        return Objects.requireNonNull(streams.get(streamId));
+    }
+
+    List<KnownStream> listStreams(Predicate<KnownStream> filter) {
+        return streams.values().stream().filter(filter).toList();
+    }
+
+    List<KnownStream> listOpenStreams() {
+        return activeStreams.values().stream()
+                .filter(stream -> !stream.isClosed)
+                .toList();
+    }
+
+    /**
+     * Completes when the stream's present state is durable. A durable fence follows every append that it did not stop.
+     */
+    CompletableFuture<Void> persistStream(KnownStream stream) {
+        StreamState state = stream.encodeState();
+        return state.equals(stream.durableState)
+                ? CompletableFuture.completedFuture(null)
+                : store.appendStream(state).thenRun(() -> markDurable(stream, state));
+    }
+
+    CompletableFuture<Void> persistStreams() {
+        return CompletableFuture.allOf(
+                activeStreams.values().stream().map(this::persistStream).toArray(CompletableFuture<?>[]::new));
+    }
+
+    private void markDurable(KnownStream stream, StreamState state) {
+        stream.durableState = state;
+        if (state.getIsClosed()) {
+            activeStreams.remove(stream.streamId);
+        }
+    }
+}

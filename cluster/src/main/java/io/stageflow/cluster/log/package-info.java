@@ -1,0 +1,24 @@
+/**
+ * The message log: request bodies on replica pairs. {@code docs/message-log.md} describes its behaviour.
+ *
+ * <p>Format version 1. Integers are big-endian; messages are defined in {@code log.proto}.
+ *
+ * <pre>{@code
+ * log/XXXXXXXX.segment  magic(4) formatVersion(4) ~formatVersion(4) entry*
+ * entry                 headerSize(4) payloadSize(4) crc32c(4) SegmentEntry record*
+ * record                crc32c(4) headerSize(4) RecordHeader tail
+ * }</pre>
+ *
+ * <p>An entry's checksum covers its position, sizes and header. A record's covers its message id and all its bytes.
+ *
+ * <p>The index is in the node's key-value store, and is rebuilt from the segments after its stored position:
+ *
+ * <pre>{@code
+ * F0 00                                                          -> position(8)
+ * F0 01 copysetId(4) variant(1) nodeId(4) epoch(8) lastSequence(8) -> IndexedBatch
+ * F0 02 nodeId(4) epoch(8)                                       -> StreamState
+ * }</pre>
+ *
+ * <p>Invariant: the index names only entries that have been synced.
+ */
+package io.stageflow.cluster.log;

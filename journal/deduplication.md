@@ -1,0 +1,27 @@
+# Deduplication and order
+
+## Problem
+
+Writers retry, takeovers repeat a writer's work, and a paused writer resumes. Each message must reach each mailbox once
+and in connection order, with bounded state and no timeout.
+
+## Decisions
+
+- **One record per message and partition.** The record carries all the message's keys in that partition and is applied
+  atomically, so the state is a set of sequences per stream, not per mailbox. The cost: a partition cannot be split
+  without copying that state to both halves.
+- **Ranges instead of a watermark plus a set.** The writer's watermark is one more range, `[0, watermark)`. It is
+  applied after the deliveries of its own request, so the stored set is normally a single range.
+- **One outstanding request per partition.** Pipelining would need sequence numbers between requests, since Raft
+  routing may reorder them. A request that is always a prefix of the queue gives I7 with no further mechanism, and a
+  64 KiB request per round trip is far above one node's rate for one partition.
+- **Floors travel with deliveries.** Broadcasting each closed stream to every partition costs 4,000 Raft operations per
+  restart at 1,000 nodes. The sealing node attaches the floor to its next request to each partition instead. If it
+  stops first, a partition keeps a few bytes until the next floor of that writer.
+- **Client commands** (flags, expunge) use the caller's stream as their session, so the same floor removes their state.
+
+## Attempts
+
+Counting attempts per record costs a Raft operation per recovered record, on partitions that may be electing a leader,
+inside a 3 s takeover target. A takeover registers once per pass instead, and only the successor of a dead attempt pays
+per record.
