@@ -1,0 +1,110 @@
+package io.stageflow.server.cli;
+
+import io.stageflow.server.admin.AdminClient;
+import io.stageflow.server.config.Json;
+import io.stageflow.server.local.ClusterFile;
+import io.stageflow.server.local.LocalCluster;
+import io.stageflow.server.node.NodeStatus;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "cluster", description = "Manage a local cluster of node processes on loopback.")
+final class ClusterCommand {
+    /** The option that every subcommand has. */
+    static final class DirectoryOption {
+        @Option(names = "--dir", required = true, paramLabel = "DIR", description = "The cluster's directory.")
+        Path directory = Path.of("");
+    }
+
+    @Command(name = "start", description = "Start or reopen a cluster, and return when mail can be delivered.")
+    void startCluster(
+            @Mixin DirectoryOption option,
+            @Option(names = "--nodes", paramLabel = "N", description = "Number of nodes (default 5).") @Nullable
+                    Integer nodeCount,
+            @Option(
+                            names = "--base-port",
+                            paramLabel = "P",
+                            description = "First of 5 ports per node (default 2525; 0 selects free ports).")
+                    @Nullable
+                    Integer basePort,
+            @Option(
+                            names = "--cores-per-node",
+                            paramLabel = "C",
+                            description = "Cores for which a node sizes its thread pools (default: an equal share).")
+                    @Nullable
+                    Integer coresPerNode,
+            @Option(names = "--heap-mib", paramLabel = "M", description = "Maximum heap of a node (default 512).")
+                    @Nullable
+                    Integer heapMib,
+            @Option(
+                            names = "--set",
+                            paramLabel = "KEY=VALUE",
+                            description =
+                                    "A setting of every node. It is kept for later starts; an empty value removes it.")
+                    @Nullable
+                    Map<String, String> settings)
+            throws IOException, InterruptedException {
+        ClusterFile cluster = new LocalCluster(option.directory)
+                .start(new LocalCluster.StartOptions(
+                        nodeCount, basePort, coresPerNode, heapMib, Objects.requireNonNullElse(settings, Map.of())));
+        ClusterFile.Node first = cluster.nodes().getFirst();
+        System.out.printf(
+                "%d nodes are ready. Node 0: SMTP %s, IMAP %s, http://%s/%nAll addresses and the IMAP password are in %s%n",
+                cluster.nodes().size(),
+                first.smtp(),
+                first.imap(),
+                first.http(),
+                option.directory.resolve("cluster.json"));
+    }
+
+    @Command(name = "restart-node", description = "Start a node again with whatever its data directory holds.")
+    void restartNode(
+            @Mixin DirectoryOption option,
+            @Option(names = "--id", required = true, paramLabel = "K", description = "The node's id.") int nodeId)
+            throws IOException, InterruptedException {
+        new LocalCluster(option.directory).restartNode(nodeId);
+        System.out.printf("Node %d is running.%n", nodeId);
+    }
+
+    @Command(name = "stop", description = "Stop all nodes. Their data stays.")
+    void stopCluster(@Mixin DirectoryOption option) throws IOException, InterruptedException {
+        System.out.printf("Stopped %d nodes.%n", new LocalCluster(option.directory).stop());
+    }
+
+    @Command(name = "status", description = "Show each node's state. Exits with 1 unless all are ready.")
+    int showStatus(
+            @Mixin DirectoryOption option, @Option(names = "--json", description = "Print JSON.") boolean printsJson) {
+        List<ClusterFile.Node> nodes = ClusterFile.readFile(option.directory).nodes();
+        List<Optional<NodeStatus>> answers = new AdminClient()
+                .fetchStatuses(nodes.stream().map(ClusterFile.Node::http).toList());
+        List<NodeStatus> statuses = nodes.stream()
+                .map(node -> answers.get(node.id())
+                        .orElse(new NodeStatus(node.id(), node.pid(), false, List.of("down"), 0, Map.of())))
+                .toList();
+        if (printsJson) {
+            System.out.println(Json.MAPPER.writeValueAsString(statuses));
+        } else {
+            System.out.println("node      pid   accepted  undelivered  unindexed  state");
+            for (NodeStatus status : statuses) {
+                Map<String, Double> metrics = status.metrics();
+                System.out.printf(
+                        "%4d %8d %10.0f %12.0f %10.0f  %s%n",
+                        status.nodeId(),
+                        status.pid(),
+                        metrics.getOrDefault("source_accepted_requests", 0.0),
+                        metrics.getOrDefault("source_undelivered_requests", 0.0),
+                        metrics.getOrDefault("deferred_backlog_items", 0.0),
+                        status.problems().isEmpty() ? "ready" : String.join("; ", status.problems()));
+            }
+        }
+        return statuses.stream().allMatch(NodeStatus::ready) ? 0 : 1;
+    }
+}

@@ -1,0 +1,37 @@
+package io.stageflow.server.cli;
+
+import io.stageflow.server.config.UserError;
+import java.io.IOException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+
+/** The entry point of {@code bin/stageflow}. Exit codes: 0 success, 1 failure, 2 wrong usage. */
+@Command(
+        name = "stageflow",
+        description = "A cluster runtime for graphs of stages, and the mail server built on it.",
+        mixinStandardHelpOptions = true,
+        version = "stageflow 0.1.0",
+        scope = CommandLine.ScopeType.INHERIT,
+        subcommands = {ClusterCommand.class, NodeCommand.class})
+public final class StageflowCommand {
+    private StageflowCommand() {}
+
+    public static void main(String[] arguments) {
+        CommandLine commandLine = new CommandLine(new StageflowCommand());
+        // bin/stageflow passes these two to the bench module.
+        commandLine
+                .getCommandSpec()
+                .usageMessage()
+                .footer(
+                        "  demo     Run the main job on a temporary cluster and verify it.",
+                        "  bench    Run a benchmark scenario.");
+        commandLine.setExecutionExceptionHandler((exception, _, _) -> {
+            if (!(exception instanceof UserError || exception instanceof IOException)) {
+                throw exception;
+            }
+            System.err.println("stageflow: " + (exception instanceof UserError ? exception.getMessage() : exception));
+            return 1;
+        });
+        System.exit(commandLine.execute(arguments));
+    }
+}

@@ -1,0 +1,154 @@
+package io.stageflow.server.config;
+
+import java.io.IOException;
+import java.io.StringReader;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Properties;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** A configuration file of {@code key = value} lines. Every error names the file, the key and the value. */
+public final class Settings {
+    /** Converts a value; the message of an exception says what is wrong with it. */
+    public interface ValueParser<T> {
+        T parseValue(String value) throws Exception;
+    }
+
+    private final Path file;
+    private final Map<String, String> values = new TreeMap<>();
+    private final Set<String> usedKeys = new HashSet<>();
+
+    private Settings(Path file) {
+        this.file = file.toAbsolutePath();
+    }
+
+    public static Settings readFile(Path file) {
+        Settings settings = new Settings(file);
+        Properties properties = new Properties() {
+            @Override
+            public synchronized Object put(Object key, Object value) {
+                settings.addValue(
+                        key.toString().toLowerCase(Locale.ROOT),
+                        value.toString().strip());
+                return value;
+            }
+        };
+        try {
+            properties.load(new StringReader(Files.readString(file).replace("\uFEFF", "")));
+        } catch (IOException | IllegalArgumentException exception) {
+            throw new UserError("cannot read " + file + " as a UTF-8 configuration file: " + exception, exception);
+        }
+        return settings;
+    }
+
+    private void addValue(String key, String value) {
+        String earlierValue = values.put(key, value);
+        if (earlierValue != null && !earlierValue.equals(value)) {
+            throw createError(key, "the key is set twice, to different values");
+        }
+    }
+
+    /** Returns the parsed value, or empty if the key is absent or has no value. */
+    public <T> Optional<T> find(String key, ValueParser<T> parser) {
+        usedKeys.add(key);
+        String value = values.getOrDefault(key, "");
+        try {
+            return value.isEmpty() ? Optional.empty() : Optional.of(parser.parseValue(value));
+        } catch (UserError error) {
+            throw error;
+        } catch (Exception exception) {
+            throw createError(
+                    key,
+                    exception instanceof IllegalArgumentException
+                            ? String.valueOf(exception.getMessage())
+                            : exception.toString());
+        }
+    }
+
+    public <T> T require(String key, ValueParser<T> parser) {
+        return find(key, parser).orElseThrow(() -> new UserError(file + ": the key " + key + " is required"));
+    }
+
+    public String requireString(String key) {
+        return require(key, value -> value);
+    }
+
+    /** Returns the elements of a comma-separated value. */
+    public <T> List<T> getList(String key, ValueParser<T> elementParser) {
+        return find(key, value -> {
+                    List<T> elements = new ArrayList<>();
+                    for (String element : value.split(",", -1)) {
+                        if (!element.isBlank()) {
+                            elements.add(elementParser.parseValue(element.strip()));
+                        }
+                    }
+                    return elements;
+                })
+                .orElse(List.of());
+    }
+
+    public List<String> listKeys(String prefix) {
+        return values.keySet().stream().filter(key -> key.startsWith(prefix)).toList();
+    }
+
+    /** Resolves a path against the directory of the configuration file. */
+    public Path resolvePath(String value) {
+        return file.resolveSibling(value).normalize();
+    }
+
+    public static ValueParser<Integer> createIntegerParser(int min, int max) {
+        return value -> {
+            if (!value.matches("-?[0-9]{1,18}") || Long.parseLong(value) < min || Long.parseLong(value) > max) {
+                throw new IllegalArgumentException("expected an integer from %d to %d".formatted(min, max));
+            }
+            return Integer.parseInt(value);
+        };
+    }
+
+    public static <E extends Enum<E>> ValueParser<E> createEnumParser(Class<E> type) {
+        return value -> Stream.of(type.getEnumConstants())
+                .filter(constant -> constant.name().equalsIgnoreCase(value))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException("expected one of "
+                        + Arrays.toString(type.getEnumConstants()).toLowerCase(Locale.ROOT)));
+    }
+
+    /** Parses {@code host:port} without resolving the host. */
+    public static InetSocketAddress parseAddress(String value) {
+        if (!value.matches("(\\[[0-9A-Fa-f:.]+]|[A-Za-z0-9.-]+):[0-9]{1,5}")) {
+            throw new IllegalArgumentException("expected host:port, with an IPv6 address in brackets");
+        }
+        URI uri = URI.create("tcp://" + value);
+        return InetSocketAddress.createUnresolved(uri.getHost(), uri.getPort());
+    }
+
+    public static InetSocketAddress resolveAddress(String value) throws IOException {
+        InetSocketAddress address = parseAddress(value);
+        return new InetSocketAddress(java.net.InetAddress.getAllByName(address.getHostString())[0], address.getPort());
+    }
+
+    /** Rejects the keys that nothing has read, which are usually misspelled. */
+    public void rejectUnusedKeys() {
+        for (String key : values.keySet()) {
+            if (!usedKeys.contains(key)) {
+                throw createError(key, "unknown key, or one that the other settings do not use");
+            }
+        }
+    }
+
+    public UserError createError(String key, String problem) {
+        String value = key.endsWith("password") || key.endsWith("token") ? "(hidden)" : values.getOrDefault(key, "");
+        return new UserError("%s: %s = %s: %s".formatted(file, key, value, problem));
+    }
+}

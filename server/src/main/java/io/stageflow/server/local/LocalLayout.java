@@ -1,0 +1,91 @@
+package io.stageflow.server.local;
+
+import java.io.IOException;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Properties;
+import java.util.stream.IntStream;
+
+/**
+ * What stays the same when a local cluster is reopened. Stored as {@code layout.json}, outside the nodes' data
+ * directories.
+ *
+ * @param settings node settings that override the generated ones
+ */
+public record LocalLayout(
+        int formatVersion,
+        String clusterId,
+        String password,
+        int nodeCount,
+        int basePort,
+        int coresPerNode,
+        int heapMib,
+        Map<String, String> settings) {
+    static final int FORMAT_VERSION = 1;
+    static final String DOMAIN = "carabao.test";
+    static final long MAILBOX_COUNT = 40_000_000;
+    static final String CERTIFICATE_FILE = "certificate.pem";
+    static final String KEY_FILE = "key.pem";
+
+    /** The offsets of a node's ports. The fifth port is free for an optional listener. */
+    static final int SMTP = 0;
+
+    static final int IMAP = 1;
+    static final int HTTP = 2;
+    static final int TRANSPORT = 3;
+    static final int PORTS_PER_NODE = 5;
+
+    String getAddress(int nodeId, int portOffset) {
+        return "127.0.0.1:" + (getFirstPort(nodeId) + portOffset);
+    }
+
+    int getFirstPort(int nodeId) {
+        return basePort + nodeId * PORTS_PER_NODE;
+    }
+
+    static OptionalInt findBusyPort(int firstPort, int nodeCount) {
+        return IntStream.range(firstPort, firstPort + nodeCount * PORTS_PER_NODE)
+                .filter(LocalLayout::isPortBusy)
+                .findFirst();
+    }
+
+    private static boolean isPortBusy(int port) {
+        try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+            return false;
+        } catch (IOException _) {
+            return true;
+        }
+    }
+
+    /** Returns the configuration file of a node, for use in the cluster's directory. */
+    String createConfiguration(int nodeId) throws IOException {
+        Properties properties = new Properties();
+        properties.put("node_id", String.valueOf(nodeId));
+        properties.put("cluster_id", clusterId);
+        properties.put("data_directory", "node-" + nodeId);
+        properties.put("hostname", "mx" + nodeId + "." + DOMAIN);
+        properties.put("smtp.listen", getAddress(nodeId, SMTP));
+        properties.put("imap.listen", getAddress(nodeId, IMAP));
+        properties.put("http.listen", getAddress(nodeId, HTTP));
+        properties.put("transport.listen", getAddress(nodeId, TRANSPORT));
+        properties.put("tls.certificate_file", CERTIFICATE_FILE);
+        properties.put("tls.key_file", KEY_FILE);
+        if (!settings.containsKey("directory.type")) {
+            properties.put("directory.type", "synthetic");
+            properties.put("directory.domain", DOMAIN);
+            properties.put("directory.mailbox_count", String.valueOf(MAILBOX_COUNT));
+            properties.put("directory.password", password);
+        }
+        for (int memberId = 0; memberId < nodeCount; memberId++) {
+            properties.put("nodes." + memberId, getAddress(memberId, TRANSPORT) + " process-" + memberId);
+        }
+        properties.putAll(settings);
+        StringWriter text = new StringWriter();
+        properties.store(
+                text, "Written at each start. Change a setting with `stageflow cluster start --set KEY=VALUE`.");
+        return text.toString().replace("\\:", ":");
+    }
+}

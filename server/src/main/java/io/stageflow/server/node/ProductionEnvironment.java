@@ -1,0 +1,112 @@
+package io.stageflow.server.node;
+
+import io.stageflow.cluster.io.Disk;
+import io.stageflow.cluster.io.FileDisk;
+import io.stageflow.cluster.io.KeyValueStore;
+import io.stageflow.cluster.io.Mechanism;
+import io.stageflow.cluster.io.MemoryShare;
+import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.io.RocksDbStore;
+import io.stageflow.cluster.transport.NettyEventLoop;
+import io.stageflow.cluster.transport.NettyTransport;
+import io.stageflow.cluster.transport.TransportConfig;
+import io.stageflow.core.metrics.Metrics;
+import io.stageflow.core.scheduler.TaskExecutor;
+import io.stageflow.core.scheduler.ThreadPool;
+import java.io.IOException;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's real clock, threads, sockets and disk. */
+final class ProductionEnvironment implements NodeEnvironment {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ProductionEnvironment.class);
+    private static final int DEFECT_EXIT_CODE = 70;
+
+    private final NodeSettings settings;
+    private final Metrics metrics = new Metrics();
+    private final RandomGenerator random = new SplittableRandom(new java.security.SecureRandom().nextLong());
+    private final NettyEventLoop eventLoop = new NettyEventLoop("event-loop", this::halt);
+    private final TaskExecutor workers =
+            new ThreadPool("worker", Runtime.getRuntime().availableProcessors(), eventLoop);
+    private final NettyTransport transport;
+    private final Disk disk;
+    private final KeyValueStore store;
+
+    ProductionEnvironment(NodeSettings settings) throws IOException {
+        this.settings = settings;
+        // RocksDB's lock keeps a second process out of the data directory.
+        store = RocksDbStore.open(settings.dataDirectory().resolve("state"), settings.memoryBudgetBytes() / 4);
+        disk = new FileDisk(settings.dataDirectory());
+        transport = new NettyTransport(
+                eventLoop,
+                new TransportConfig(
+                        settings.clusterId(), settings.nodeId(), MemoryShare.TRANSPORT.getBytes(this), null),
+                metrics);
+    }
+
+    @Override
+    public int getNodeId() {
+        return settings.nodeId();
+    }
+
+    @Override
+    public NettyEventLoop getEventLoop() {
+        return eventLoop;
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+        return random;
+    }
+
+    @Override
+    public TaskExecutor getWorkers() {
+        return workers;
+    }
+
+    @Override
+    public TaskExecutor createBlockingExecutor(String name, int maxThreadCount) {
+        return new ThreadPool(name, maxThreadCount, eventLoop);
+    }
+
+    @Override
+    public NettyTransport getTransport() {
+        return transport;
+    }
+
+    @Override
+    public Disk getDisk() {
+        return disk;
+    }
+
+    @Override
+    public KeyValueStore getKeyValueStore() {
+        return store;
+    }
+
+    @Override
+    public long getMemoryBudgetBytes() {
+        return settings.memoryBudgetBytes();
+    }
+
+    @Override
+    public Metrics getMetrics() {
+        return metrics;
+    }
+
+    @Override
+    public boolean isEnabled(Mechanism mechanism) {
+        return !settings.disabledMechanisms().contains(mechanism);
+    }
+
+    @Override
+    public void halt(Throwable cause) {
+        try {
+            LOGGER.error("The node stops", cause);
+        } finally {
+            Runtime.getRuntime().halt(DEFECT_EXIT_CODE);
+        }
+    }
+}
