@@ -1,0 +1,110 @@
+package io.stageflow.mail.mailbox;
+
+import com.google.protobuf.ByteString;
+import io.stageflow.core.graph.KeyValueReader;
+import io.stageflow.core.util.SequenceSet;
+import io.stageflow.core.util.SequenceSets;
+import io.stageflow.mail.proto.FolderChange;
+import io.stageflow.mail.proto.FolderState;
+import io.stageflow.mail.proto.MailboxReply;
+import io.stageflow.mail.proto.SequenceBlock;
+import io.stageflow.mail.proto.StoredMessage;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Reads one folder during one call of the stage. */
+class FolderReader {
+    /** A session that is further behind gets a snapshot. */
+    static final int RETAINED_CHANGE_COUNT = 256;
+
+    private static final int MAX_BLOCKS_PER_REPLY = 1024;
+
+    final int folderId;
+    final FolderState.Builder folder;
+    private final KeyValueReader reader;
+
+    FolderReader(KeyValueReader reader, int folderId, MailboxReply.Status statusIfAbsent) {
+        byte[] value = reader.get(MailboxLayout.FOLDER.createKey(folderId, 0));
+        if (value == null && folderId != Folders.INBOX.getFolderId() && folderId != Folders.JUNK.getFolderId()) {
+            throw new MailboxException(statusIfAbsent);
+        }
+        this.reader = reader;
+        this.folderId = folderId;
+        this.folder = MailboxLayout.parseValue(FolderState.parser(), value).toBuilder();
+    }
+
+    final List<StoredMessage> readMessages(SequenceSet uids) {
+        List<StoredMessage> messages = new ArrayList<>();
+        for (SequenceSet.Range range : uids.listRanges()) {
+            MailboxLayout.MESSAGE.scanEntries(
+                    reader,
+                    folderId,
+                    range.start(),
+                    range.end(),
+                    (entryKey, value) ->
+                            messages.add(MailboxLayout.parseValue(StoredMessage.parser(), value).toBuilder()
+                                    .setUid(MailboxLayout.getNumber(entryKey))
+                                    .build()));
+        }
+        return messages;
+    }
+
+    final void readSnapshot(MailboxReply.Builder reply) {
+        readChangeEntries(MailboxLayout.EXPUNGED, 0, reply.setIsSnapshot(true));
+    }
+
+    final void readChanges(long changeNumber, MailboxReply.Builder reply) {
+        if (folder.getChangeNumber() - changeNumber > RETAINED_CHANGE_COUNT) {
+            readSnapshot(reply);
+        } else if (folder.getChangeNumber() > changeNumber) {
+            readChangeEntries(MailboxLayout.CHANGE, changeNumber + 1, reply);
+        }
+    }
+
+    final void readDeletedUids(long startUid, MailboxReply.Builder reply) {
+        MailboxLayout.DELETED.scanEntries(
+                reader,
+                folderId,
+                startUid,
+                Long.MAX_VALUE,
+                (entryKey, _) ->
+                        reply.addUids(MailboxLayout.getNumber(entryKey)).getUidsCount() < MailboxStage.BATCH_SIZE);
+    }
+
+    /** Adds consecutive blocks, starting with the one that contains {@code startUid}. */
+    final void readSequenceBlocks(long startUid, MailboxReply.Builder reply) {
+        MailboxLayout.SEQUENCES.scanEntries(
+                reader,
+                folderId,
+                startUid,
+                Long.MAX_VALUE,
+                (_, value) ->
+                        reply.addSequenceBlocks(ByteString.copyFrom(value)).getSequenceBlocksCount()
+                                < MAX_BLOCKS_PER_REPLY);
+        if (reply.getSequenceBlocksCount() < MAX_BLOCKS_PER_REPLY
+                && folder.getLastUid() % MailboxStage.BATCH_SIZE != 0) {
+            reply.addSequenceBlocks(buildLastSequenceBlock().toByteString());
+        }
+    }
+
+    /** An expunged UID repeats the sequence of its predecessor. */
+    final SequenceBlock buildLastSequenceBlock() {
+        long firstUid = (folder.getLastUid() - 1) / MailboxStage.BATCH_SIZE * MailboxStage.BATCH_SIZE + 1;
+        SequenceBlock.Builder block = SequenceBlock.newBuilder()
+                .setFirstUid(firstUid)
+                .addAllSequenceDeltas(java.util.Collections.nCopies((int) (folder.getLastUid() - firstUid + 1), 0L));
+        long previousSequence = 0;
+        for (StoredMessage message : readMessages(SequenceSets.createRange(firstUid, folder.getLastUid() + 1))) {
+            block.setSequenceDeltas((int) (message.getUid() - firstUid), message.getSequence() - previousSequence);
+            previousSequence = message.getSequence();
+        }
+        return block.build();
+    }
+
+    private void readChangeEntries(MailboxLayout kind, long start, MailboxReply.Builder reply) {
+        kind.scanEntries(reader, folderId, start, Long.MAX_VALUE, (_, value) -> {
+            reply.addChanges(MailboxLayout.parseValue(FolderChange.parser(), value));
+            return true;
+        });
+    }
+}

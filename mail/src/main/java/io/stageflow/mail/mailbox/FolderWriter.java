@@ -1,0 +1,143 @@
+package io.stageflow.mail.mailbox;
+
+import io.stageflow.core.graph.KeyedState;
+import io.stageflow.core.util.SequenceSet;
+import io.stageflow.mail.proto.FolderChange;
+import io.stageflow.mail.proto.MailboxReply;
+import io.stageflow.mail.proto.StoredMessage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Changes one folder during one call of the stage, which ends with {@link #saveFolder}. */
+final class FolderWriter extends FolderReader {
+    private static final int EXPUNGED_BLOCK_SIZE = 4096;
+
+    private final KeyedState state;
+    private final SequenceSet flaggedUids = new SequenceSet();
+    private final SequenceSet expungedUids = new SequenceSet();
+
+    FolderWriter(KeyedState state, int folderId, MailboxReply.Status statusIfAbsent) {
+        super(state, folderId, statusIfAbsent);
+        this.state = state;
+    }
+
+    /** Returns the mask of {@code keywords}. It writes nothing, so a command calls it before its first change. */
+    long defineKeywords(List<String> keywords) {
+        long mask = 0;
+        for (String keyword : keywords) {
+            if (Keywords.findMask(folder, keyword) == 0) {
+                if (folder.getKeywordsCount() == Keywords.MAX_COUNT) {
+                    throw new MailboxException(MailboxReply.Status.LIMIT_EXCEEDED);
+                }
+                folder.addKeywords(keyword);
+            }
+            mask |= Keywords.findMask(folder, keyword);
+        }
+        return mask;
+    }
+
+    /** Adds a message without a UID, and returns the UID. */
+    long addMessage(StoredMessage message) {
+        long uid = folder.getLastUid() + 1;
+        folder.setLastUid(uid).setLastSequence(Math.max(folder.getLastSequence(), message.getSequence()));
+        putMessage(uid, message);
+        if (uid % MailboxStage.BATCH_SIZE == 0) {
+            state.put(
+                    MailboxLayout.SEQUENCES.createKey(folderId, uid),
+                    buildLastSequenceBlock().toByteArray());
+        }
+        return uid;
+    }
+
+    StoredMessage setFlags(StoredMessage message, int flagMask, long keywordMask) {
+        StoredMessage changed = message.toBuilder()
+                .setFlagMask(flagMask)
+                .setKeywordMask(keywordMask)
+                .build();
+        if (flagMask != message.getFlagMask() || keywordMask != message.getKeywordMask()) {
+            subtractMessage(message);
+            putMessage(message.getUid(), changed.toBuilder().clearUid().build());
+            flaggedUids.add(message.getUid());
+        }
+        return changed;
+    }
+
+    void removeMessage(StoredMessage message) {
+        subtractMessage(message);
+        state.delete(MailboxLayout.MESSAGE.createKey(folderId, message.getUid()));
+        expungedUids.add(message.getUid());
+    }
+
+    void saveFolder() {
+        if (!flaggedUids.isEmpty() || !expungedUids.isEmpty()) {
+            saveChange();
+        }
+        state.put(MailboxLayout.FOLDER.createKey(folderId, 0), folder.build().toByteArray());
+    }
+
+    void deleteFolder() {
+        if (folder.getMessageCount() > 0) {
+            throw new MailboxException(MailboxReply.Status.FOLDER_NOT_EMPTY);
+        }
+        List<byte[]> entryKeys = new ArrayList<>();
+        for (MailboxLayout kind :
+                List.of(MailboxLayout.FOLDER, MailboxLayout.EXPUNGED, MailboxLayout.CHANGE, MailboxLayout.SEQUENCES)) {
+            kind.scanEntries(state, folderId, 0, Long.MAX_VALUE, (entryKey, _) -> entryKeys.add(entryKey));
+        }
+        entryKeys.forEach(state::delete);
+    }
+
+    private void saveChange() {
+        long changeNumber = folder.getChangeNumber() + 1;
+        folder.setChangeNumber(changeNumber);
+        state.put(
+                MailboxLayout.CHANGE.createKey(folderId, changeNumber),
+                FolderChange.newBuilder()
+                        .addAllFlaggedUids(flaggedUids.toDeltas())
+                        .addAllExpungedUids(expungedUids.toDeltas())
+                        .build()
+                        .toByteArray());
+        if (changeNumber > RETAINED_CHANGE_COUNT) {
+            state.delete(MailboxLayout.CHANGE.createKey(folderId, changeNumber - RETAINED_CHANGE_COUNT));
+        }
+        Map<Long, SequenceSet> blocks = new TreeMap<>();
+        for (SequenceSet.Range range : expungedUids.listRanges()) {
+            blocks.computeIfAbsent(
+                            range.start() / EXPUNGED_BLOCK_SIZE,
+                            block -> SequenceSet.fromDeltas(MailboxLayout.parseValue(
+                                            FolderChange.parser(),
+                                            state.get(MailboxLayout.EXPUNGED.createKey(folderId, block)))
+                                    .getExpungedUidsList()))
+                    .addRange(range.start(), range.end());
+        }
+        blocks.forEach((block, uids) -> state.put(
+                MailboxLayout.EXPUNGED.createKey(folderId, block),
+                FolderChange.newBuilder()
+                        .addAllExpungedUids(uids.toDeltas())
+                        .build()
+                        .toByteArray()));
+    }
+
+    private void putMessage(long uid, StoredMessage message) {
+        state.put(MailboxLayout.MESSAGE.createKey(folderId, uid), message.toByteArray());
+        if (SystemFlag.DELETED.isSetOn(message)) {
+            state.put(MailboxLayout.DELETED.createKey(folderId, uid), new byte[0]);
+        }
+        updateTotals(message, 1);
+    }
+
+    private void subtractMessage(StoredMessage message) {
+        if (SystemFlag.DELETED.isSetOn(message)) {
+            state.delete(MailboxLayout.DELETED.createKey(folderId, message.getUid()));
+        }
+        updateTotals(message, -1);
+    }
+
+    private void updateTotals(StoredMessage message, int sign) {
+        folder.setMessageCount(folder.getMessageCount() + sign)
+                .setSeenCount(folder.getSeenCount() + (SystemFlag.SEEN.isSetOn(message) ? sign : 0))
+                .setSizeBytes(folder.getSizeBytes() + sign * message.getSizeBytes());
+    }
+}

@@ -1,0 +1,28 @@
+package io.stageflow.mail.mailbox;
+
+import io.stageflow.mail.proto.FolderStateOrBuilder;
+import java.util.List;
+
+/** Converts between the keywords of a folder and their bits. Keywords ignore letter case. */
+public final class Keywords {
+    public static final int MAX_COUNT = Long.SIZE;
+
+    private Keywords() {}
+
+    /** Returns the bit of {@code keyword}, or 0 if the folder has never used it. */
+    public static long findMask(FolderStateOrBuilder folder, String keyword) {
+        for (int index = 0; index < folder.getKeywordsCount(); index++) {
+            if (folder.getKeywords(index).equalsIgnoreCase(keyword)) {
+                return 1L << index;
+            }
+        }
+        return 0;
+    }
+
+    public static List<String> listKeywords(FolderStateOrBuilder folder, long mask) {
+        return java.util.stream.IntStream.range(0, folder.getKeywordsCount())
+                .filter(index -> (mask & (1L << index)) != 0)
+                .mapToObj(folder::getKeywords)
+                .toList();
+    }
+}

@@ -1,0 +1,126 @@
+package io.stageflow.mail.mailbox;
+
+import io.stageflow.core.graph.KeyedClient;
+import io.stageflow.core.util.SequenceSet;
+import io.stageflow.core.util.SequenceSets;
+import io.stageflow.mail.proto.FolderCatalog;
+import io.stageflow.mail.proto.FolderState;
+import io.stageflow.mail.proto.MailboxCommand;
+import io.stageflow.mail.proto.MailboxReply;
+import io.stageflow.mail.proto.StateQuery;
+import io.stageflow.mail.proto.UidRanges;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * Commands and linearizable queries on one mailbox. The methods block, except {@link #awaitChange} and
+ * {@link #readUsage}. They throw {@link MailboxException}, or a {@code CompletionException} with the cause
+ * {@link UnavailableException}.
+ */
+public record MailboxClient(KeyedClient keyedClient, String mailbox) {
+    public MailboxReply executeCommand(MailboxCommand.Builder command) {
+        return decodeReply(keyedClient
+                .executeCommand(mailbox, command.build().toByteArray())
+                .join());
+    }
+
+    public MailboxReply runQuery(StateQuery.Builder query) {
+        return decodeReply(
+                keyedClient.runQuery(mailbox, query.build().toByteArray()).join());
+    }
+
+    public FolderCatalog readCatalog() {
+        return runQuery(StateQuery.newBuilder().setCatalog(true)).getCatalog();
+    }
+
+    public int findFolderId(String name, MailboxReply.Status statusIfAbsent) {
+        return Folders.findFolder(Folders.isPermanent(name) ? FolderCatalog.getDefaultInstance() : readCatalog(), name)
+                .orElseThrow(() -> new MailboxException(statusIfAbsent))
+                .getFolderId();
+    }
+
+    /** Returns the message count and the size of all folders together. */
+    public CompletableFuture<FolderState> readUsage() {
+        return keyedClient
+                .runQuery(
+                        mailbox, StateQuery.newBuilder().setUsage(true).build().toByteArray())
+                .thenApply(reply -> decodeReply(reply).getState());
+    }
+
+    /** Completes when the folder's state may differ from {@code knownState}. */
+    public CompletableFuture<Void> awaitChange(int folderId, FolderState knownState) {
+        return keyedClient.awaitChange(
+                mailbox,
+                StateQuery.newBuilder()
+                        .setFolderId(folderId)
+                        .setState(true)
+                        .build()
+                        .toByteArray(),
+                MailboxReply.newBuilder().setState(knownState).build().toByteArray());
+    }
+
+    /** Expunges the messages among {@code uids} that have the Deleted flag. */
+    public void expungeDeleted(int folderId, SequenceSet uids) {
+        List<Long> deletedUids = List.of(0L);
+        do {
+            deletedUids = runQuery(
+                            StateQuery.newBuilder().setFolderId(folderId).setDeletedFromUid(deletedUids.getLast() + 1))
+                    .getUidsList();
+            List<Long> selectedUids =
+                    deletedUids.stream().filter(uids::contains).toList();
+            if (!selectedUids.isEmpty()) {
+                executeCommand(MailboxCommand.newBuilder()
+                        .setFolderId(folderId)
+                        .addAllUids(selectedUids)
+                        .setExpungeIfDeleted(true));
+            }
+        } while (deletedUids.size() == MailboxStage.BATCH_SIZE);
+    }
+
+    /** Expunges the folder's messages in batches, and then deletes it. */
+    public void deleteFolder(String name) {
+        int folderId = Folders.requireDeletable(readCatalog(), name).getFolderId();
+        MailboxReply snapshot =
+                runQuery(StateQuery.newBuilder().setFolderId(folderId).setSnapshot(true));
+        SequenceSet uids = SequenceSets.computeDifference(
+                SequenceSets.createRange(1, snapshot.getState().getLastUid() + 1), collectExpungedUids(snapshot));
+        splitBatches(uids)
+                .forEach(batch -> executeCommand(MailboxCommand.newBuilder()
+                        .setFolderId(folderId)
+                        .addAllUids(batch)
+                        .setExpungeIfDeleted(false)));
+        executeCommand(MailboxCommand.newBuilder().setDeleteFolder(name));
+    }
+
+    /** Returns the folder's state and those messages of one batch that still exist. */
+    public MailboxReply readMessages(int folderId, List<Long> batch) {
+        SequenceSet uids = new SequenceSet();
+        batch.forEach(uids::add);
+        return runQuery(StateQuery.newBuilder()
+                .setFolderId(folderId)
+                .setMessages(UidRanges.newBuilder().addAllDeltas(uids.toDeltas())));
+    }
+
+    public static SequenceSet collectExpungedUids(MailboxReply reply) {
+        SequenceSet uids = new SequenceSet();
+        reply.getChangesList().forEach(change -> uids.addAll(SequenceSet.fromDeltas(change.getExpungedUidsList())));
+        return uids;
+    }
+
+    /** Splits {@code uids} into the ascending batches of single commands or queries. */
+    public static Stream<List<Long>> splitBatches(SequenceSet uids) {
+        return uids.listRanges().stream()
+                .flatMap(range -> java.util.stream.LongStream.range(range.start(), range.end())
+                        .boxed())
+                .gather(java.util.stream.Gatherers.windowFixed(MailboxStage.BATCH_SIZE));
+    }
+
+    private static MailboxReply decodeReply(byte[] encodedReply) {
+        MailboxReply reply = MailboxLayout.parseValue(MailboxReply.parser(), encodedReply);
+        if (reply.getStatus() != MailboxReply.Status.OK) {
+            throw new MailboxException(reply.getStatus());
+        }
+        return reply;
+    }
+}

@@ -1,0 +1,261 @@
+package io.stageflow.mail.mailbox;
+
+import static io.stageflow.mail.proto.MailboxReply.Status.NO_SUCH_FOLDER;
+
+import com.google.protobuf.ByteString;
+import io.stageflow.core.graph.BodyReference;
+import io.stageflow.core.graph.KeyedStage;
+import io.stageflow.core.graph.KeyedState;
+import io.stageflow.core.graph.KeyedView;
+import io.stageflow.core.util.SequenceSet;
+import io.stageflow.mail.proto.Delivery;
+import io.stageflow.mail.proto.FlagSet;
+import io.stageflow.mail.proto.FolderCatalog;
+import io.stageflow.mail.proto.FolderEntry;
+import io.stageflow.mail.proto.FolderState;
+import io.stageflow.mail.proto.MailboxCommand;
+import io.stageflow.mail.proto.MailboxReply;
+import io.stageflow.mail.proto.StateQuery;
+import io.stageflow.mail.proto.StoredMessage;
+import io.stageflow.mail.search.IndexOutputs;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongBinaryOperator;
+
+/** The keyed stage that holds mailboxes. A delivery reads one entry and writes two. */
+public final class MailboxStage implements KeyedStage<Delivery> {
+    /** The most messages that one command or query names. It is also the stored length of a SequenceBlock. */
+    public static final int BATCH_SIZE = 256;
+
+    private static final byte[] CATALOG_KEY = MailboxLayout.CATALOG.createKey(0, 0);
+
+    @Override
+    public void applyItem(KeyedState state, Delivery delivery, BodyReference body) {
+        FolderWriter writer = new FolderWriter(
+                state, (delivery.getIsJunk() ? Folders.JUNK : Folders.INBOX).getFolderId(), NO_SUCH_FOLDER);
+        writer.addMessage(StoredMessage.newBuilder()
+                .setSequence(state.emitOutput(IndexOutputs.encodeStored(delivery.getHeaderPrefix()), body))
+                .setBodyReference(ByteString.copyFrom(body.encoded()))
+                .setHeaderPrefix(delivery.getHeaderPrefix())
+                .setSizeBytes(delivery.getHeaderPrefix().size() + delivery.getBodySizeBytes())
+                .setReceivedEpochSeconds(delivery.getReceivedEpochMillis() / 1000)
+                .build());
+        writer.saveFolder();
+    }
+
+    @Override
+    public byte[] applyCommand(KeyedState state, byte[] encodedCommand) {
+        MailboxCommand command = MailboxLayout.parseValue(MailboxCommand.parser(), encodedCommand);
+        return buildReply(reply -> {
+            if (command.getFolderId() == 0) {
+                state.put(CATALOG_KEY, changeCatalog(state, command).toByteArray());
+            } else {
+                changeFolder(state, command, reply);
+            }
+        });
+    }
+
+    @Override
+    public byte[] runQuery(KeyedView state, byte[] encodedQuery) {
+        StateQuery query = MailboxLayout.parseValue(StateQuery.parser(), encodedQuery);
+        return buildReply(reply -> {
+            switch (query.getSubjectCase()) {
+                case CATALOG -> reply.setCatalog(readCatalog(state));
+                case USAGE -> reply.setState(sumFolders(state));
+                default -> readFolder(new FolderReader(state, query.getFolderId(), NO_SUCH_FOLDER), query, reply);
+            }
+        });
+    }
+
+    public static BodyReference getBodyReference(StoredMessage message) {
+        return new BodyReference(message.getBodyReference().toByteArray());
+    }
+
+    private static byte[] buildReply(Consumer<MailboxReply.Builder> operation) {
+        MailboxReply.Builder reply = MailboxReply.newBuilder();
+        try {
+            operation.accept(reply);
+        } catch (MailboxException rejection) {
+            reply.clear().setStatus(rejection.getStatus());
+        }
+        return reply.build().toByteArray();
+    }
+
+    private static FolderCatalog readCatalog(KeyedView state) {
+        return MailboxLayout.parseValue(FolderCatalog.parser(), state.get(CATALOG_KEY));
+    }
+
+    private static FolderState.Builder sumFolders(KeyedView state) {
+        FolderState.Builder total = FolderState.newBuilder();
+        state.scan(MailboxLayout.FOLDER.createKey(0, 0), MailboxLayout.FOLDER.createKey(-1, 1), (_, value) -> {
+            FolderState folder = MailboxLayout.parseValue(FolderState.parser(), value);
+            total.setMessageCount(total.getMessageCount() + folder.getMessageCount())
+                    .setSizeBytes(total.getSizeBytes() + folder.getSizeBytes());
+            return true;
+        });
+        return total;
+    }
+
+    private static void readFolder(FolderReader reader, StateQuery query, MailboxReply.Builder reply) {
+        reply.setState(reader.folder);
+        switch (query.getSubjectCase()) {
+            case STATE -> {}
+            case SNAPSHOT -> reader.readSnapshot(reply);
+            case CHANGES_AFTER -> reader.readChanges(query.getChangesAfter(), reply);
+            case MESSAGES ->
+                reply.addAllMessages(reader.readMessages(
+                        SequenceSet.fromDeltas(query.getMessages().getDeltasList())));
+            case SEQUENCES_FROM_UID -> reader.readSequenceBlocks(query.getSequencesFromUid(), reply);
+            case DELETED_FROM_UID -> reader.readDeletedUids(query.getDeletedFromUid(), reply);
+            default -> throw new MailboxException(MailboxReply.Status.UNSUPPORTED);
+        }
+    }
+
+    private static FolderCatalog changeCatalog(KeyedState state, MailboxCommand command) {
+        FolderCatalog catalog = readCatalog(state);
+        return switch (command.getActionCase()) {
+            case CREATE_FOLDER -> {
+                FolderCatalog extended = Folders.addFolder(catalog, command.getCreateFolder());
+                state.put(
+                        MailboxLayout.FOLDER.createKey(
+                                extended.getFoldersList().getLast().getFolderId(), 0),
+                        new byte[0]);
+                yield extended;
+            }
+            case DELETE_FOLDER -> {
+                FolderEntry folder = Folders.requireDeletable(catalog, command.getDeleteFolder());
+                new FolderWriter(state, folder.getFolderId(), NO_SUCH_FOLDER).deleteFolder();
+                yield Folders.removeFolder(catalog, folder);
+            }
+            case RENAME_FOLDER ->
+                Folders.renameFolder(
+                        catalog,
+                        command.getRenameFolder().getName(),
+                        command.getRenameFolder().getNewName());
+            case SUBSCRIBE -> Folders.setSubscription(catalog, command.getSubscribe(), true);
+            case UNSUBSCRIBE -> Folders.setSubscription(catalog, command.getUnsubscribe(), false);
+            default -> throw new MailboxException(MailboxReply.Status.UNSUPPORTED);
+        };
+    }
+
+    private static void changeFolder(KeyedState state, MailboxCommand command, MailboxReply.Builder reply) {
+        if (command.hasAppend()) {
+            reply.addNewUids(appendMessage(state, command.getFolderId(), command.getAppend()));
+            return;
+        }
+        FolderWriter writer = new FolderWriter(state, command.getFolderId(), NO_SUCH_FOLDER);
+        reply.setState(writer.folder);
+        SequenceSet uids = new SequenceSet();
+        command.getUidsList().forEach(uids::add);
+        List<StoredMessage> messages = writer.readMessages(uids);
+        switch (command.getActionCase()) {
+            case ADD_FLAGS -> changeFlags(writer, messages, command.getAddFlags(), (old, given) -> old | given, reply);
+            case REPLACE_FLAGS -> changeFlags(writer, messages, command.getReplaceFlags(), (_, given) -> given, reply);
+            case REMOVE_FLAGS -> {
+                FlagSet.Builder flags = command.getRemoveFlags().toBuilder().clearKeywords();
+                command.getRemoveFlags().getKeywordsList().stream()
+                        .filter(keyword -> Keywords.findMask(writer.folder, keyword) != 0)
+                        .forEach(flags::addKeywords);
+                changeFlags(writer, messages, flags.build(), (old, given) -> old & ~given, reply);
+            }
+            case COPY_TO_FOLDER_ID -> {
+                copyMessages(state, writer, messages, command.getCopyToFolderId(), reply);
+                messages.forEach(message -> changeCopyCount(state, message, 1));
+            }
+            case MOVE_TO_FOLDER_ID -> {
+                copyMessages(state, writer, messages, command.getMoveToFolderId(), reply);
+                messages.forEach(writer::removeMessage);
+            }
+            case EXPUNGE_IF_DELETED -> {
+                for (StoredMessage message : messages) {
+                    if (!command.getExpungeIfDeleted() || SystemFlag.DELETED.isSetOn(message)) {
+                        writer.removeMessage(message);
+                        changeCopyCount(state, message, -1);
+                    }
+                }
+            }
+            case CLAIM_RECENT_UP_TO_UID ->
+                writer.folder.setLastClaimedUid(
+                        Math.max(writer.folder.getLastClaimedUid(), command.getClaimRecentUpToUid()));
+            default -> throw new MailboxException(MailboxReply.Status.UNSUPPORTED);
+        }
+        reply.getStateBuilder().clearKeywords().addAllKeywords(writer.folder.getKeywordsList());
+        writer.saveFolder();
+    }
+
+    private static long appendMessage(KeyedState state, int folderId, MailboxCommand.Append append) {
+        BodyReference body = getBodyReference(append.getMessage());
+        try {
+            FolderWriter writer = new FolderWriter(state, folderId, MailboxReply.Status.NO_SUCH_TARGET);
+            long keywordMask = writer.defineKeywords(append.getFlags().getKeywordsList());
+            long uid = writer.addMessage(append.getMessage().toBuilder()
+                    .setSequence(state.emitOutput(IndexOutputs.encodeStored(ByteString.EMPTY), body))
+                    .setFlagMask(append.getFlags().getFlagMask())
+                    .setKeywordMask(keywordMask)
+                    .build());
+            writer.saveFolder();
+            return uid;
+        } catch (MailboxException rejection) {
+            state.releaseBody(body);
+            throw rejection;
+        }
+    }
+
+    private static void changeFlags(
+            FolderWriter writer,
+            List<StoredMessage> messages,
+            FlagSet flags,
+            LongBinaryOperator operator,
+            MailboxReply.Builder reply) {
+        long keywordMask = writer.defineKeywords(flags.getKeywordsList());
+        for (StoredMessage message : messages) {
+            reply.addMessages(writer.setFlags(
+                    message,
+                    (int) operator.applyAsLong(message.getFlagMask(), flags.getFlagMask()),
+                    operator.applyAsLong(message.getKeywordMask(), keywordMask)));
+            if (!reply.getMessages(reply.getMessagesCount() - 1).equals(message)) {
+                reply.addUids(message.getUid());
+            }
+        }
+    }
+
+    private static void copyMessages(
+            KeyedState state,
+            FolderWriter source,
+            List<StoredMessage> messages,
+            int targetId,
+            MailboxReply.Builder reply) {
+        FolderWriter target = targetId == source.folderId
+                ? source
+                : new FolderWriter(state, targetId, MailboxReply.Status.NO_SUCH_TARGET);
+        List<StoredMessage> copies = messages.stream()
+                .map(message -> message.toBuilder()
+                        .clearUid()
+                        .setKeywordMask(
+                                target.defineKeywords(Keywords.listKeywords(source.folder, message.getKeywordMask())))
+                        .build())
+                .toList();
+        messages.forEach(message -> reply.addUids(message.getUid()));
+        copies.forEach(copy -> reply.addNewUids(target.addMessage(copy)));
+        if (targetId != source.folderId) {
+            target.saveFolder();
+        }
+    }
+
+    private static void changeCopyCount(KeyedState state, StoredMessage message, int difference) {
+        byte[] entryKey = MailboxLayout.COPIES.createKey(0, message.getSequence());
+        byte[] value = state.get(entryKey);
+        int additionalCount = (value == null ? 0 : ByteBuffer.wrap(value).getInt()) + difference;
+        if (additionalCount > 0) {
+            state.put(
+                    entryKey,
+                    ByteBuffer.allocate(Integer.BYTES).putInt(additionalCount).array());
+        } else if (additionalCount == 0) {
+            state.delete(entryKey);
+        } else {
+            state.emitOutput(IndexOutputs.encodeExpunged(message.getSequence()), getBodyReference(message));
+            state.releaseBody(getBodyReference(message));
+        }
+    }
+}
