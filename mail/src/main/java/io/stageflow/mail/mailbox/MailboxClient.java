@@ -7,8 +7,10 @@ import io.stageflow.mail.proto.FolderCatalog;
 import io.stageflow.mail.proto.FolderState;
 import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.mail.proto.MailboxReply;
+import io.stageflow.mail.proto.SequenceBlock;
 import io.stageflow.mail.proto.StateQuery;
 import io.stageflow.mail.proto.UidRanges;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -81,10 +83,7 @@ public record MailboxClient(KeyedClient keyedClient, String mailbox) {
     /** Expunges the folder's messages in batches, and then deletes it. */
     public void deleteFolder(String name) {
         int folderId = Folders.requireDeletable(readCatalog(), name).getFolderId();
-        MailboxReply snapshot =
-                runQuery(StateQuery.newBuilder().setFolderId(folderId).setSnapshot(true));
-        SequenceSet uids = SequenceSets.computeDifference(
-                SequenceSets.createRange(1, snapshot.getState().getLastUid() + 1), collectExpungedUids(snapshot));
+        SequenceSet uids = readUids(folderId);
         splitBatches(uids)
                 .forEach(batch -> executeCommand(MailboxCommand.newBuilder()
                         .setFolderId(folderId)
@@ -100,6 +99,29 @@ public record MailboxClient(KeyedClient keyedClient, String mailbox) {
         return runQuery(StateQuery.newBuilder()
                 .setFolderId(folderId)
                 .setMessages(UidRanges.newBuilder().addAllDeltas(uids.toDeltas())));
+    }
+
+    public SequenceSet readUids(int folderId) {
+        MailboxReply snapshot =
+                runQuery(StateQuery.newBuilder().setFolderId(folderId).setSnapshot(true));
+        return SequenceSets.computeDifference(
+                SequenceSets.createRange(1, snapshot.getState().getLastUid() + 1), collectExpungedUids(snapshot));
+    }
+
+    /** Returns the output sequences of at least the UIDs up to {@code lastUid}, which the folder has assigned. */
+    public List<SequenceBlock> readSequenceBlocks(int folderId, long lastUid) {
+        List<SequenceBlock> blocks = new ArrayList<>();
+        for (long uid = 1; uid <= lastUid; uid = 1 + (long) blocks.size() * MailboxStage.BATCH_SIZE) {
+            MailboxReply reply =
+                    runQuery(StateQuery.newBuilder().setFolderId(folderId).setSequencesFromUid(uid));
+            if (reply.getSequenceBlocksCount() == 0) {
+                throw new IllegalStateException("folderId=" + folderId + " has no sequence for uid=" + uid);
+            }
+            reply.getSequenceBlocksList()
+                    .forEach(
+                            block -> blocks.add(MailboxLayout.parseValue(SequenceBlock.parser(), block.toByteArray())));
+        }
+        return blocks;
     }
 
     public static SequenceSet collectExpungedUids(MailboxReply reply) {

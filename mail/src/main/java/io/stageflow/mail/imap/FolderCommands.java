@@ -1,0 +1,176 @@
+package io.stageflow.mail.imap;
+
+import io.stageflow.core.util.SequenceSets;
+import io.stageflow.mail.directory.UserDirectory;
+import io.stageflow.mail.mailbox.Folders;
+import io.stageflow.mail.mailbox.MailboxClient;
+import io.stageflow.mail.proto.FolderCatalog;
+import io.stageflow.mail.proto.FolderEntry;
+import io.stageflow.mail.proto.FolderState;
+import io.stageflow.mail.proto.MailboxCommand;
+import io.stageflow.mail.proto.MailboxReply;
+import io.stageflow.mail.proto.StateQuery;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** The commands on the folders of an account. */
+record FolderCommands(ImapConnection connection, MailboxClient client, UserDirectory.Account account) {
+    /** The special-use attributes of top-level folders, by lower-case name. */
+    private static final Map<String, String> SPECIAL_USES = Map.of(
+            "junk", "\\Junk", "sent", "\\Sent", "drafts", "\\Drafts", "trash", "\\Trash", "archive", "\\Archive");
+
+    String runCommand(String command, CommandReader reader) throws IOException {
+        switch (command) {
+            case "CREATE" -> createFolder(readLastName(reader));
+            case "DELETE" -> client.deleteFolder(readLastName(reader));
+            case "RENAME" -> renameFolder(reader.readFolderName(), FolderNames.validateName(readLastName(reader)));
+            case "SUBSCRIBE" ->
+                client.executeCommand(
+                        MailboxCommand.newBuilder().setSubscribe(FolderNames.validateName(readLastName(reader))));
+            case "UNSUBSCRIBE" ->
+                client.executeCommand(
+                        MailboxCommand.newBuilder().setUnsubscribe(FolderNames.validateName(readLastName(reader))));
+            case "LIST", "LSUB" -> listFolders(command, reader);
+            case "STATUS" -> writeStatus(reader.readFolderName(), reader.readList(reader::readKeyword));
+            case "NAMESPACE" -> connection.writeLine("* NAMESPACE ((\"\" \"/\")) NIL NIL");
+            case "GETQUOTAROOT" -> {
+                connection.writeLine("* QUOTAROOT " + ImapSyntax.formatString(readLastName(reader)) + " \"\"");
+                writeQuota("");
+            }
+            case "GETQUOTA" -> writeQuota(readLastName(reader));
+            case "SETQUOTA" -> throw ImapException.createNo("[NOPERM] The user directory sets quotas");
+            default -> throw ImapException.createBad("The command is unknown");
+        }
+        return "";
+    }
+
+    static void checkQuota(
+            MailboxClient client, UserDirectory.Account account, java.util.function.LongSupplier additionalBytes) {
+        if (account.quotaBytes() > 0
+                && client.readUsage().join().getSizeBytes() + additionalBytes.getAsLong() > account.quotaBytes()) {
+            throw ImapException.createNo("[OVERQUOTA] The mailbox would exceed quotaBytes=" + account.quotaBytes());
+        }
+    }
+
+    private static String readLastName(CommandReader reader) throws IOException {
+        String name = reader.readFolderName();
+        reader.expectEnd();
+        return name;
+    }
+
+    private void createFolder(String name) {
+        client.executeCommand(MailboxCommand.newBuilder().setCreateFolder(FolderNames.validateName(name)));
+    }
+
+    private void renameFolder(String name, String newName) {
+        if (!name.equals(Folders.INBOX.getName())) {
+            client.executeCommand(MailboxCommand.newBuilder()
+                    .setRenameFolder(
+                            MailboxCommand.Rename.newBuilder().setName(name).setNewName(newName)));
+            return;
+        }
+        // RFC 3501 6.3.5: renaming INBOX moves its messages to a new folder.
+        createFolder(newName);
+        int targetId = client.findFolderId(newName, MailboxReply.Status.NO_SUCH_TARGET);
+        MailboxClient.splitBatches(client.readUids(Folders.INBOX.getFolderId()))
+                .forEach(batch -> client.executeCommand(MailboxCommand.newBuilder()
+                        .setFolderId(Folders.INBOX.getFolderId())
+                        .addAllUids(batch)
+                        .setMoveToFolderId(targetId)));
+    }
+
+    private void listFolders(String command, CommandReader reader) throws IOException {
+        boolean isSpecialUseOnly = reader.peekCharacter() == '(' && readOptions(reader);
+        String reference = reader.readString();
+        String pattern = reader.readString();
+        if (reader.acceptKeyword("RETURN")) {
+            readOptions(reader);
+        }
+        reader.expectEnd();
+        if (reference.length() + pattern.length() > Folders.MAX_NAME_LENGTH + 2) {
+            throw ImapException.createBad("The pattern is longer than any name");
+        }
+        boolean isList = command.equals("LIST");
+        if (pattern.isEmpty() && isList) {
+            connection.writeLine("* LIST (\\Noselect) \"/\" \"\"");
+            return;
+        }
+        FolderCatalog catalog = client.readCatalog();
+        Set<String> names = new HashSet<>(
+                isList
+                        ? Folders.listFolders(catalog).stream()
+                                .map(FolderEntry::getName)
+                                .toList()
+                        : Folders.listSubscriptions(catalog));
+        Set<String> parents = new HashSet<>();
+        // LSUB names an unsubscribed parent only in place of a child that the pattern excludes.
+        names.stream()
+                .filter(name -> isList || !FolderNames.matchesPattern(name, reference + pattern))
+                .forEach(name -> parents.addAll(FolderNames.listAncestors(name)));
+        for (String name : Stream.concat(names.stream(), parents.stream())
+                .distinct()
+                .sorted()
+                .toList()) {
+            String specialUse =
+                    names.contains(name) ? SPECIAL_USES.getOrDefault(name.toLowerCase(Locale.ROOT), "") : "";
+            if (FolderNames.matchesPattern(name, reference + pattern) && !(isSpecialUseOnly && specialUse.isEmpty())) {
+                Stream<String> attributes = Stream.of(
+                        names.contains(name) ? "" : "\\Noselect",
+                        !isList ? "" : parents.contains(name) ? "\\HasChildren" : "\\HasNoChildren",
+                        specialUse);
+                connection.writeLine("* " + command + " "
+                        + ImapSyntax.formatList(attributes.filter(attribute -> !attribute.isEmpty())) + " \"/\" "
+                        + ImapSyntax.formatString(name));
+            }
+        }
+    }
+
+    /** Returns whether the option SPECIAL-USE is given. */
+    private static boolean readOptions(CommandReader reader) throws IOException {
+        List<String> options = reader.readList(reader::readKeyword);
+        if (!options.stream().allMatch("SPECIAL-USE"::equals)) {
+            throw ImapException.createBad("The only LIST option is SPECIAL-USE");
+        }
+        return !options.isEmpty();
+    }
+
+    private void writeStatus(String name, List<String> items) throws IOException {
+        int folderId = client.findFolderId(name, MailboxReply.Status.NO_SUCH_FOLDER);
+        StateQuery.Builder query = StateQuery.newBuilder().setFolderId(folderId);
+        MailboxReply reply = client.runQuery(items.contains("RECENT") ? query.setSnapshot(true) : query.setState(true));
+        FolderState state = reply.getState();
+        connection.writeLine("* STATUS " + ImapSyntax.formatString(name) + " "
+                + ImapSyntax.formatList(items.stream()
+                        .map(item -> item + " "
+                                + switch (item) {
+                                    case "MESSAGES" -> state.getMessageCount();
+                                    case "RECENT" ->
+                                        SequenceSets.countSequences(SequenceSets.computeDifference(
+                                                SequenceSets.createRange(
+                                                        state.getLastClaimedUid() + 1, state.getLastUid() + 1),
+                                                MailboxClient.collectExpungedUids(reply)));
+                                    case "UIDNEXT" -> state.getLastUid() + 1;
+                                    case "UIDVALIDITY" -> (long) folderId;
+                                    case "UNSEEN" -> state.getMessageCount() - state.getSeenCount();
+                                    case "SIZE" -> state.getSizeBytes();
+                                    default -> throw ImapException.createBad("The STATUS item is unknown");
+                                })));
+    }
+
+    private void writeQuota(String rootName) throws IOException {
+        if (!rootName.isEmpty()) {
+            throw ImapException.createNo("[NONEXISTENT] The only quota root has an empty name");
+        }
+        connection.writeLine("* QUOTA \"\" ("
+                + (account.quotaBytes() == 0
+                        ? ""
+                        : "STORAGE " + Math.ceilDiv(client.readUsage().join().getSizeBytes(), 1024) + " "
+                                + account.quotaBytes() / 1024)
+                + ")");
+    }
+}

@@ -1,0 +1,112 @@
+package io.stageflow.mail.imap;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.NetUtil;
+import io.stageflow.core.graph.GraphRuntime;
+import io.stageflow.core.metrics.Metrics;
+import io.stageflow.mail.MailGraph;
+import io.stageflow.mail.directory.UserDirectory;
+import io.stageflow.mail.proto.Envelope;
+import io.stageflow.mail.search.IndexedMailSearch;
+import io.stageflow.mail.search.MailSearch;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Serves the mailboxes of the mail graph over IMAP. {@link #start} and {@link #close} block. */
+public final class ImapServer implements AutoCloseable {
+    private final ImapContext context;
+    private final EventLoopGroup eventLoops;
+    /** The listening socket and all connections. */
+    private final ChannelGroup channels;
+
+    private volatile InetSocketAddress localAddress;
+
+    /**
+     * Creates the server. {@code eventLoops} use epoll. STARTTLS is offered while {@code tlsContext} returns a context.
+     */
+    public ImapServer(
+            ImapSettings settings,
+            EventLoopGroup eventLoops,
+            GraphRuntime<Envelope> runtime,
+            UserDirectory directory,
+            Supplier<@Nullable SslContext> tlsContext,
+            Metrics metrics) {
+        MailSearch search =
+                new IndexedMailSearch(runtime.getDeferredClient(MailGraph.INDEX_STAGE), runtime.getBodyReader());
+        this.context = new ImapContext(settings, runtime, directory, tlsContext, search, new LoginThrottle());
+        this.eventLoops = eventLoops;
+        this.channels = new DefaultChannelGroup(eventLoops.next(), true);
+        this.localAddress = settings.listenAddress();
+        String[] labels = {"listener", settings.usesImplicitTls() ? "imaps" : "imap"};
+        metrics.registerGauge("imap_open_connections", "Open IMAP connections", this::getConnectionCount, labels);
+        metrics.registerCounter(
+                "imap_failed_logins",
+                "Logins with wrong credentials",
+                context.loginThrottle()::getFailureCount,
+                labels);
+    }
+
+    public void start() throws IOException {
+        ChannelFuture bound = new ServerBootstrap()
+                .group(eventLoops)
+                .channel(EpollServerSocketChannel.class)
+                .childOption(ChannelOption.AUTO_READ, false)
+                .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
+                .childHandler(new ChannelInitializer<SocketChannel>() {
+                    @Override
+                    protected void initChannel(SocketChannel channel) {
+                        startSession(channel);
+                    }
+                })
+                .bind(localAddress)
+                .awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            throw new java.net.BindException("cannot listen for IMAP on %s: %s"
+                    .formatted(
+                            NetUtil.toSocketAddressString(localAddress),
+                            bound.cause().getMessage()));
+        }
+        channels.add(bound.channel());
+        localAddress = (InetSocketAddress) bound.channel().localAddress();
+    }
+
+    public InetSocketAddress getLocalAddress() {
+        return localAddress;
+    }
+
+    @Override
+    public void close() {
+        channels.close().awaitUninterruptibly();
+    }
+
+    private int getConnectionCount() {
+        return Math.max(0, channels.size() - 1);
+    }
+
+    private void startSession(SocketChannel channel) {
+        if (getConnectionCount() >= context.settings().maxConnectionCount()) {
+            channel.writeAndFlush(Unpooled.copiedBuffer("* BYE [UNAVAILABLE] Too many connections\r\n", UTF_8))
+                    .addListener(ChannelFutureListener.CLOSE);
+            return;
+        }
+        channels.add(channel);
+        ImapConnection connection = new ImapConnection(channel);
+        channel.pipeline().addLast(connection);
+        Thread.ofVirtual().name("imap-session").start(new ImapSession(context, connection));
+    }
+}

@@ -1,0 +1,347 @@
+package io.stageflow.mail.imap;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.handler.ssl.SslContext;
+import io.stageflow.core.graph.UnavailableException;
+import io.stageflow.mail.directory.UserDirectory;
+import io.stageflow.mail.mailbox.Folders;
+import io.stageflow.mail.mailbox.Keywords;
+import io.stageflow.mail.mailbox.MailboxClient;
+import io.stageflow.mail.mailbox.MailboxException;
+import io.stageflow.mail.proto.MailboxReply;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The command loop of one connection, with its authentication and selection state. Its thread owns it. */
+final class ImapSession implements Runnable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ImapSession.class);
+    private static final String CAPABILITIES =
+            "IMAP4rev1 LITERAL+ SASL-IR ID IDLE NAMESPACE CHILDREN SPECIAL-USE UIDPLUS MOVE UNSELECT UNAUTHENTICATE QUOTA STATUS=SIZE";
+    private static final int MAX_LOGIN_COMMAND_BYTES = 8 * 1024;
+    private static final int MAX_COMMAND_BYTES = 64 * 1024;
+    private static final Duration LOGIN_TIMEOUT = Duration.ofMinutes(2);
+    /** RFC 3501 5.4 requires at least 30 minutes. */
+    private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(31);
+
+    private static final Duration IDLE_RETRY_DELAY = Duration.ofSeconds(1);
+
+    private final ImapContext context;
+    private final ImapConnection connection;
+    private UserDirectory.@Nullable Account account;
+    private @Nullable SelectedFolder selected;
+    private boolean isLoggedOut;
+
+    ImapSession(ImapContext context, ImapConnection connection) {
+        this.context = context;
+        this.connection = connection;
+    }
+
+    @Override
+    public void run() {
+        try {
+            if (context.settings().usesImplicitTls()) {
+                connection.startTls(requireTlsContext());
+            }
+            connection.writeLine("* OK [CAPABILITY " + listCapabilities() + "] Stageflow is ready");
+            runCommands();
+            connection.flushOutput();
+        } catch (IOException failure) {
+            LOGGER.debug("An IMAP connection failed: {}", failure.getMessage());
+        } catch (RuntimeException defect) {
+            LOGGER.error("An IMAP session ended with an exception", defect);
+        } finally {
+            connection.closeChannel();
+        }
+    }
+
+    private void runCommands() throws IOException {
+        connection.setDeadline(LOGIN_TIMEOUT);
+        try {
+            while (!isLoggedOut) {
+                extendDeadline();
+                CommandReader reader =
+                        new CommandReader(connection, account == null ? MAX_LOGIN_COMMAND_BYTES : MAX_COMMAND_BYTES);
+                extendDeadline();
+                runCommand(reader);
+            }
+        } catch (IOException failure) {
+            connection.writeLine("* BYE " + failure.getMessage());
+        }
+    }
+
+    private void extendDeadline() {
+        if (account != null) {
+            connection.setDeadline(IDLE_TIMEOUT);
+        }
+    }
+
+    private void runCommand(CommandReader reader) throws IOException {
+        String tag = "*";
+        try {
+            tag = reader.readToken("*+");
+            String name = reader.readKeyword();
+            if (name.equals("STARTTLS") && account == null) {
+                SslContext tlsContext = requireTlsContext();
+                connection.writeLine(tag + " OK Begin TLS negotiation");
+                connection.startTls(tlsContext);
+            } else {
+                String responseCode = dispatchCommand(name, reader);
+                connection.writeLine(
+                        tag + " OK " + (responseCode.isEmpty() ? "" : "[" + responseCode + "] ") + name + " completed");
+            }
+        } catch (ImapException rejection) {
+            connection.writeLine(tag + " " + rejection.getMessage());
+        } catch (MailboxException rejection) {
+            connection.writeLine(tag + " NO " + describeStatus(rejection.getStatus()));
+        } catch (CompletionException | UnavailableException | UncheckedIOException failure) {
+            rethrowIfDefect(failure);
+            connection.writeLine(
+                    tag + " NO [UNAVAILABLE] A server that this command needs did not answer; try again later");
+        }
+        reader.skipRemainder();
+    }
+
+    /** Runs a command and returns its response code, which may be empty. */
+    private String dispatchCommand(String name, CommandReader reader) throws IOException {
+        switch (name) {
+            case "CAPABILITY" -> connection.writeLine("* CAPABILITY " + listCapabilities());
+            case "ID" -> {
+                reader.readList(reader::readString);
+                connection.writeLine("* ID (\"name\" \"Stageflow\")");
+            }
+            case "NOOP", "CHECK" -> synchronizeSelected(true);
+            case "LOGOUT" -> {
+                connection.writeLine("* BYE Logging out");
+                isLoggedOut = true;
+            }
+            case "LOGIN", "AUTHENTICATE" -> {
+                logIn(name, reader);
+                return "CAPABILITY " + listCapabilities();
+            }
+            case "UNAUTHENTICATE" -> {
+                requireAccount();
+                account = null;
+                selected = null;
+                connection.setDeadline(LOGIN_TIMEOUT);
+            }
+            case "SELECT", "EXAMINE" -> {
+                MailboxClient client = createClient();
+                String folderName = reader.readFolderName();
+                reader.expectEnd();
+                selected = null;
+                selected = new SelectedFolder(
+                        connection,
+                        client,
+                        client.findFolderId(folderName, MailboxReply.Status.NO_SUCH_FOLDER),
+                        name.equals("EXAMINE"));
+                return selected.isReadOnly ? "READ-ONLY" : "READ-WRITE";
+            }
+            case "CLOSE", "UNSELECT" -> {
+                SelectedFolder folder = requireSelected();
+                reader.expectEnd();
+                if (name.equals("CLOSE") && !folder.isReadOnly) {
+                    folder.client.expungeDeleted(folder.folderId, folder.view.copyUids());
+                }
+                selected = null;
+            }
+            case "IDLE" -> runIdle();
+            case "UID" -> {
+                return runMessageCommand(reader.readKeyword(), true, reader);
+            }
+            case "FETCH", "SEARCH", "STORE", "COPY", "MOVE", "EXPUNGE" -> {
+                return runMessageCommand(name, false, reader);
+            }
+            default -> {
+                String responseCode = name.equals("APPEND")
+                        ? AppendCommand.appendMessage(context, connection, requireAccount(), reader)
+                        : new FolderCommands(connection, createClient(), requireAccount()).runCommand(name, reader);
+                synchronizeIfAvailable(true);
+                return responseCode;
+            }
+        }
+        return "";
+    }
+
+    private String runMessageCommand(String name, boolean usesUids, CommandReader reader) throws IOException {
+        SelectedFolder folder = requireSelected();
+        // These reads include every message that was delivered before the command (I8).
+        if (name.equals("SEARCH") || (usesUids && name.equals("FETCH"))) {
+            synchronizeSelected(name.equals("FETCH"));
+        }
+        switch (name) {
+            case "SEARCH" -> new SearchCommand(context.search(), folder, reader).writeResult(connection, usesUids);
+            case "FETCH" ->
+                new FetchCommand(context.runtime().getBodyReader(), connection, folder).fetchMessages(reader, usesUids);
+            default -> {
+                String responseCode =
+                        new MessageCommands(connection, folder, requireAccount(), usesUids).runCommand(name, reader);
+                synchronizeIfAvailable(usesUids || !name.equals("STORE"));
+                return responseCode;
+            }
+        }
+        return "";
+    }
+
+    private void runIdle() throws IOException {
+        requireAccount();
+        connection.writeLine("+ Idling");
+        CompletableFuture<?> change;
+        do {
+            change = new CompletableFuture<>();
+            if (!synchronizeIfAvailable(true)) {
+                change.orTimeout(IDLE_RETRY_DELAY.toMillis(), java.util.concurrent.TimeUnit.MILLISECONDS);
+            } else if (selected != null) {
+                change = selected.client.awaitChange(selected.folderId, selected.state);
+            }
+        } while (!connection.awaitInput(change));
+        if (!connection.readLine(MAX_COMMAND_BYTES).strip().equalsIgnoreCase("DONE")) {
+            throw ImapException.createBad("Expected DONE");
+        }
+    }
+
+    private void synchronizeSelected(boolean mayExpunge) throws IOException {
+        try {
+            if (selected != null) {
+                selected.synchronize(mayExpunge);
+            }
+        } catch (MailboxException rejection) {
+            throw new IOException("The selected folder was deleted", rejection);
+        }
+    }
+
+    /** Returns false if the mailbox is unavailable, which must not fail a command that has taken effect. */
+    private boolean synchronizeIfAvailable(boolean mayExpunge) throws IOException {
+        try {
+            synchronizeSelected(mayExpunge);
+            return true;
+        } catch (CompletionException failure) {
+            rethrowIfDefect(failure);
+            return false;
+        }
+    }
+
+    private void logIn(String name, CommandReader reader) throws IOException {
+        if (account != null) {
+            throw ImapException.createBad("The session is already authenticated");
+        }
+        if (!isLoginAllowed()) {
+            throw ImapException.createNo("[PRIVACYREQUIRED] A password needs TLS; use STARTTLS");
+        }
+        List<String> credentials = name.equals("LOGIN")
+                ? List.of(reader.readText(UTF_8), reader.readText(UTF_8))
+                : readPlainCredentials(reader);
+        reader.expectEnd();
+        if (context.loginThrottle().isBlocked(connection.getClientAddress(), System.nanoTime())) {
+            throw ImapException.createNo("[UNAVAILABLE] Too many failed logins from this address; try again later");
+        }
+        account = context.directory()
+                .authenticate(credentials.get(0), credentials.get(1))
+                .exceptionally(_ -> {
+                    throw new UnavailableException("the user directory is unavailable");
+                })
+                .join()
+                .orElse(null);
+        if (account == null) {
+            context.loginThrottle().recordFailure(connection.getClientAddress(), System.nanoTime());
+            throw ImapException.createNo("[AUTHENTICATIONFAILED] Wrong user name or password");
+        }
+    }
+
+    private List<String> readPlainCredentials(CommandReader reader) throws IOException {
+        if (!reader.readKeyword().equals("PLAIN")) {
+            throw ImapException.createNo("The only mechanism is PLAIN");
+        }
+        if (reader.peekCharacter() == '\n') {
+            connection.writeLine("+ ");
+            reader.readNextLine();
+        }
+        String[] fields;
+        try {
+            fields = new String(
+                            java.util.Base64.getDecoder()
+                                    .decode(reader.readString().getBytes(ISO_8859_1)),
+                            UTF_8)
+                    .split("\0", -1);
+        } catch (IllegalArgumentException _) {
+            throw ImapException.createBad("Authentication was cancelled, or the response is not base64");
+        }
+        if (fields.length != 3 || !(fields[0].isEmpty() || fields[0].equalsIgnoreCase(fields[1]))) {
+            throw ImapException.createNo(
+                    "[AUTHORIZATIONFAILED] Expected a user name and a password, and no other identity");
+        }
+        return List.of(fields[1], fields[2]);
+    }
+
+    private boolean isLoginAllowed() {
+        return connection.isEncrypted() || connection.getClientAddress().isLoopbackAddress();
+    }
+
+    private String listCapabilities() {
+        String capabilities =
+                CAPABILITIES + " APPENDLIMIT=" + context.settings().maxMessageSizeBytes();
+        return account != null
+                ? capabilities
+                : capabilities
+                        + (context.tlsContext().get() != null && !connection.isEncrypted() ? " STARTTLS" : "")
+                        + (isLoginAllowed() ? " AUTH=PLAIN" : " LOGINDISABLED");
+    }
+
+    private SslContext requireTlsContext() {
+        SslContext tlsContext = context.tlsContext().get();
+        if (tlsContext == null || connection.isEncrypted()) {
+            throw ImapException.createBad("TLS is already active, or no certificate is configured");
+        }
+        return tlsContext;
+    }
+
+    private UserDirectory.Account requireAccount() {
+        if (account == null) {
+            throw ImapException.createBad("The command is unknown or needs authentication");
+        }
+        return account;
+    }
+
+    private MailboxClient createClient() {
+        return new MailboxClient(
+                context.runtime().getKeyedClient(), requireAccount().mailbox());
+    }
+
+    private SelectedFolder requireSelected() {
+        if (selected == null) {
+            throw ImapException.createBad("No folder is selected");
+        }
+        return selected;
+    }
+
+    private static void rethrowIfDefect(RuntimeException failure) {
+        Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+        if (!(cause instanceof UnavailableException
+                || cause instanceof IOException
+                || cause instanceof UncheckedIOException)) {
+            throw failure;
+        }
+    }
+
+    private static String describeStatus(MailboxReply.Status status) {
+        return switch (status) {
+            case NO_SUCH_FOLDER -> "[NONEXISTENT] The folder does not exist";
+            case NO_SUCH_TARGET -> "[TRYCREATE] The target folder does not exist";
+            case FOLDER_EXISTS -> "[ALREADYEXISTS] The folder exists";
+            case FOLDER_NOT_EMPTY -> "[INUSE] Another session added messages to the folder";
+            case PERMANENT_FOLDER -> "[CANNOT] INBOX and Junk always exist";
+            case LIMIT_EXCEEDED ->
+                "[LIMIT] The limits are %d folders, %d characters per name and %d keywords per folder"
+                        .formatted(Folders.MAX_FOLDER_COUNT, Folders.MAX_NAME_LENGTH, Keywords.MAX_COUNT);
+            case OK, UNSUPPORTED, UNRECOGNIZED -> "[SERVERBUG] The mailbox answered with status=" + status;
+        };
+    }
+}

@@ -1,0 +1,173 @@
+package io.stageflow.mail.imap;
+
+import io.stageflow.core.util.SequenceSet;
+import io.stageflow.core.util.SequenceSets;
+import io.stageflow.mail.mailbox.Keywords;
+import io.stageflow.mail.mailbox.MailboxClient;
+import io.stageflow.mail.mailbox.SystemFlag;
+import io.stageflow.mail.proto.FolderState;
+import io.stageflow.mail.proto.MailboxCommand;
+import io.stageflow.mail.proto.MailboxReply;
+import io.stageflow.mail.proto.StateQuery;
+import io.stageflow.mail.proto.StoredMessage;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A session's view of its selected folder: the messages that the client has been told about. */
+final class SelectedFolder {
+    final MailboxClient client;
+    final int folderId;
+    final boolean isReadOnly;
+    UidView view = new UidView(new SequenceSet());
+    FolderState state = FolderState.getDefaultInstance();
+    /** Messages of the view that no longer exist, because the protocol has not yet allowed an EXPUNGE response. */
+    SequenceSet unreportedExpunges = new SequenceSet();
+
+    final SequenceSet recentUids = new SequenceSet();
+    private final ImapConnection connection;
+    private final SequenceSet ownChangeNumbers = new SequenceSet();
+    private int announcedKeywordCount = -1;
+
+    /** Selects the folder and writes the untagged responses of SELECT. */
+    SelectedFolder(ImapConnection connection, MailboxClient client, int folderId, boolean isReadOnly)
+            throws IOException {
+        this.connection = connection;
+        this.client = client;
+        this.folderId = folderId;
+        this.isReadOnly = isReadOnly;
+        MailboxReply snapshot = client.runQuery(createQuery().setSnapshot(true));
+        announceKeywords(snapshot.getState());
+        addMessages(snapshot.getState(), MailboxClient.collectExpungedUids(snapshot));
+        state = snapshot.getState();
+        connection.writeLine("* OK [UIDVALIDITY " + folderId + "] UIDs are valid");
+        connection.writeLine("* OK [UIDNEXT " + (state.getLastUid() + 1) + "] Next UID");
+    }
+
+    StateQuery.Builder createQuery() {
+        return StateQuery.newBuilder().setFolderId(folderId);
+    }
+
+    MailboxCommand.Builder createCommand(List<Long> uids) {
+        return MailboxCommand.newBuilder().setFolderId(folderId).addAllUids(uids);
+    }
+
+    void requireWritable() {
+        if (isReadOnly) {
+            throw ImapException.createNo("[READ-ONLY] The folder was opened with EXAMINE");
+        }
+    }
+
+    /** Runs a command that changes flags. The caller reports the result, so {@link #synchronize} will not. */
+    MailboxReply changeFlags(MailboxCommand.Builder command) throws IOException {
+        MailboxReply reply = client.executeCommand(command);
+        if (reply.getUidsCount() > 0) {
+            ownChangeNumbers.add(reply.getState().getChangeNumber() + 1);
+        }
+        announceKeywords(reply.getState());
+        return reply;
+    }
+
+    MailboxReply readMessages(List<Long> batch) throws IOException {
+        MailboxReply reply = client.readMessages(folderId, batch);
+        announceKeywords(reply.getState());
+        return reply;
+    }
+
+    /** Reports new messages, changed flags and, if {@code mayExpunge} is set, expunged messages. */
+    void synchronize(boolean mayExpunge) throws IOException {
+        MailboxReply reply = client.runQuery(createQuery().setChangesAfter(state.getChangeNumber()));
+        announceKeywords(reply.getState());
+        SequenceSet expungedUids = MailboxClient.collectExpungedUids(reply);
+        if (reply.getState().getChangeNumber() > state.getChangeNumber()) {
+            reportFlagChanges(reply);
+            unreportedExpunges.addAll(SequenceSets.computeIntersection(expungedUids, view.copyUids()));
+        }
+        if (reply.getState().getLastUid() > state.getLastUid()) {
+            addMessages(reply.getState(), expungedUids);
+        }
+        state = reply.getState();
+        ownChangeNumbers.removeRange(1, state.getChangeNumber() + 1);
+        if (mayExpunge && !unreportedExpunges.isEmpty()) {
+            for (SequenceSet.Range range : unreportedExpunges.listRanges().reversed()) {
+                for (long uid = range.end() - 1; uid >= range.start(); uid--) {
+                    connection.writeLine("* " + view.findNumber(uid) + " EXPUNGE");
+                }
+                recentUids.removeRange(range.start(), range.end());
+            }
+            view = new UidView(SequenceSets.computeDifference(view.copyUids(), unreportedExpunges));
+            unreportedExpunges = new SequenceSet();
+        }
+    }
+
+    void writeFlags(MailboxReply reply, boolean includesUid) throws IOException {
+        for (StoredMessage message : reply.getMessagesList()) {
+            connection.writeLine("* " + view.findNumber(message.getUid()) + " FETCH ("
+                    + (includesUid ? "UID " + message.getUid() + " " : "") + "FLAGS "
+                    + formatFlags(reply.getState(), message) + ")");
+        }
+    }
+
+    String formatFlags(FolderState folder, StoredMessage message) {
+        List<String> names = new ArrayList<>(Keywords.listKeywords(folder, message.getKeywordMask()));
+        if (recentUids.contains(message.getUid())) {
+            names.addFirst("\\Recent");
+        }
+        return ImapSyntax.formatList(Stream.concat(
+                Stream.of(SystemFlag.values())
+                        .filter(flag -> flag.isSetOn(message))
+                        .map(flag -> flag.imapName),
+                names.stream()));
+    }
+
+    private void reportFlagChanges(MailboxReply reply) throws IOException {
+        SequenceSet flaggedUids = reply.getIsSnapshot() ? view.copyUids() : new SequenceSet();
+        for (int index = 0; index < reply.getChangesCount(); index++) {
+            if (!ownChangeNumbers.contains(state.getChangeNumber() + index + 1)) {
+                flaggedUids.addAll(
+                        SequenceSet.fromDeltas(reply.getChanges(index).getFlaggedUidsList()));
+            }
+        }
+        for (var batches = MailboxClient.splitBatches(SequenceSets.computeIntersection(flaggedUids, view.copyUids()))
+                        .iterator();
+                batches.hasNext(); ) {
+            writeFlags(readMessages(batches.next()), true);
+        }
+    }
+
+    private void addMessages(FolderState newState, SequenceSet expungedUids) throws IOException {
+        SequenceSet newUids = SequenceSets.computeDifference(
+                SequenceSets.createRange(state.getLastUid() + 1, newState.getLastUid() + 1), expungedUids);
+        long lastClaimedUid = newState.getLastClaimedUid();
+        if (!isReadOnly && lastClaimedUid < newState.getLastUid()) {
+            lastClaimedUid = client.executeCommand(
+                            createCommand(List.of()).setClaimRecentUpToUid(newState.getLastUid()))
+                    .getState()
+                    .getLastClaimedUid();
+        }
+        SequenceSet uids = view.copyUids();
+        uids.addAll(newUids);
+        view = new UidView(uids);
+        newUids.removeRange(1, lastClaimedUid + 1);
+        recentUids.addAll(newUids);
+        connection.writeLine("* " + view.getMessageCount() + " EXISTS");
+        connection.writeLine("* " + SequenceSets.countSequences(recentUids) + " RECENT");
+    }
+
+    private void announceKeywords(FolderState folder) throws IOException {
+        if (folder.getKeywordsCount() > announcedKeywordCount) {
+            announcedKeywordCount = folder.getKeywordsCount();
+            String flags = String.join(
+                    " ",
+                    Stream.concat(
+                                    Stream.of(SystemFlag.values()).map(flag -> flag.imapName),
+                                    folder.getKeywordsList().stream())
+                            .toList());
+            connection.writeLine("* FLAGS (" + flags + ")");
+            connection.writeLine("* OK [PERMANENTFLAGS ("
+                    + (isReadOnly ? "" : flags + (announcedKeywordCount < Keywords.MAX_COUNT ? " \\*" : ""))
+                    + ")] Flags");
+        }
+    }
+}
