@@ -3,15 +3,13 @@ package io.stageflow.server.mail;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
-import io.stageflow.core.graph.BodyReference;
 import io.stageflow.core.graph.Graph;
-import io.stageflow.core.graph.KeyedStage;
-import io.stageflow.core.graph.KeyedState;
-import io.stageflow.core.graph.KeyedView;
 import io.stageflow.mail.MailGraph;
 import io.stageflow.mail.directory.SyntheticDirectory;
 import io.stageflow.mail.directory.UserDirectory;
-import io.stageflow.mail.proto.Delivery;
+import io.stageflow.mail.imap.ImapServer;
+import io.stageflow.mail.imap.ImapSettings;
+import io.stageflow.mail.mailbox.MailboxStage;
 import io.stageflow.mail.proto.Envelope;
 import io.stageflow.mail.score.ScoreStage;
 import io.stageflow.mail.score.SignatureSet;
@@ -29,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class MailApplication implements Application<Envelope> {
     private final NodeSettings nodeSettings;
     private final SmtpSettings smtpSettings;
+    private final ImapSettings imapSettings;
     private final UserDirectory directory;
     private final ScoreStage scoreStage;
     private final @Nullable SslContext tlsContext;
@@ -38,7 +37,8 @@ public final class MailApplication implements Application<Envelope> {
         String hostname = settings.requireString("hostname");
         smtpSettings = settings.require(
                 "smtp.listen", value -> SmtpSettings.createDefault(Settings.resolveAddress(value), hostname));
-        settings.requireString("imap.listen");
+        imapSettings =
+                settings.require("imap.listen", value -> ImapSettings.createDefault(Settings.resolveAddress(value)));
         settings.requireString("directory.type");
         directory = new SyntheticDirectory(
                 settings.requireString("directory.domain"),
@@ -63,26 +63,21 @@ public final class MailApplication implements Application<Envelope> {
     public Graph<Envelope> createGraph() {
         IndexStage indexStage =
                 new IndexStage(nodeSettings.dataDirectory().resolve("index"), nodeSettings.memoryBudgetBytes() / 10);
-        return MailGraph.createGraph(
-                scoreStage,
-                new KeyedStage<>() {
-                    @Override
-                    public void applyItem(KeyedState state, Delivery item, BodyReference body) {
-                        state.put(body.encoded(), item.toByteArray());
-                    }
-
-                    @Override
-                    public byte[] runQuery(KeyedView state, byte[] query) {
-                        return new byte[0];
-                    }
-                },
-                indexStage);
+        return MailGraph.createGraph(scoreStage, new MailboxStage(), indexStage);
     }
 
     @Override
     public void startFrontEnds(Services<Envelope> services) throws IOException {
         new SmtpServer(
                         smtpSettings,
+                        services.eventLoopGroup(),
+                        services.runtime(),
+                        directory,
+                        () -> tlsContext,
+                        services.metrics())
+                .start();
+        new ImapServer(
+                        imapSettings,
                         services.eventLoopGroup(),
                         services.runtime(),
                         directory,
