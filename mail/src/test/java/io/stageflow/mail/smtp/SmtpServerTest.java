@@ -48,7 +48,8 @@ class SmtpServerTest {
                 "sender@example.org"));
         MimeMessage message = new MimeMessage(Session.getInstance(properties));
         message.setRecipients(jakarta.mail.Message.RecipientType.TO, "user1@example.test, user2@example.test");
-        message.setText(".\r\n..line\r\n".repeat(200_000));
+        // Angus Mail 2.0.5 stuffs dots in BDAT chunks too, contrary to RFC 3030, so only DATA has leading dots here.
+        message.setText((chunkSize.equals("-1") ? ".\r\n..line\r\n" : "a line.\r\n").repeat(200_000));
         Transport.send(message);
         ByteArrayOutputStream expected = new ByteArrayOutputStream();
         message.writeTo(expected);

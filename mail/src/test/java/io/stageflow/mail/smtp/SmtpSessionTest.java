@@ -117,7 +117,7 @@ class SmtpSessionTest {
             assertThat(session.sendText("RSET\r\n" + MAIL + RCPT.repeat(1000)))
                     .hasSize(1002)
                     .containsOnly(250);
-            expectCodes(RCPT, 452);
+            expectCodes(RCPT + "DATA\r\n.\r\n", 452, 354, 250);
         }
     }
 
