@@ -167,6 +167,7 @@ final class RequestWriter<I> {
             super(messageId);
             slot = window.acquireSlot(keys);
             keyCount = keys.size();
+            heldBytes = tailSizeBytes; // The BodyBuffer has counted these bytes.
             setHeldBytes(getOverheadBytes() + tailSizeBytes);
         }
 
