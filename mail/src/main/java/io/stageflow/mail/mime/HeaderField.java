@@ -2,11 +2,16 @@ package io.stageflow.mail.mime;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.regex.Pattern;
 import org.apache.james.mime4j.codec.DecodeMonitor;
 import org.apache.james.mime4j.codec.DecoderUtil;
 
 /** A header field in the parser's buffer. Its value is decoded on request. */
 public final class HeaderField {
+    // The charset name, and the language that RFC 2231 allows after it.
+    private static final Pattern ENCODED_WORD_START =
+            Pattern.compile("=\\?([\\w.:-]++)(?:\\*[\\w-]++)?(?=\\?[BbQq]\\?[^?]*+\\?=)");
+
     private final String name;
     private final byte[] bytes;
     private final int valueStart;
@@ -41,7 +46,14 @@ public final class HeaderField {
     }
 
     static String decodeEncodedWords(String value) {
-        return value.contains("=?") ? DecoderUtil.decodeEncodedWords(value, DecodeMonitor.SILENT, UTF_8) : value;
+        if (!value.contains("=?")) {
+            return value;
+        }
+        String normalized = ENCODED_WORD_START
+                .matcher(value)
+                .replaceAll(
+                        match -> "=?" + TextDecoder.findCharset(match.group(1)).name());
+        return DecoderUtil.decodeEncodedWords(normalized, DecodeMonitor.SILENT, UTF_8);
     }
 
     String unfoldValue() {

@@ -7,6 +7,7 @@ import java.nio.CharBuffer;
 import java.nio.charset.Charset;
 import java.nio.charset.CharsetDecoder;
 import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -20,19 +21,17 @@ final class TextDecoder {
     private static final String WINDOWS_1252_CHARACTERS = IntStream.range(0, 256)
             .mapToObj(value -> new String(new byte[] {(byte) value}, WINDOWS_1252))
             .collect(Collectors.joining());
-    private static final int MAX_CACHED_DECODER_COUNT = 64;
-    private static final int MAX_CHARSET_NAME_LENGTH = 40;
+    // Charset.forName searches the class path for each unknown name, which takes milliseconds.
+    private static final Map<String, Charset> CHARSETS_BY_NAME = indexCharsets();
     private static final int MAX_PENDING_BYTES = 32;
 
-    // Looking up an unknown charset searches the class path.
-    private final Map<String, CharsetDecoder> decodersByName = new HashMap<>();
     private final ByteBuffer input = ByteBuffer.allocate(PartDecoder.CHUNK_SIZE + MAX_PENDING_BYTES);
     private final CharBuffer output = CharBuffer.allocate(2 * input.capacity());
     private CharsetDecoder decoder = UTF_8.newDecoder();
 
     /** Returns the superset that senders mean by a charset name, as in the WHATWG Encoding Standard. */
     static Charset findCharset(String name) {
-        Charset charset = Charset.forName(name, UTF_8);
+        Charset charset = CHARSETS_BY_NAME.getOrDefault(name.toLowerCase(Locale.ROOT), UTF_8);
         return switch (charset.name()) {
             case "US-ASCII" -> UTF_8;
             case "ISO-8859-1" -> WINDOWS_1252;
@@ -58,14 +57,7 @@ final class TextDecoder {
     }
 
     void startText(String charsetName) {
-        if (decodersByName.size() == MAX_CACHED_DECODER_COUNT) {
-            decodersByName.clear();
-        }
-        decoder = decodersByName
-                .computeIfAbsent(
-                        charsetName.length() > MAX_CHARSET_NAME_LENGTH ? "" : charsetName,
-                        name -> findCharset(name).newDecoder())
-                .reset();
+        decoder = findCharset(charsetName).newDecoder();
         input.clear();
     }
 
@@ -78,6 +70,15 @@ final class TextDecoder {
         if (input.position() > 0) {
             emitText(handler, true);
         }
+    }
+
+    private static Map<String, Charset> indexCharsets() {
+        Map<String, Charset> charsets = new HashMap<>();
+        Charset.availableCharsets().forEach((name, charset) -> {
+            charsets.put(name.toLowerCase(Locale.ROOT), charset);
+            charset.aliases().forEach(alias -> charsets.put(alias.toLowerCase(Locale.ROOT), charset));
+        });
+        return charsets;
     }
 
     private void emitText(MimeHandler handler, boolean isEndOfInput) {

@@ -54,7 +54,10 @@ final class FeatureExtractor implements MimeHandler {
     @Override
     public void startPart(MimePart part) {
         features.addFeature(part.mediaType().hashCode());
-        features.addFeature(~part.charsetName().hashCode());
+        // UTF-8 is the default of current mail and rare in an old corpus, where it would only identify the year.
+        if (!part.charsetName().isEmpty() && !part.charsetName().equals("utf-8")) {
+            features.addFeature(~part.charsetName().hashCode());
+        }
         Rule.checkPart(part, hasPlainText, ruleMatches);
         hasPlainText |= part.mediaType().equals("text/plain");
     }

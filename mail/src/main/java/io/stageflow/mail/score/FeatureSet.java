@@ -13,8 +13,11 @@ final class FeatureSet {
     private int count;
 
     void addFeature(int hash) {
+        addIndex((hash * 0x9e3779b1) >>> (Integer.SIZE - INDEX_BITS));
+    }
+
+    void addIndex(int index) {
         if (count < CAPACITY) {
-            int index = (hash * 0x9e3779b1) >>> (Integer.SIZE - INDEX_BITS);
             long word = presenceBits[index >>> 6];
             presenceBits[index >>> 6] = word | (1L << index);
             indexes[count] = index;

@@ -1,5 +1,6 @@
 package io.stageflow.mail.score;
 
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.io.IOException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -29,8 +30,9 @@ public final class SignatureSet {
     private final int maxLengthBytes;
     private final int[] anchorOffsets;
     private final long[] bloomFilter;
-    // Sorted. The high half is the hash of a window; the low half is signatureIndex * stride + windowIndex.
-    private final long[] windowEntries;
+    // Chains of the windows with one hash. A window is signatureIndex * stride + its offset from the anchor.
+    private final Int2IntOpenHashMap firstWindows = new Int2IntOpenHashMap();
+    private final int[] nextWindows;
 
     SignatureSet(List<Signature> signatureList) {
         signatures = signatureList.toArray(Signature[]::new);
@@ -42,15 +44,15 @@ public final class SignatureSet {
         anchorOffsets = signatureList.stream()
                 .mapToInt(signature -> selectAnchorOffset(signature.pattern(), stride))
                 .toArray();
-        windowEntries = new long[signatures.length * stride];
-        bloomFilter = new long[Integer.highestOneBit(Math.max(16, windowEntries.length / 4))];
-        for (int index = 0; index < windowEntries.length; index++) {
+        firstWindows.defaultReturnValue(-1);
+        nextWindows = new int[signatures.length * stride];
+        bloomFilter = new long[Integer.highestOneBit(Math.max(16, nextWindows.length / 4))];
+        for (int index = 0; index < nextWindows.length; index++) {
             long hash =
                     hashWindow(signatures[index / stride].pattern(), anchorOffsets[index / stride] + index % stride);
             bloomFilter[computeFilterIndex(hash)] |= computeFilterBits(hash);
-            windowEntries[index] = (hash >>> 32 << 32) | index;
+            nextWindows[index] = firstWindows.put(Long.hashCode(hash), index);
         }
-        Arrays.sort(windowEntries);
     }
 
     /** Returns GTUBE, EICAR and the signatures of the ClamAV {@code .ndb} files in {@code files}. */
@@ -86,12 +88,8 @@ public final class SignatureSet {
     }
 
     private @Nullable Signature verifyWindow(byte[] bytes, int start, int end, int offset) {
-        long key = hashWindow(bytes, offset) >>> 32;
-        int position = Arrays.binarySearch(windowEntries, key << 32);
-        for (position = position < 0 ? ~position : position;
-                position < windowEntries.length && windowEntries[position] >>> 32 == key;
-                position++) {
-            int index = (int) windowEntries[position];
+        int key = Long.hashCode(hashWindow(bytes, offset));
+        for (int index = firstWindows.get(key); index >= 0; index = nextWindows[index]) {
             byte[] pattern = signatures[index / stride].pattern();
             int matchStart = offset - anchorOffsets[index / stride] - index % stride;
             if (matchStart >= start
@@ -131,6 +129,6 @@ public final class SignatureSet {
     }
 
     private static long computeFilterBits(long hash) {
-        return (1L << (hash >>> 58)) | (1L << (hash >>> 52)) | (1L << (hash >>> 46));
+        return (1L << (hash >>> 58)) | (1L << (hash >>> 52)) | (1L << (hash >>> 46)) | (1L << (hash >>> 40));
     }
 }

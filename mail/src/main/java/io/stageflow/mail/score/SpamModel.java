@@ -20,7 +20,7 @@ public final class SpamModel {
     static final double SPAM_THRESHOLD = 5;
 
     private static final int FORMAT_VERSION = 1;
-    private static final int FEATURE_COUNT_PRIOR = Integer.getInteger("prior", 100);
+    private static final int FEATURE_COUNT_PRIOR = 20;
 
     private final byte[] weights;
     private final double weightScale;

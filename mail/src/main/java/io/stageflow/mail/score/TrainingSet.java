@@ -17,9 +17,9 @@ import java.util.stream.Stream;
 
 /** The features of labelled messages, from which a model is trained or on which it is evaluated. */
 public final class TrainingSet {
-    private static final double ERROR_COST = Double.parseDouble(System.getProperty("c", "1"));
-    private static final double THRESHOLD_MARGIN = Double.parseDouble(System.getProperty("t", "0.2"));
-    private static final double POWER = Double.parseDouble(System.getProperty("p", "0.5"));
+    // Selected by cross-validation: journal/spam-classifier.md.
+    private static final double ERROR_COST = 8;
+    private static final double THRESHOLD_MARGIN = 0.16;
 
     /** The verdicts of a model on labelled messages. */
     public record Evaluation(int spamCount, int detectedSpamCount, int hamCount, int falsePositiveCount) {}
@@ -74,7 +74,7 @@ public final class TrainingSet {
         return (int) streamSamples(isSpam)
                 .filter(sample -> {
                     FeatureSet features = extractor.startMessage();
-                    Arrays.stream(sample.featureIndexes()).forEach(features::addFeature);
+                    Arrays.stream(sample.featureIndexes()).forEach(features::addIndex);
                     return model.computeScore(features) >= SpamModel.SPAM_THRESHOLD;
                 })
                 .count();
@@ -85,8 +85,7 @@ public final class TrainingSet {
         double[] spamFrequencies = computeFrequencies(true);
         double[] hamFrequencies = computeFrequencies(false);
         return IntStream.range(0, FeatureSet.INDEX_COUNT)
-                .mapToDouble(
-                        index -> Math.pow(Math.abs(Math.log(spamFrequencies[index] / hamFrequencies[index])), POWER))
+                .mapToDouble(index -> Math.sqrt(Math.abs(Math.log(spamFrequencies[index] / hamFrequencies[index]))))
                 .toArray();
     }
 

@@ -1,0 +1,256 @@
+package io.stageflow.mail.mime;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.stageflow.core.graph.Body;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import net.jqwik.api.*;
+import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class MimeExtractorTest {
+    private static final String MULTIPART = "Content-Type: multipart/mixed; boundary=\"a\"\r\n\r\n";
+
+    private static final class Recorder implements MimeHandler {
+        final List<String> headers = new ArrayList<>();
+        final List<MimePart> parts = new ArrayList<>();
+        final List<String> links = new ArrayList<>();
+        final StringBuilder text = new StringBuilder();
+        final ByteArrayOutputStream content = new ByteArrayOutputStream();
+
+        @Override
+        public void onHeader(HeaderField field) {
+            headers.add((field.isTopLevel() ? "" : "nested ") + field.getName() + "=" + field.decodeValue());
+        }
+
+        @Override
+        public void startPart(MimePart part) {
+            parts.add(part);
+        }
+
+        @Override
+        public void onContent(byte[] bytes, int offset, int length) {
+            content.write(bytes, offset, length);
+        }
+
+        @Override
+        public void onText(char[] characters, int offset, int length) {
+            text.append(characters, offset, length);
+        }
+
+        @Override
+        public void onLink(String url) {
+            links.add(url);
+        }
+
+        @Override
+        public void endPart() {
+            text.append(' ');
+        }
+
+        String getWords() {
+            return text.toString().replaceAll("\\s+", " ").strip();
+        }
+
+        List<Object> listEvents() {
+            return List.of(headers, parts, links, text.toString(), ByteString.copyFrom(content.toByteArray()));
+        }
+    }
+
+    @Test
+    void decodesFoldedEncodedAndEightBitHeaders() throws IOException {
+        assertThat(extractMessage(
+                                "From a@b Thu Jan 1\nSUBJECT : =?utf-8?B?R3LDvA==?=\r\n =?iso-8859-1?Q?=DFe?= x\r\nTo: Zoë\r\n\r\n")
+                        .headers)
+                .containsExactly("subject=Grüße x", "to=Zoë");
+        assertThat(extractMessage("To: Zoë\n\n".getBytes(StandardCharsets.ISO_8859_1)).headers)
+                .containsExactly("to=Zoë");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "gb2312,GB18030,会议镕",
+        "ISO-2022-JP,ISO-2022-JP,会議です",
+        "koi8-r,KOI8-R,привет",
+        "utf-16,UTF-16,a😀b",
+        "us-ascii,UTF-8,café",
+        "utf-8,windows-1252,café",
+        "x-unknown,UTF-8,café",
+        "bad name!,UTF-8,café",
+        "iso-8859-1,windows-1252,cœur"
+    })
+    void decodesCharsets(String label, String actualCharset, String text) throws IOException {
+        byte[] message = ("Content-Type: text/plain; charset=\"" + label + "\"\nContent-Transfer-Encoding: BASE64\n\n"
+                        + Base64.getEncoder().encodeToString(text.getBytes(Charset.forName(actualCharset))))
+                .getBytes(UTF_8);
+        assertThat(extractInReads(message, 1).getWords()).isEqualTo(text);
+    }
+
+    @Test
+    void decodesQuotedPrintableAndKeepsInvalidEscapes() throws IOException {
+        assertThat(extractMessage(
+                                "Content-Transfer-Encoding: quoted-printable\n\ncaf=C3=a9 so=\r\nft li= \nne a=zz b=4x c= d")
+                        .getWords())
+                .isEqualTo("café soft line a=zz b=4x c= d");
+    }
+
+    @Test
+    void convertsHtmlToVisibleTextAndLinks() throws IOException {
+        Recorder result = extractMessage("""
+                Content-Type: text/html
+
+                <!DOCTYPE html><STYLE>p {color: red}</Style><p>v<b>ia</b><!-- a > b -->gra</p><td>caf&eacute;&#32;&#x4e2d;
+                <script>if (a<b) hidden()</script><a title="x>y href=z" HREF = 'http://a.test/?a&amp;b'>link</a><br/>1 < 2 AT&T
+                <img src=http://b.test/i.png>&#99999999999; &amp""");
+        assertThat(result.getWords()).isEqualTo("viagra café 中 link 1 < 2 AT&T &#99999999999; &");
+        assertThat(result.links).containsExactly("http://a.test/?a&b", "http://b.test/i.png");
+    }
+
+    @Test
+    void walksNestedPartsWithoutClosingDelimiter() throws IOException {
+        Recorder result = extractMessage(MULTIPART + """
+                --a
+                Content-Type: multipart/alternative; boundary=ab
+
+                --ab
+
+                one
+                --abc
+                --a
+                Content-Type: message/rfc822
+
+                Subject: inner
+
+                two
+                --a
+                Content-Type: application/pdf
+                Content-Disposition: attachment; filename*0*=utf-8''r%C3; filename*1*=%A9.pdf
+
+                binary
+                --a--
+                footer
+                """);
+        assertThat(result.getWords()).isEqualTo("one --abc two footer");
+        assertThat(result.headers).contains("nested subject=inner");
+        assertThat(result.parts).extracting(MimePart::fileName).containsExactly("", "", "ré.pdf", "");
+    }
+
+    @Test
+    void readsBrokenStructureAsText() throws IOException {
+        assertThat(extractMessage(MULTIPART + "--other\r\n\r\nword").getWords()).isEqualTo("--other word");
+        assertThat(extractMessage("Content-Type: multipart/mixed\n\nword").getWords())
+                .isEqualTo("word");
+        assertThat(extractMessage("Subject: a\nno empty line").getWords()).isEqualTo("no empty line");
+        assertThat(extractMessage("").getWords()).isEmpty();
+    }
+
+    @Test
+    void keepsTextPastTheDepthAndFieldLimits() throws IOException {
+        assertThat(extractMessage(IntStream.range(0, 10_000)
+                                        .mapToObj(depth -> "Content-Type: multipart/mixed; boundary=b%d\n\n--b%d\n"
+                                                .formatted(depth, depth))
+                                        .collect(Collectors.joining())
+                                + "\nword")
+                        .getWords())
+                .endsWith("word");
+        byte[] message = ("To: " + "a@b.test,\r\n ".repeat(30_000) + "c\r\nSubject: s\r\n\r\nword").getBytes(UTF_8);
+        Recorder result = extractMessage(message);
+        assertThat(result.headers).hasSize(2).endsWith("subject=s");
+        assertThat(result.headers.getFirst()).hasSizeLessThan(InputWindow.MAX_LOOKAHEAD_BYTES);
+        assertThat(extractInReads(message, 1000).listEvents()).isEqualTo(result.listEvents());
+    }
+
+    @Property(tries = 100, seed = "1")
+    void decodesAnyBase64Content(@ForAll byte[] content, @ForAll @IntRange(min = 1, max = 80) int lineLength)
+            throws IOException {
+        String encoded = Base64.getEncoder().encodeToString(content).replaceAll(".{" + lineLength + "}", "$0\r\n");
+        assertThat(extractMessage("Content-Transfer-Encoding: base64\n\n" + encoded)
+                        .content
+                        .toByteArray())
+                .isEqualTo(content);
+    }
+
+    @Property(tries = 150, seed = "2")
+    void yieldsTheSameEventsFromMemoryAndFromAStream(
+            @ForAll("generateFragments") String fragments, @ForAll @IntRange(min = 1, max = 40) int readSizeBytes)
+            throws IOException {
+        byte[] message = (MULTIPART + fragments.repeat(1 + 80_000 / fragments.length())).getBytes(UTF_8);
+        assertThat(extractInReads(message, readSizeBytes).listEvents())
+                .isEqualTo(extractMessage(message).listEvents());
+    }
+
+    @Provide
+    Arbitrary<String> generateFragments() {
+        return Arbitraries.of(
+                        "\n--a\n",
+                        "\n--a\nContent-Type: text/html\n\n",
+                        "\n--a\nContent-Transfer-Encoding: base64\n\n",
+                        "\n--a\nContent-Transfer-Encoding: quoted-printable\nContent-Type: text/html\n\n",
+                        "\n--a\nSubject: =?",
+                        "x?Q?",
+                        "utf-8?B?",
+                        "?=",
+                        "\n--a\nContent-Type: a/b; name*=",
+                        "'",
+                        "%",
+                        "\r\n",
+                        " ",
+                        "-",
+                        "=",
+                        "=C3",
+                        "word".repeat(60),
+                        "é😀",
+                        "<",
+                        ">",
+                        "<a href=",
+                        "\"",
+                        "<!--",
+                        "-->",
+                        "<style>",
+                        "</style>",
+                        "&",
+                        "amp",
+                        "#65",
+                        ";")
+                .list()
+                .ofMinSize(20)
+                .ofMaxSize(80)
+                .map(fragments -> String.join("", fragments));
+    }
+
+    private static Recorder extractMessage(String message) throws IOException {
+        return extractMessage(message.getBytes(UTF_8));
+    }
+
+    private static Recorder extractMessage(byte[] message) throws IOException {
+        Recorder recorder = new Recorder();
+        MimeExtractor.extractMessage(Body.wrap(message), recorder);
+        return recorder;
+    }
+
+    private static Recorder extractInReads(byte[] message, int readSizeBytes) throws IOException {
+        Recorder recorder = new Recorder();
+        MimeExtractor.extractMessage(
+                new ByteArrayInputStream(message) {
+                    @Override
+                    public synchronized int read(byte[] buffer, int offset, int length) {
+                        return super.read(buffer, offset, Math.min(length, readSizeBytes));
+                    }
+                },
+                recorder);
+        return recorder;
+    }
+}
