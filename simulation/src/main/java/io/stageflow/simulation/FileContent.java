@@ -56,6 +56,13 @@ final class FileContent {
         }
     }
 
+    /** Returns the dirty sectors, concatenated. */
+    byte[] readDirtySectors() {
+        ByteBuffer bytes = ByteBuffer.allocate(dirtySectors.cardinality() * SECTOR_SIZE_BYTES);
+        dirtySectors.stream().forEach(index -> bytes.put(cachedSectors.get(index)));
+        return bytes.array();
+    }
+
     void sync() {
         writeBack(sizeBytes, () -> true);
     }

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * survive a power loss.
  */
 public final class SimulatedDisk implements Disk {
+    public static final long DEFAULT_CAPACITY_BYTES = 1L << 40;
+
     private static final long MAX_QUEUE_DELAY_NANOS = 200_000;
     private static final long SYNC_NANOS = 300_000;
     private static final long ACCESS_NANOS = 10_000;
@@ -35,13 +37,14 @@ public final class SimulatedDisk implements Disk {
     private final NavigableMap<String, FileContent> files = new TreeMap<>();
     private final NavigableMap<String, FileContent> durableFiles = new TreeMap<>();
     private final List<DirectoryChange> directoryChanges = new ArrayList<>();
-    private long capacityBytes = 1L << 40;
+    private long capacityBytes = DEFAULT_CAPACITY_BYTES;
     private double slowdown = 1;
     private double syncFailureProbability;
     private long syncCount;
     private boolean isWritable = true;
     private int operationsUntilInterruption;
     private @Nullable Runnable interruption;
+    private @Nullable Consumer<byte[]> syncListener;
 
     public SimulatedDisk(Simulation simulation) {
         this.simulation = simulation;
@@ -117,16 +120,9 @@ public final class SimulatedDisk implements Disk {
         return List.copyOf(files.keySet());
     }
 
-    /** Returns the synced bytes of each file under {@code pathPrefix} whose directory entry is synced. */
-    public List<byte[]> readDurableFiles(String pathPrefix) {
-        return durableFiles.subMap(pathPrefix, pathPrefix + Character.MAX_VALUE).values().stream()
-                .map(content -> {
-                    FileContent durableContent = content.copyDurableContent();
-                    ByteBuffer buffer = ByteBuffer.allocate(Math.toIntExact(durableContent.getSizeBytes()));
-                    durableContent.read(0, buffer);
-                    return buffer.array();
-                })
-                .toList();
+    /** Passes the sectors that each successful file sync makes durable to {@code syncListener}. */
+    public void setSyncListener(Consumer<byte[]> syncListener) {
+        this.syncListener = syncListener;
     }
 
     /** A write that would grow the files beyond {@code capacityBytes} stores the part that fits and fails. */
@@ -285,6 +281,9 @@ public final class SimulatedDisk implements Disk {
             if (!attemptSync()) {
                 content.failSync(random);
                 throw new IOException("Input/output error");
+            }
+            if (syncListener != null) {
+                syncListener.accept(content.readDirtySectors());
             }
             content.sync();
         }

@@ -108,7 +108,9 @@ public final class SimulatedMachine<N> {
 
     /** Freezes the process, as SIGSTOP does. Timers and frames wait for {@link #resume}. */
     public void pause() {
-        getProcess().setPaused(true);
+        if (process != null) {
+            process.setPaused(true);
+        }
     }
 
     public void resume() {

@@ -5,3 +5,4 @@
  * <p>Invariant: the seed and the calls of the test determine every event. Simulations share no state, so each may run
  * on its own thread.
  */
+package io.stageflow.simulation;

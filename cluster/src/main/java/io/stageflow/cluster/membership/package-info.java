@@ -8,3 +8,4 @@
  * <p>Formats. {@code membership/map} holds a {@code MapFileContent} of {@code membership.proto} and is replaced
  * atomically.
  */
+package io.stageflow.cluster.membership;

@@ -89,7 +89,8 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     public void channelRead(ChannelHandlerContext context, Object message) throws IOException {
         ByteBuf source = (ByteBuf) message;
         try {
-            while (channel.isOpen() && codec.decodeFrame(source) instanceof Transport.Frame frame) {
+            Transport.Frame frame;
+            while (channel.isOpen() && (frame = codec.decodeFrame(source)) != null) {
                 if (isHandshakeComplete) {
                     transport.deliverFrame(Objects.requireNonNull(route).nodeId, frame);
                 } else {

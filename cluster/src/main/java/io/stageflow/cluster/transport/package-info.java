@@ -8,3 +8,4 @@
  * node ids. Unsent bytes are bounded per connection and per node. Large frames have their own connection, so a
  * heartbeat never waits behind one.
  */
+package io.stageflow.cluster.transport;

@@ -3,6 +3,10 @@ package io.stageflow.cluster.transport;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.X509Bundle;
 import io.stageflow.cluster.io.Transport;
 import io.stageflow.core.metrics.Metrics;
 import java.io.IOException;
@@ -158,6 +162,41 @@ class NettyTransportTest {
             assertThat(codec.decodeFrame(encoded.readSlice(1))).isNull();
         }
         assertSameContent(Objects.requireNonNull(codec.decodeFrame(encoded)), frame);
+    }
+
+    @Test
+    void mutualTlsAdmitsOnlyCertificatesOfTheClusterAuthority() throws Exception {
+        X509Bundle authority = createAuthority();
+        TestNode server = new TestNode("cluster", 0, createTls(authority, authority));
+        TestNode stranger = new TestNode("cluster", 2, createTls(createAuthority(), authority));
+        stranger.sendFrame(0, server.port, createFrame(1));
+        assertThat(stranger.disconnectedNodeIds.take()).isZero();
+        Transport.Frame frame = createFrame(100_000);
+        new TestNode("cluster", 1, createTls(authority, authority)).sendFrame(0, server.port, frame);
+        assertSameContent(server.frames.take(), frame);
+    }
+
+    private static X509Bundle createAuthority() throws Exception {
+        return new CertificateBuilder()
+                .subject("CN=authority")
+                .setIsCertificateAuthority(true)
+                .buildSelfSigned();
+    }
+
+    private static TransportConfig.Tls createTls(X509Bundle issuer, X509Bundle trusted) throws Exception {
+        X509Bundle identity = new CertificateBuilder()
+                .subject("CN=node")
+                .addSanDnsName("localhost")
+                .buildIssuedBy(issuer);
+        return new TransportConfig.Tls(
+                SslContextBuilder.forServer(identity.toKeyManagerFactory())
+                        .trustManager(trusted.getCertificate())
+                        .clientAuth(ClientAuth.REQUIRE)
+                        .build(),
+                SslContextBuilder.forClient()
+                        .keyManager(identity.toKeyManagerFactory())
+                        .trustManager(trusted.getCertificate())
+                        .build());
     }
 
     private static Transport.Frame createFrame(int attachmentSizeBytes) {
