@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * An immutable version of the cluster's placement.
@@ -15,15 +16,31 @@ import java.util.TreeMap;
  * @param copysets indexed by copyset id
  * @param partitionCopysetIds indexed by partition id; the partition count never changes
  * @param mapCopysetId the copyset whose Raft group stores this map
+ * @param removedNodeIds the ids of former nodes, which are never used again
  */
 public record ClusterMap(
         long epoch,
         Map<Integer, NodeInfo> nodes,
         List<Copyset> copysets,
         List<Integer> partitionCopysetIds,
-        int mapCopysetId) {
+        int mapCopysetId, List<Integer> removedNodeIds) {
     /** The id of the Raft group that stores the map. The group id of a partition is its partition id. */
     public static final int MAP_GROUP_ID = -1;
+
+    public ClusterMap(long epoch, Map<Integer, NodeInfo> nodes, List<Copyset> copysets, List<Integer> partitionCopysetIds, int mapCopysetId) {
+        this(epoch, nodes, copysets, partitionCopysetIds, mapCopysetId, List.of());
+    }
+
+    /** Whether {@code nodeId} has a slot, or had one that is still being copied. */
+    public boolean holdsData(int nodeId) {
+        return copysets.stream().anyMatch(copyset -> copyset.nodeIds().contains(nodeId) || (copyset.move() != null && copyset.move().sourceNodeId() == nodeId));
+    }
+
+    public ClusterMap withoutNode(int nodeId) {
+        Map<Integer, NodeInfo> sortedNodes = new TreeMap<>(nodes);
+        sortedNodes.remove(nodeId);
+        return new ClusterMap(epoch, Collections.unmodifiableMap(sortedNodes), copysets, partitionCopysetIds, mapCopysetId, Stream.concat(removedNodeIds.stream(), Stream.of(nodeId)).distinct().toList());
+    }
 
     public NodeInfo getNode(int nodeId) {
         NodeInfo node = nodes.get(nodeId);
@@ -44,14 +61,14 @@ public record ClusterMap(
         Map<Integer, NodeInfo> sortedNodes = new TreeMap<>(nodes);
         sortedNodes.put(node.nodeId(), node);
         return new ClusterMap(
-                epoch, Collections.unmodifiableMap(sortedNodes), copysets, partitionCopysetIds, mapCopysetId);
+                epoch, Collections.unmodifiableMap(sortedNodes), copysets, partitionCopysetIds, mapCopysetId, removedNodeIds);
     }
 
     /** Returns a copy in which {@code copyset} replaces the copyset with its id. */
     public ClusterMap withCopyset(Copyset copyset) {
         List<Copyset> newCopysets = new ArrayList<>(copysets);
         newCopysets.set(copyset.copysetId(), copyset);
-        return new ClusterMap(epoch, nodes, List.copyOf(newCopysets), partitionCopysetIds, mapCopysetId);
+        return new ClusterMap(epoch, nodes, List.copyOf(newCopysets), partitionCopysetIds, mapCopysetId, removedNodeIds);
     }
 
     public int getPartitionCount() {

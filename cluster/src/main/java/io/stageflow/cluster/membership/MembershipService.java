@@ -163,6 +163,10 @@ public final class MembershipService implements Membership {
         }
     }
 
+    boolean hasUncommittedDeclarations() {
+        return !lostNodeIds.isEmpty();
+    }
+
     private void publishMap() {
         lostNodeIds.removeIf(committedMap::isLost);
         ClusterMap newMap = committedMap;

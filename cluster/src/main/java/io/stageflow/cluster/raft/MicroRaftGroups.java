@@ -148,6 +148,21 @@ public final class MicroRaftGroups implements RaftGroups {
         return replicas.values().stream().map(Replica::getStatus).toList();
     }
 
+    /** Whether this node is a caught-up voter in each group of the copyset, and no former member still votes. */
+    public boolean isCopysetComplete(int copysetId) {
+        ClusterMap map = context.membership.getMap();
+        return IntStream.range(ClusterMap.MAP_GROUP_ID, map.getPartitionCount())
+                .filter(groupId -> map.getGroupCopyset(groupId).copysetId() == copysetId)
+                .mapToObj(replicas::get)
+                .allMatch(replica -> replica != null && isSettledVoter(replica.getStatus()));
+    }
+
+    private boolean isSettledVoter(ReplicaStatus status) {
+        return (status.phase() == ReplicaStatus.Phase.FOLLOWER || status.phase() == ReplicaStatus.Phase.LEADER)
+                && status.voterIds().contains(context.nodeId)
+                && context.getCopysetNodeIds(status.groupId()).containsAll(status.voterIds());
+    }
+
     private void updateMap(ClusterMap map) {
         partnerIds = map.listPartners(context.nodeId);
         IntStream.range(ClusterMap.MAP_GROUP_ID, map.getPartitionCount())

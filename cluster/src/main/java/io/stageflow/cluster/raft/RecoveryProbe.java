@@ -61,7 +61,9 @@ final class RecoveryProbe {
 
     List<Integer> listAwaitedNodeIds() {
         Set<Integer> nodeIds = new TreeSet<>(context.getCopysetNodeIds(groupId));
-        nodeIds.addAll(listPossibleVoterIds());
+        if (!doesEveryMajorityIncludeAPartner()) {
+            nodeIds.addAll(listPossibleVoterIds());
+        }
         Predicate<Integer> isAwaited =
                 nodeId -> nodeId != context.nodeId && !reports.containsKey(nodeId) && !context.isGone(nodeId);
         ClusterMap map = context.membership.getMap();
@@ -115,6 +117,17 @@ final class RecoveryProbe {
                 .count();
         return voterIds.stream().anyMatch(context::isGone)
                 || (emptyVoterCount > 1 && getBestReport().getApplied().getIndex() > 0);
+    }
+
+    /**
+     * Whether the two other members of the copyset are voters, with at most one voter outside it. They then report
+     * every election and commit, and a replaced node, which may never return, is not awaited.
+     */
+    private boolean doesEveryMajorityIncludeAPartner() {
+        List<Integer> copyset = context.getCopysetNodeIds(groupId);
+        ReplicaReport best = getBestReport();
+        return listPossibleVoterIds().stream().filter(voterId -> !copyset.contains(voterId)).count() <= 1
+                && copyset.stream().filter(nodeId -> nodeId != context.nodeId).allMatch(nodeId -> !context.isGone(nodeId) && best.getVoterIdsList().contains(nodeId) && best.getApplied().getMembers().getVoterIdsList().contains(nodeId));
     }
 
     private void requestReport(int nodeId) {

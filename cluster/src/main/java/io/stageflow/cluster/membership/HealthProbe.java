@@ -1,0 +1,56 @@
+package io.stageflow.cluster.membership;
+
+import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.membership.proto.MapRequest;
+import io.stageflow.cluster.membership.proto.NodeHealth;
+import io.stageflow.cluster.rpc.Packet;
+import io.stageflow.cluster.rpc.Rpc;
+import io.stageflow.cluster.rpc.RpcMethod;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
+
+/// Reports this node's [NodeHealth] and collects that of other nodes. Owned by the event loop.
+final class HealthProbe {
+    private static final RpcMethod<MapRequest, NodeHealth> GET_HEALTH = new RpcMethod<>(3, "GetHealth", MapRequest.parser(), NodeHealth.parser());
+    private static final Duration TIMEOUT = Duration.ofSeconds(1);
+
+    private final NodeEnvironment environment;
+    private final Rpc rpc;
+    private final Membership membership;
+    private final IntPredicate isCopysetComplete;
+    private volatile Duration replacementDelay = ClusterAdministration.DEFAULT_REPLACEMENT_DELAY;
+
+    HealthProbe(NodeEnvironment environment, Rpc rpc, Membership membership, IntPredicate isCopysetComplete) {
+        this.environment = environment;
+        this.rpc = rpc;
+        this.membership = membership;
+        this.isCopysetComplete = isCopysetComplete;
+    }
+
+    void start() {
+        rpc.registerHandler(GET_HEALTH, (_, _) -> CompletableFuture.completedFuture(Packet.of(createHealth())));
+    }
+
+    void setReplacementDelay(Duration replacementDelay) {
+        this.replacementDelay = replacementDelay;
+    }
+
+    /// Returns the health of those of `nodeIds` that answer, by node id. Never fails.
+    CompletableFuture<Map<Integer, NodeHealth>> collectHealth(Collection<Integer> nodeIds) {
+        Map<Integer, NodeHealth> healthByNodeId = new TreeMap<>();
+        CompletableFuture<?>[] calls = nodeIds.stream().map(nodeId -> rpc.call(nodeId, GET_HEALTH, Packet.of(MapRequest.getDefaultInstance()), TIMEOUT).thenAccept(response -> healthByNodeId.put(nodeId, response.message()))).toArray(CompletableFuture<?>[]::new);
+        return CompletableFuture.allOf(calls).handle((_, _) -> healthByNodeId);
+    }
+
+    private NodeHealth createHealth() {
+        ClusterMap map = membership.getMap();
+        NodeHealth.Builder health = NodeHealth.newBuilder().setMapEpoch(map.epoch());
+        map.listCopysets(environment.getNodeId()).stream().mapToInt(Copyset::copysetId).filter(isCopysetComplete).forEach(health::addCompleteCopysetIds);
+        map.listPartners(environment.getNodeId()).stream().filter(partnerId -> membership.getSilenceNanos(partnerId) >= replacementDelay.toNanos()).forEach(health::addDownNodeIds);
+        return health.build();
+    }
+}

@@ -1,0 +1,91 @@
+package io.stageflow.cluster.membership;
+
+import io.stageflow.cluster.membership.proto.NodeHealth;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class MovePlannerTest {
+    private ClusterMap map = Placement.createInitialMap(PlacementTest.createNodes(30, 5), 30);
+
+    @Test
+    void leavesABalancedMapUnchanged() {
+        assertThat(MovePlanner.planMap(map, createHealth())).isEqualTo(map);
+    }
+
+    @Test
+    void drainMovesOnlyTheSlotsOfTheDrainedNode() {
+        map = map.withNode(map.getNode(7).withState(NodeInfo.State.DRAINING));
+        assertThat(countMovesUntilStable()).isEqualTo(4);
+        assertThat(map.holdsData(7)).isFalse();
+    }
+
+    @Test
+    void doublingMovesHalfOfTheSlots() {
+        PlacementTest.createNodes(60, 5).forEach(node -> map = map.withNode(node));
+        assertThat(countMovesUntilStable()).isBetween(60L, 63L);
+        assertThat(PlacementTest.computeSlotCountSpread(map)).isZero();
+    }
+
+    @Test
+    void tenfoldGrowthLeavesNoIdleNode() {
+        map = Placement.createInitialMap(PlacementTest.createNodes(30, 5), 300);
+        PlacementTest.createNodes(300, 5).forEach(node -> map = map.withNode(node));
+        assertThat(countMovesUntilStable()).isBetween(1080L, 1134L);
+        assertThat(PlacementTest.computeSlotCountSpread(map)).isZero();
+    }
+
+    @Test
+    void replacesASilentNodeOnlyWhenItsPartnersReportItDown() {
+        Map<Integer, NodeHealth> health = createHealth();
+        health.remove(7);
+        assertThat(MovePlanner.planMap(map, health)).isEqualTo(map);
+        health.replaceAll((_, report) -> report.toBuilder().addDownNodeIds(7).build());
+        assertThat(MovePlanner.planMap(map, health).listCopysets(7)).isEmpty();
+    }
+
+    @Test
+    void startsNoSecondMoveInACopysetBeforeTheFirstIsCopied() {
+        List<Integer> memberIds = map.copysets().getFirst().nodeIds();
+        memberIds.forEach(memberId -> map = map.withNode(map.getNode(memberId).withState(NodeInfo.State.DRAINING)));
+        Map<Integer, NodeHealth> healthBeforeCopy = createHealth();
+        map = MovePlanner.planMap(map, healthBeforeCopy);
+        Copyset moving = map.copysets().getFirst();
+        assertThat(moving.nodeIds()).filteredOn(memberIds::contains).hasSize(2);
+        assertThat(MovePlanner.planMap(map, healthBeforeCopy).copysets().getFirst()).isEqualTo(moving);
+        assertThat(MapCodec.decodeMap(MapCodec.encodeMap(map))).isEqualTo(map);
+    }
+
+    @Test
+    void keepsADrainingMemberWhileAnotherMemberIsDown() {
+        Copyset copyset = map.copysets().getFirst();
+        map = map.withNode(map.getNode(copyset.nodeIds().get(0)).withState(NodeInfo.State.DRAINING));
+        Map<Integer, NodeHealth> health = createHealth();
+        health.remove(copyset.nodeIds().get(1));
+        assertThat(MovePlanner.planMap(map, health).copysets().getFirst()).isEqualTo(copyset);
+    }
+
+    private long countMovesUntilStable() {
+        long moveCount = 0;
+        for (int round = 0; round < 1000; round++) {
+            ClusterMap nextMap = MovePlanner.planMap(map, createHealth());
+            if (nextMap.equals(map)) {
+                return moveCount;
+            }
+            map = nextMap;
+            PlacementTest.assertDistinctDomains(map);
+            moveCount += map.copysets().stream().filter(copyset -> copyset.move() != null).count();
+        }
+        throw new AssertionError("The plan does not converge");
+    }
+
+    private Map<Integer, NodeHealth> createHealth() {
+        Map<Integer, NodeHealth> health = new TreeMap<>();
+        for (int nodeId : map.nodes().keySet()) {
+            health.put(nodeId, NodeHealth.newBuilder().setMapEpoch(map.epoch()).addAllCompleteCopysetIds(map.listCopysets(nodeId).stream().map(Copyset::copysetId).toList()).build());
+        }
+        return health;
+    }
+}
