@@ -10,6 +10,7 @@ import io.stageflow.cluster.keyed.LocalPartitionOutputs;
 import io.stageflow.cluster.keyed.PartitionClient;
 import io.stageflow.cluster.keyed.ReleaseOutbox;
 import io.stageflow.cluster.log.ReplicatedLog;
+import io.stageflow.cluster.membership.ClusterAdministration;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.membership.MembershipService;
@@ -44,6 +45,7 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
     private final PartitionClient keyedClient;
     private final GraphExecutor<I> executor;
     private final DeferredRunner deferredRunner;
+    private final ClusterAdministration administration;
 
     public ClusterNode(NodeEnvironment environment, ClusterMap initialMap, Graph<I> graph) {
         this.environment = environment;
@@ -64,6 +66,7 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
                 log,
                 executor.getSource()::getLoad,
                 graph.deferredVertices());
+        administration = new ClusterAdministration(environment, rpc, membership, groups, this::isCopysetComplete);
     }
 
     public void start() {
@@ -73,6 +76,7 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
         deferredRunner.start();
         executor.start(deferredRunner::getBacklogPressure);
         new ReleaseOutbox(environment, groups, log).start();
+        administration.start();
     }
 
     /** Returns why this node is not fully in service, naming the nodes that it awaits. Empty if it is. */
@@ -100,6 +104,15 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
                                     .toList()));
         }
         return problems;
+    }
+
+    /** Whether this node is in service in the copyset and holds all data of its slot. */
+    public boolean isCopysetComplete(int copysetId) {
+        return groups.isCopysetComplete(copysetId) && log.isRepaired(environment.getNodeId(), copysetId);
+    }
+
+    public ClusterAdministration getAdministration() {
+        return administration;
     }
 
     public Rpc getRpc() {

@@ -13,11 +13,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 
-/// The operator's changes to the cluster map, and the automatic movement of slots that follows them.
-///
-/// The commands are thread-safe and idempotent. They fail with [IllegalArgumentException] if they are not allowed, or with [UnavailableException] if they should be repeated.
+/**
+ * The operator's changes to the cluster map, and the automatic movement of slots that follows them.
+ *
+ * <p>The commands are thread-safe and idempotent. They fail with {@link IllegalArgumentException} if they are not
+ * allowed, or with {@link UnavailableException} if they should be repeated.
+ */
 public final class ClusterAdministration {
-    /// Long enough for a reboot, which is cheaper to wait for than to repair.
+    /** Long enough for a reboot, which is cheaper to wait for than to repair. */
     public static final Duration DEFAULT_REPLACEMENT_DELAY = Duration.ofMinutes(10);
 
     private final NodeEnvironment environment;
@@ -25,15 +28,20 @@ public final class ClusterAdministration {
     private final HealthProbe healthProbe;
     private final MapController controller;
 
-    /// `isCopysetComplete` tells whether this node is in service in a copyset and holds all data of its slot.
-    public ClusterAdministration(NodeEnvironment environment, Rpc rpc, MembershipService membership, RaftGroups groups, IntPredicate isCopysetComplete) {
+    /** {@code isCopysetComplete} tells whether this node is in service in a copyset and holds all data of its slot. */
+    public ClusterAdministration(
+            NodeEnvironment environment,
+            Rpc rpc,
+            MembershipService membership,
+            RaftGroups groups,
+            IntPredicate isCopysetComplete) {
         this.environment = environment;
         this.membership = membership;
         this.healthProbe = new HealthProbe(environment, rpc, membership, isCopysetComplete);
         this.controller = new MapController(environment, membership, groups, healthProbe);
     }
 
-    /// Called on the event loop.
+    /** Called on the event loop. */
     public void start() {
         healthProbe.start();
         controller.scheduleRound();
@@ -41,57 +49,97 @@ public final class ClusterAdministration {
         haltIfExcluded(membership.getMap());
     }
 
-    /// Sets how long a partner must be silent before this node agrees to its replacement.
+    /** Sets how long a partner must be silent before this node agrees to its replacement. */
     public void setReplacementDelay(Duration replacementDelay) {
         healthProbe.setReplacementDelay(replacementDelay);
     }
 
-    /// Adds `node` and returns the map to start it with. For a node that is in the map, ends a drain and updates its address and weight.
+    /**
+     * Adds {@code node} and returns the map to start it with. For a node that is in the map, ends a drain and updates
+     * its address and weight.
+     */
     public CompletableFuture<ClusterMap> joinNode(NodeInfo node) {
         return runOnEventLoop(() -> membership.changeMap(map -> {
             int nodeId = node.nodeId();
             NodeInfo existingNode = map.nodes().get(nodeId);
-            checkAllowed(!isExcluded(map, nodeId), "nodeId=%d was removed or declared lost; join with a new id and an empty data directory".formatted(nodeId));
-            checkAllowed(existingNode == null || existingNode.failureDomain().equals(node.failureDomain()) || !map.holdsData(nodeId), "nodeId=%d must be drained before its failure domain changes".formatted(nodeId));
-            checkAllowed(map.nodes().values().stream().noneMatch(other -> other.nodeId() != nodeId && !map.isLost(other.nodeId()) && other.address().equals(node.address())), "address=%s belongs to another node".formatted(node.address()));
+            checkAllowed(
+                    !isExcluded(map, nodeId),
+                    "nodeId=%d was removed or declared lost; join with a new id and an empty data directory"
+                            .formatted(nodeId));
+            checkAllowed(
+                    existingNode == null
+                            || existingNode.failureDomain().equals(node.failureDomain())
+                            || !map.holdsData(nodeId),
+                    "nodeId=%d must be drained before its failure domain changes".formatted(nodeId));
+            checkAllowed(
+                    map.nodes().values().stream()
+                            .noneMatch(other -> other.nodeId() != nodeId
+                                    && !map.isLost(other.nodeId())
+                                    && other.address().equals(node.address())),
+                    "address=%s belongs to another node".formatted(node.address()));
             return map.withNode(node.withState(NodeInfo.State.ACTIVE));
         }));
     }
 
-    /// Starts to move the node's slots to other nodes. The drain has ended when [ClusterMap#holdsData] is false.
+    /**
+     * Starts to move the node's slots to other nodes. The drain has ended when {@link ClusterMap#holdsData} is false.
+     */
     public CompletableFuture<ClusterMap> drainNode(int nodeId) {
         return runOnEventLoop(() -> membership.changeMap(map -> {
             ClusterMap newMap = map.withNode(map.getNode(nodeId).withState(NodeInfo.State.DRAINING));
-            long domainCount = newMap.nodes().values().stream().filter(node -> node.state() == NodeInfo.State.ACTIVE).map(NodeInfo::failureDomain).distinct().count();
+            long domainCount = newMap.nodes().values().stream()
+                    .filter(node -> node.state() == NodeInfo.State.ACTIVE)
+                    .map(NodeInfo::failureDomain)
+                    .distinct()
+                    .count();
             checkAllowed(!map.isLost(nodeId), "nodeId=%d was declared lost".formatted(nodeId));
-            checkAllowed(domainCount >= Placement.COPYSET_SIZE, "without nodeId=%d only failureDomainCount=%d would remain; join a node first".formatted(nodeId, domainCount));
+            checkAllowed(
+                    domainCount >= Placement.COPYSET_SIZE,
+                    "without nodeId=%d only failureDomainCount=%d would remain; join a node first"
+                            .formatted(nodeId, domainCount));
             return newMap;
         }));
     }
 
-    /// Removes a node that is drained, or lost and replaced. Its process stops when it learns of this.
+    /** Removes a node that is drained, or lost and replaced. Its process stops when it learns of this. */
     public CompletableFuture<ClusterMap> removeNode(int nodeId) {
         return runOnEventLoop(() -> membership.changeMap(map -> {
-            checkAllowed(map.removedNodeIds().contains(nodeId) || map.getNode(nodeId).state() != NodeInfo.State.ACTIVE, "nodeId=%d is active; drain it or declare it lost first".formatted(nodeId));
-            checkAllowed(!map.holdsData(nodeId), "the slots of nodeId=%d are not yet copied to other nodes".formatted(nodeId));
+            checkAllowed(
+                    map.removedNodeIds().contains(nodeId) || map.getNode(nodeId).state() != NodeInfo.State.ACTIVE,
+                    "nodeId=%d is active; drain it or declare it lost first".formatted(nodeId));
+            checkAllowed(
+                    !map.holdsData(nodeId),
+                    "the slots of nodeId=%d are not yet copied to other nodes".formatted(nodeId));
             return map.withoutNode(nodeId);
         }));
     }
 
-    /// Declares that the node's data is gone for good, so that nobody waits for it (I11). This cannot be undone, and is refused while the node answers. It works without the map group.
+    /**
+     * Declares that the node's data is gone for good, so that nobody waits for it (I11). This cannot be undone, and is
+     * refused while the node answers. It works without the map group.
+     */
     public CompletableFuture<ClusterMap> declareLost(int nodeId) {
-        return runOnEventLoop(() -> healthProbe.collectHealth(List.of(membership.getMap().getNode(nodeId).nodeId())).thenApply(healthByNodeId -> {
-            checkAllowed(healthByNodeId.isEmpty(), "nodeId=%d is running; drain it, or stop it first".formatted(nodeId));
-            membership.mergeKnowledge(MapRecord.getDefaultInstance(), List.of(nodeId));
-            return membership.getMap();
-        }));
+        return runOnEventLoop(() -> healthProbe
+                .collectHealth(List.of(membership.getMap().getNode(nodeId).nodeId()))
+                .thenApply(healthByNodeId -> {
+                    checkAllowed(
+                            healthByNodeId.isEmpty(),
+                            "nodeId=%d is running; drain it, or stop it first".formatted(nodeId));
+                    membership.mergeKnowledge(MapRecord.getDefaultInstance(), List.of(nodeId));
+                    return membership.getMap();
+                }));
     }
 
-    /// Returns why stopping the node now would leave a copyset with two members down. An empty list means that it is safe.
+    /**
+     * Returns why stopping the node now would leave a copyset with two members down. An empty list means that it is
+     * safe.
+     */
     public CompletableFuture<List<String>> checkStop(int nodeId) {
         return runOnEventLoop(() -> {
             ClusterMap map = membership.getMap();
-            return healthProbe.collectHealth(map.listPartners(map.getNode(nodeId).nodeId())).thenApply(healthByNodeId -> listStopObstacles(map, nodeId, healthByNodeId));
+            return healthProbe
+                    .collectHealth(map.listPartners(map.getNode(nodeId).nodeId()))
+                    .thenApply(healthByNodeId -> listStopObstacles(map, nodeId, healthByNodeId));
         });
     }
 
@@ -103,17 +151,25 @@ public final class ClusterAdministration {
         for (Copyset copyset : map.listCopysets(nodeId)) {
             for (int memberId : copyset.nodeIds()) {
                 NodeHealth health = healthByNodeId.get(memberId);
-                if (memberId != nodeId && (health == null || !health.getCompleteCopysetIdsList().contains(copyset.copysetId()))) {
-                    obstacles.add("nodeId=%d of copysetId=%d %s".formatted(memberId, copyset.copysetId(), health == null ? "does not answer" : "is catching up"));
+                if (memberId != nodeId
+                        && (health == null
+                                || !health.getCompleteCopysetIdsList().contains(copyset.copysetId()))) {
+                    obstacles.add("nodeId=%d of copysetId=%d %s"
+                            .formatted(
+                                    memberId,
+                                    copyset.copysetId(),
+                                    health == null ? "does not answer" : "is catching up"));
                 }
             }
         }
         return obstacles;
     }
 
-    /// A node that is merely absent may be newer than `map`.
+    /** A node that is merely absent may be newer than {@code map}. */
     private static boolean isExcluded(ClusterMap map, int nodeId) {
-        return map.nodes().containsKey(nodeId) ? map.isLost(nodeId) : map.removedNodeIds().contains(nodeId);
+        return map.nodes().containsKey(nodeId)
+                ? map.isLost(nodeId)
+                : map.removedNodeIds().contains(nodeId);
     }
 
     private void haltIfExcluded(ClusterMap map) {

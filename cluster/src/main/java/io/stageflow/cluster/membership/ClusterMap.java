@@ -23,23 +23,39 @@ public record ClusterMap(
         Map<Integer, NodeInfo> nodes,
         List<Copyset> copysets,
         List<Integer> partitionCopysetIds,
-        int mapCopysetId, List<Integer> removedNodeIds) {
+        int mapCopysetId,
+        List<Integer> removedNodeIds) {
     /** The id of the Raft group that stores the map. The group id of a partition is its partition id. */
     public static final int MAP_GROUP_ID = -1;
 
-    public ClusterMap(long epoch, Map<Integer, NodeInfo> nodes, List<Copyset> copysets, List<Integer> partitionCopysetIds, int mapCopysetId) {
+    public ClusterMap(
+            long epoch,
+            Map<Integer, NodeInfo> nodes,
+            List<Copyset> copysets,
+            List<Integer> partitionCopysetIds,
+            int mapCopysetId) {
         this(epoch, nodes, copysets, partitionCopysetIds, mapCopysetId, List.of());
     }
 
     /** Whether {@code nodeId} has a slot, or had one that is still being copied. */
     public boolean holdsData(int nodeId) {
-        return copysets.stream().anyMatch(copyset -> copyset.nodeIds().contains(nodeId) || (copyset.move() != null && copyset.move().sourceNodeId() == nodeId));
+        return copysets.stream()
+                .anyMatch(copyset -> copyset.nodeIds().contains(nodeId)
+                        || (copyset.move() != null && copyset.move().sourceNodeId() == nodeId));
     }
 
     public ClusterMap withoutNode(int nodeId) {
         Map<Integer, NodeInfo> sortedNodes = new TreeMap<>(nodes);
         sortedNodes.remove(nodeId);
-        return new ClusterMap(epoch, Collections.unmodifiableMap(sortedNodes), copysets, partitionCopysetIds, mapCopysetId, Stream.concat(removedNodeIds.stream(), Stream.of(nodeId)).distinct().toList());
+        return new ClusterMap(
+                epoch,
+                Collections.unmodifiableMap(sortedNodes),
+                copysets,
+                partitionCopysetIds,
+                mapCopysetId,
+                Stream.concat(removedNodeIds.stream(), Stream.of(nodeId))
+                        .distinct()
+                        .toList());
     }
 
     public NodeInfo getNode(int nodeId) {
@@ -61,14 +77,20 @@ public record ClusterMap(
         Map<Integer, NodeInfo> sortedNodes = new TreeMap<>(nodes);
         sortedNodes.put(node.nodeId(), node);
         return new ClusterMap(
-                epoch, Collections.unmodifiableMap(sortedNodes), copysets, partitionCopysetIds, mapCopysetId, removedNodeIds);
+                epoch,
+                Collections.unmodifiableMap(sortedNodes),
+                copysets,
+                partitionCopysetIds,
+                mapCopysetId,
+                removedNodeIds);
     }
 
     /** Returns a copy in which {@code copyset} replaces the copyset with its id. */
     public ClusterMap withCopyset(Copyset copyset) {
         List<Copyset> newCopysets = new ArrayList<>(copysets);
         newCopysets.set(copyset.copysetId(), copyset);
-        return new ClusterMap(epoch, nodes, List.copyOf(newCopysets), partitionCopysetIds, mapCopysetId, removedNodeIds);
+        return new ClusterMap(
+                epoch, nodes, List.copyOf(newCopysets), partitionCopysetIds, mapCopysetId, removedNodeIds);
     }
 
     public int getPartitionCount() {

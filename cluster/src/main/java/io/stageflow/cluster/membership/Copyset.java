@@ -3,20 +3,34 @@ package io.stageflow.cluster.membership;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/// Three nodes in different failure domains. The index of a node in `nodeIds` is its slot; a replacement takes the slot of the node that it replaces. `move` is set until that replacement has copied the slot's data, and meanwhile no other slot changes.
-public record Copyset(int copysetId, List<Integer> nodeIds, @Nullable Move move) {
-    /// A slot that has passed from `sourceNodeId` to `targetNodeId`.
+/**
+ * Three nodes in different failure domains. The index of a node in {@code nodeIds} is its slot; a replacement takes the
+ * slot of the node that it replaces. {@code move} is set until that replacement has copied the slot's data, and
+ * meanwhile no other slot changes.
+ */
+public record Copyset(
+        int copysetId, List<Integer> nodeIds, @Nullable Move move) {
+    /** A slot that has passed from {@code sourceNodeId} to {@code targetNodeId}. */
     public record Move(int sourceNodeId, int targetNodeId) {}
 
     public Copyset(int copysetId, List<Integer> nodeIds) {
         this(copysetId, nodeIds, null);
     }
 
-    /// Gives the slot of `memberId` to `targetNodeId`. If the slot is already moving, the move keeps its source.
+    /**
+     * Gives the slot of {@code memberId} to {@code targetNodeId}. If the slot is already moving, the move keeps its
+     * source.
+     */
     public Copyset replaceMember(int memberId, int targetNodeId) {
         if (move != null && move.targetNodeId() != memberId) {
-            throw new IllegalStateException("copysetId=%d cannot replace memberId=%d during %s".formatted(copysetId, memberId, move));
+            throw new IllegalStateException(
+                    "copysetId=%d cannot replace memberId=%d during %s".formatted(copysetId, memberId, move));
         }
-        return new Copyset(copysetId, nodeIds.stream().map(nodeId -> nodeId == memberId ? targetNodeId : nodeId).toList(), new Move(move == null ? memberId : move.sourceNodeId(), targetNodeId));
+        return new Copyset(
+                copysetId,
+                nodeIds.stream()
+                        .map(nodeId -> nodeId == memberId ? targetNodeId : nodeId)
+                        .toList(),
+                new Move(move == null ? memberId : move.sourceNodeId(), targetNodeId));
     }
 }

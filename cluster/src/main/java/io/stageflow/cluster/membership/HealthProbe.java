@@ -13,9 +13,10 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 
-/// Reports this node's [NodeHealth] and collects that of other nodes. Owned by the event loop.
+/** Reports this node's {@link NodeHealth} and collects that of other nodes. Owned by the event loop. */
 final class HealthProbe {
-    private static final RpcMethod<MapRequest, NodeHealth> GET_HEALTH = new RpcMethod<>(3, "GetHealth", MapRequest.parser(), NodeHealth.parser());
+    private static final RpcMethod<MapRequest, NodeHealth> GET_HEALTH =
+            new RpcMethod<>(3, "GetHealth", MapRequest.parser(), NodeHealth.parser());
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
     private final NodeEnvironment environment;
@@ -39,18 +40,26 @@ final class HealthProbe {
         this.replacementDelay = replacementDelay;
     }
 
-    /// Returns the health of those of `nodeIds` that answer, by node id. Never fails.
+    /** Returns the health of those of {@code nodeIds} that answer, by node id. Never fails. */
     CompletableFuture<Map<Integer, NodeHealth>> collectHealth(Collection<Integer> nodeIds) {
         Map<Integer, NodeHealth> healthByNodeId = new TreeMap<>();
-        CompletableFuture<?>[] calls = nodeIds.stream().map(nodeId -> rpc.call(nodeId, GET_HEALTH, Packet.of(MapRequest.getDefaultInstance()), TIMEOUT).thenAccept(response -> healthByNodeId.put(nodeId, response.message()))).toArray(CompletableFuture<?>[]::new);
+        CompletableFuture<?>[] calls = nodeIds.stream()
+                .map(nodeId -> rpc.call(nodeId, GET_HEALTH, Packet.of(MapRequest.getDefaultInstance()), TIMEOUT)
+                        .thenAccept(response -> healthByNodeId.put(nodeId, response.message())))
+                .toArray(CompletableFuture<?>[]::new);
         return CompletableFuture.allOf(calls).handle((_, _) -> healthByNodeId);
     }
 
     private NodeHealth createHealth() {
         ClusterMap map = membership.getMap();
         NodeHealth.Builder health = NodeHealth.newBuilder().setMapEpoch(map.epoch());
-        map.listCopysets(environment.getNodeId()).stream().mapToInt(Copyset::copysetId).filter(isCopysetComplete).forEach(health::addCompleteCopysetIds);
-        map.listPartners(environment.getNodeId()).stream().filter(partnerId -> membership.getSilenceNanos(partnerId) >= replacementDelay.toNanos()).forEach(health::addDownNodeIds);
+        map.listCopysets(environment.getNodeId()).stream()
+                .mapToInt(Copyset::copysetId)
+                .filter(isCopysetComplete)
+                .forEach(health::addCompleteCopysetIds);
+        map.listPartners(environment.getNodeId()).stream()
+                .filter(partnerId -> membership.getSilenceNanos(partnerId) >= replacementDelay.toNanos())
+                .forEach(health::addDownNodeIds);
         return health.build();
     }
 }

@@ -17,7 +17,8 @@ public final class MapCodec {
         MapRecord.Builder record = MapRecord.newBuilder()
                 .setEpoch(map.epoch())
                 .addAllPartitionCopysetIds(map.partitionCopysetIds())
-                .addAllRemovedNodeIds(map.removedNodeIds()).setMapCopysetId(map.mapCopysetId());
+                .addAllRemovedNodeIds(map.removedNodeIds())
+                .setMapCopysetId(map.mapCopysetId());
         for (NodeInfo node : map.nodes().values()) {
             record.addNodes(NodeRecord.newBuilder()
                     .setNodeId(node.nodeId())
@@ -50,18 +51,28 @@ public final class MapCodec {
                 Collections.unmodifiableMap(nodes),
                 copysets,
                 List.copyOf(record.getPartitionCopysetIdsList()),
-                record.getMapCopysetId(), List.copyOf(record.getRemovedNodeIdsList()));
+                record.getMapCopysetId(),
+                List.copyOf(record.getRemovedNodeIdsList()));
     }
 
     private static CopysetRecord encodeCopyset(Copyset copyset) {
         CopysetRecord.Builder record = CopysetRecord.newBuilder().addAllNodeIds(copyset.nodeIds());
         if (copyset.move() != null) {
-            record.getMoveBuilder().setSourceNodeId(copyset.move().sourceNodeId()).setTargetNodeId(copyset.move().targetNodeId());
+            record.getMoveBuilder()
+                    .setSourceNodeId(copyset.move().sourceNodeId())
+                    .setTargetNodeId(copyset.move().targetNodeId());
         }
         return record.build();
     }
 
     private static Copyset decodeCopyset(int copysetId, CopysetRecord record) {
-        return new Copyset(copysetId, List.copyOf(record.getNodeIdsList()), record.hasMove() ? new Copyset.Move(record.getMove().getSourceNodeId(), record.getMove().getTargetNodeId()) : null);
+        return new Copyset(
+                copysetId,
+                List.copyOf(record.getNodeIdsList()),
+                record.hasMove()
+                        ? new Copyset.Move(
+                                record.getMove().getSourceNodeId(),
+                                record.getMove().getTargetNodeId())
+                        : null);
     }
 }

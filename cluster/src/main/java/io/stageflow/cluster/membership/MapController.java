@@ -11,12 +11,15 @@ import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// On the leader of the map group, polls the health of all nodes and commits the maps of the [MovePlanner]. It keeps no state between rounds, so a new leader continues where the last one stopped. Owned by the event loop.
+/**
+ * On the leader of the map group, polls the health of all nodes and commits the maps of the {@link MovePlanner}. It
+ * keeps no state between rounds, so a new leader continues where the last one stopped. Owned by the event loop.
+ */
 final class MapController {
     private static final Logger LOGGER = LoggerFactory.getLogger(MapController.class);
     private static final Duration TICK_INTERVAL = Duration.ofSeconds(1);
 
-    /// The interval between rounds while the map is unchanged and has no move.
+    /** The interval between rounds while the map is unchanged and has no move. */
     private static final int IDLE_INTERVAL_TICKS = 5;
 
     private final NodeEnvironment environment;
@@ -26,28 +29,37 @@ final class MapController {
     private long plannedEpoch;
     private long tickCount;
 
-    MapController(NodeEnvironment environment, MembershipService membership, RaftGroups groups, HealthProbe healthProbe) {
+    MapController(
+            NodeEnvironment environment, MembershipService membership, RaftGroups groups, HealthProbe healthProbe) {
         this.environment = environment;
         this.membership = membership;
         this.groups = groups;
         this.healthProbe = healthProbe;
     }
 
-    /// The pause after each round lets the new epoch spread before the next poll.
+    /** The pause after each round lets the new epoch spread before the next poll. */
     void scheduleRound() {
         environment.getEventLoop().schedule(TICK_INTERVAL.toNanos(), this::runRound);
     }
 
     private void runRound() {
         ClusterMap map = membership.getMap();
-        boolean isDue = ++tickCount % IDLE_INTERVAL_TICKS == 0 || map.epoch() != plannedEpoch || membership.hasUncommittedDeclarations();
+        boolean isDue = ++tickCount % IDLE_INTERVAL_TICKS == 0
+                || map.epoch() != plannedEpoch
+                || membership.hasUncommittedDeclarations();
         if (!groups.isLocalLeader(ClusterMap.MAP_GROUP_ID) || (!isDue && countMoves(map) == 0)) {
             scheduleRound();
             return;
         }
         plannedEpoch = map.epoch();
-        List<Integer> nodeIds = map.nodes().keySet().stream().filter(nodeId -> !map.isLost(nodeId)).toList();
-        Futures.handleResult(environment, healthProbe.collectHealth(nodeIds).thenCompose(this::commitPlan), _ -> scheduleRound(), _ -> scheduleRound());
+        List<Integer> nodeIds = map.nodes().keySet().stream()
+                .filter(nodeId -> !map.isLost(nodeId))
+                .toList();
+        Futures.handleResult(
+                environment,
+                healthProbe.collectHealth(nodeIds).thenCompose(this::commitPlan),
+                _ -> scheduleRound(),
+                _ -> scheduleRound());
     }
 
     private CompletableFuture<Void> commitPlan(Map<Integer, NodeHealth> healthByNodeId) {
@@ -56,7 +68,10 @@ final class MapController {
         if (plannedMap.equals(baseMap) && !membership.hasUncommittedDeclarations()) {
             return CompletableFuture.allOf();
         }
-        return membership.changeMap(map -> map.equals(baseMap) ? plannedMap : map).thenAccept(map -> LOGGER.info("Committed mapEpoch={} with movingSlotCount={}", map.epoch(), countMoves(map)));
+        return membership
+                .changeMap(map -> map.equals(baseMap) ? plannedMap : map)
+                .thenAccept(map ->
+                        LOGGER.info("Committed mapEpoch={} with movingSlotCount={}", map.epoch(), countMoves(map)));
     }
 
     private static long countMoves(ClusterMap map) {

@@ -7,17 +7,21 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/// Derives the next map from the current one and the nodes' health. It ends the moves that are complete, replaces members that are lost, draining or down, and then moves slots from the most loaded nodes to the least loaded ones.
-///
-/// A slot moves only while the other members of its copyset are complete or lost, so a move never makes a second member unavailable.
+/**
+ * Derives the next map from the current one and the nodes' health. It ends the moves that are complete, replaces
+ * members that are lost, draining or down, and then moves slots from the most loaded nodes to the least loaded ones.
+ *
+ * <p>A slot moves only while the other members of its copyset are complete or lost, so a move never makes a second
+ * member unavailable.
+ */
 final class MovePlanner {
-    /// The number of slots that one node copies at a time.
+    /** The number of slots that one node copies at a time. */
     static final int MAX_INCOMING_MOVE_COUNT = 2;
 
-    /// Bounds the time that one plan takes on the event loop.
+    /** Bounds the time that one plan takes on the event loop. */
     private static final int MAX_STARTED_MOVE_COUNT = 64;
 
-    /// A node that is active and answers.
+    /** A node that is active and answers. */
     private static final class Candidate {
         final NodeInfo node;
         int slotCount;
@@ -27,7 +31,7 @@ final class MovePlanner {
             this.node = node;
         }
 
-        /// With the half slot, a move that lowers the imbalance is never undone by a later one.
+        /** With the half slot, a move that lowers the imbalance is never undone by a later one. */
         double getLoadAsTarget() {
             return (slotCount + 0.5) / node.weight();
         }
@@ -39,7 +43,8 @@ final class MovePlanner {
 
     private record Slot(Copyset copyset, Candidate member) {}
 
-    private static final Comparator<Candidate> TARGET_ORDER = Comparator.comparingDouble(Candidate::getLoadAsTarget).thenComparingInt(candidate -> candidate.incomingMoveCount);
+    private static final Comparator<Candidate> TARGET_ORDER = Comparator.comparingDouble(Candidate::getLoadAsTarget)
+            .thenComparingInt(candidate -> candidate.incomingMoveCount);
 
     private final Map<Integer, NodeHealth> healthByNodeId;
     private final Map<Integer, Candidate> candidates = new LinkedHashMap<>();
@@ -49,11 +54,16 @@ final class MovePlanner {
     private MovePlanner(ClusterMap map, Map<Integer, NodeHealth> healthByNodeId) {
         this.map = map;
         this.healthByNodeId = healthByNodeId;
-        map.nodes().values().stream().filter(node -> node.state() == NodeInfo.State.ACTIVE && healthByNodeId.containsKey(node.nodeId())).forEach(node -> candidates.put(node.nodeId(), new Candidate(node)));
+        map.nodes().values().stream()
+                .filter(node -> node.state() == NodeInfo.State.ACTIVE && healthByNodeId.containsKey(node.nodeId()))
+                .forEach(node -> candidates.put(node.nodeId(), new Candidate(node)));
         map.copysets().forEach(copyset -> countSlots(copyset, 1));
     }
 
-    /// Returns the next map, with the epoch of `map`. `healthByNodeId` has no entry for a node that did not answer.
+    /**
+     * Returns the next map, with the epoch of {@code map}. {@code healthByNodeId} has no entry for a node that did not
+     * answer.
+     */
     static ClusterMap planMap(ClusterMap map, Map<Integer, NodeHealth> healthByNodeId) {
         MovePlanner planner = new MovePlanner(map, healthByNodeId);
         planner.endCompleteMoves();
@@ -72,20 +82,38 @@ final class MovePlanner {
 
     private void replaceLeavingMembers() {
         for (Copyset copyset : map.copysets()) {
-            copyset.nodeIds().stream().filter(memberId -> isLeaving(copyset, memberId) && canMove(copyset, memberId)).findFirst()
-                    .ifPresent(memberId -> candidates.values().stream().filter(target -> fitsSlot(copyset, memberId, target)).min(TARGET_ORDER).ifPresent(target -> startMove(copyset, memberId, target)));
+            copyset.nodeIds().stream()
+                    .filter(memberId -> isLeaving(copyset, memberId) && canMove(copyset, memberId))
+                    .findFirst()
+                    .ifPresent(memberId -> candidates.values().stream()
+                            .filter(target -> fitsSlot(copyset, memberId, target))
+                            .min(TARGET_ORDER)
+                            .ifPresent(target -> startMove(copyset, memberId, target)));
         }
     }
 
-    /// A target waits for the most loaded source, even if another one is free: a slot taken from that one would have to be replaced.
+    /**
+     * A target waits for the most loaded source, even if another one is free: a slot taken from that one would have to
+     * be replaced.
+     */
     private void balanceSlots() {
-        double maxSourceLoad = candidates.values().stream().mapToDouble(Candidate::getLoadAsSource).max().orElse(0);
-        for (Candidate target : candidates.values().stream().sorted(TARGET_ORDER).toList()) {
+        double maxSourceLoad = candidates.values().stream()
+                .mapToDouble(Candidate::getLoadAsSource)
+                .max()
+                .orElse(0);
+        for (Candidate target :
+                candidates.values().stream().sorted(TARGET_ORDER).toList()) {
             if (target.getLoadAsTarget() >= maxSourceLoad || startedMoveCount == MAX_STARTED_MOVE_COUNT) {
                 return;
             }
             if (target.incomingMoveCount < MAX_INCOMING_MOVE_COUNT) {
-                listSlotsToTake(target).stream().max(Comparator.<Slot>comparingDouble(slot -> slot.member().getLoadAsSource()).thenComparing(this::canMoveSlot)).filter(this::canMoveSlot).ifPresent(slot -> startMove(slot.copyset(), slot.member().node.nodeId(), target));
+                listSlotsToTake(target).stream()
+                        .max(Comparator.<Slot>comparingDouble(
+                                        slot -> slot.member().getLoadAsSource())
+                                .thenComparing(this::canMoveSlot))
+                        .filter(this::canMoveSlot)
+                        .ifPresent(slot ->
+                                startMove(slot.copyset(), slot.member().node.nodeId(), target));
             }
         }
     }
@@ -95,7 +123,9 @@ final class MovePlanner {
         for (Copyset copyset : map.copysets()) {
             for (Integer memberId : copyset.nodeIds()) {
                 Candidate member = candidates.get(memberId);
-                if (member != null && member.getLoadAsSource() > target.getLoadAsTarget() && fitsSlot(copyset, memberId, target)) {
+                if (member != null
+                        && member.getLoadAsSource() > target.getLoadAsTarget()
+                        && fitsSlot(copyset, memberId, target)) {
                     slots.add(new Slot(copyset, member));
                 }
             }
@@ -103,32 +133,43 @@ final class MovePlanner {
         return slots;
     }
 
-    /// A member is down only if neither this node nor any other member hears from it.
+    /** A member is down only if neither this node nor any other member hears from it. */
     private boolean isLeaving(Copyset copyset, int memberId) {
         if (map.getNode(memberId).state() != NodeInfo.State.ACTIVE) {
             return true;
         }
-        return !healthByNodeId.containsKey(memberId) && listOtherMembers(copyset, memberId).stream().allMatch(otherId -> getHealth(otherId).getDownNodeIdsList().contains(memberId));
+        return !healthByNodeId.containsKey(memberId)
+                && listOtherMembers(copyset, memberId).stream()
+                        .allMatch(otherId ->
+                                getHealth(otherId).getDownNodeIdsList().contains(memberId));
     }
 
     private boolean canMoveSlot(Slot slot) {
         return canMove(slot.copyset(), slot.member().node.nodeId());
     }
 
-    /// Lost members are replaced first, because the remaining ones hold the only copy of some data.
+    /** Lost members are replaced first, because the remaining ones hold the only copy of some data. */
     private boolean canMove(Copyset copyset, int memberId) {
-        boolean isNextSlot = copyset.move() != null ? copyset.move().targetNodeId() == memberId : map.isLost(memberId) || copyset.nodeIds().stream().noneMatch(map::isLost);
-        return isNextSlot && startedMoveCount < MAX_STARTED_MOVE_COUNT && listOtherMembers(copyset, memberId).stream().allMatch(otherId -> isComplete(copyset, otherId));
+        boolean isNextSlot = copyset.move() != null
+                ? copyset.move().targetNodeId() == memberId
+                : map.isLost(memberId) || copyset.nodeIds().stream().noneMatch(map::isLost);
+        return isNextSlot
+                && startedMoveCount < MAX_STARTED_MOVE_COUNT
+                && listOtherMembers(copyset, memberId).stream().allMatch(otherId -> isComplete(copyset, otherId));
     }
 
     private boolean fitsSlot(Copyset copyset, int memberId, Candidate target) {
-        return !copyset.nodeIds().contains(target.node.nodeId()) && listOtherMembers(copyset, memberId).stream().noneMatch(otherId -> map.getNode(otherId).failureDomain().equals(target.node.failureDomain()));
+        return !copyset.nodeIds().contains(target.node.nodeId())
+                && listOtherMembers(copyset, memberId).stream()
+                        .noneMatch(
+                                otherId -> map.getNode(otherId).failureDomain().equals(target.node.failureDomain()));
     }
 
-    /// A report from another epoch may describe an earlier tenure of the slot.
+    /** A report from another epoch may describe an earlier tenure of the slot. */
     private boolean isComplete(Copyset copyset, int memberId) {
         NodeHealth health = getHealth(memberId);
-        return health.getMapEpoch() == map.epoch() && health.getCompleteCopysetIdsList().contains(copyset.copysetId());
+        return health.getMapEpoch() == map.epoch()
+                && health.getCompleteCopysetIdsList().contains(copyset.copysetId());
     }
 
     private NodeHealth getHealth(int nodeId) {
@@ -136,7 +177,9 @@ final class MovePlanner {
     }
 
     private List<Integer> listOtherMembers(Copyset copyset, int memberId) {
-        return copyset.nodeIds().stream().filter(otherId -> otherId != memberId && !map.isLost(otherId)).toList();
+        return copyset.nodeIds().stream()
+                .filter(otherId -> otherId != memberId && !map.isLost(otherId))
+                .toList();
     }
 
     private void startMove(Copyset copyset, int memberId, Candidate target) {
@@ -157,7 +200,8 @@ final class MovePlanner {
             Candidate member = candidates.get(memberId);
             if (member != null) {
                 member.slotCount += increment;
-                member.incomingMoveCount += copyset.move() != null && copyset.move().targetNodeId() == memberId ? increment : 0;
+                member.incomingMoveCount +=
+                        copyset.move() != null && copyset.move().targetNodeId() == memberId ? increment : 0;
             }
         }
     }

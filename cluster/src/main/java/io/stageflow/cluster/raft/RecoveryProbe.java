@@ -53,6 +53,13 @@ final class RecoveryProbe {
         List<Integer> awaitedNodeIds = listAwaitedNodeIds();
         if (tickCount++ % RETRY_INTERVAL_TICKS == 0) {
             awaitedNodeIds.forEach(this::requestReport);
+            List<Integer> copyset = context.getCopysetNodeIds(groupId);
+            if (!copyset.containsAll(awaitedNodeIds)) {
+                // A newer report may show that the awaited node no longer votes.
+                copyset.stream()
+                        .filter(nodeId -> nodeId != context.nodeId && reports.containsKey(nodeId))
+                        .forEach(this::requestReport);
+            }
         }
         // A stale map may name none of the group's current members.
         return awaitedNodeIds.isEmpty()
@@ -120,14 +127,21 @@ final class RecoveryProbe {
     }
 
     /**
-     * Whether the two other members of the copyset are voters, with at most one voter outside it. They then report
-     * every election and commit, and a replaced node, which may never return, is not awaited.
+     * Whether the two other members of the copyset are two of at most three voters. They then report every election and
+     * commit, and a replaced node, which may never return, is not awaited.
      */
     private boolean doesEveryMajorityIncludeAPartner() {
         List<Integer> copyset = context.getCopysetNodeIds(groupId);
         ReplicaReport best = getBestReport();
-        return listPossibleVoterIds().stream().filter(voterId -> !copyset.contains(voterId)).count() <= 1
-                && copyset.stream().filter(nodeId -> nodeId != context.nodeId).allMatch(nodeId -> !context.isGone(nodeId) && best.getVoterIdsList().contains(nodeId) && best.getApplied().getMembers().getVoterIdsList().contains(nodeId));
+        return listPossibleVoterIds().size() <= copyset.size()
+                && copyset.stream()
+                        .filter(nodeId -> nodeId != context.nodeId)
+                        .allMatch(nodeId -> !context.isGone(nodeId)
+                                && best.getVoterIdsList().contains(nodeId)
+                                && best.getApplied()
+                                        .getMembers()
+                                        .getVoterIdsList()
+                                        .contains(nodeId));
     }
 
     private void requestReport(int nodeId) {

@@ -1,11 +1,12 @@
 package io.stageflow.cluster.membership;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.stageflow.cluster.membership.proto.NodeHealth;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class MovePlannerTest {
     private ClusterMap map = Placement.createInitialMap(PlacementTest.createNodes(30, 5), 30);
@@ -54,7 +55,8 @@ class MovePlannerTest {
         map = MovePlanner.planMap(map, healthBeforeCopy);
         Copyset moving = map.copysets().getFirst();
         assertThat(moving.nodeIds()).filteredOn(memberIds::contains).hasSize(2);
-        assertThat(MovePlanner.planMap(map, healthBeforeCopy).copysets().getFirst()).isEqualTo(moving);
+        assertThat(MovePlanner.planMap(map, healthBeforeCopy).copysets().getFirst())
+                .isEqualTo(moving);
         assertThat(MapCodec.decodeMap(MapCodec.encodeMap(map))).isEqualTo(map);
     }
 
@@ -76,7 +78,9 @@ class MovePlannerTest {
             }
             map = nextMap;
             PlacementTest.assertDistinctDomains(map);
-            moveCount += map.copysets().stream().filter(copyset -> copyset.move() != null).count();
+            moveCount += map.copysets().stream()
+                    .filter(copyset -> copyset.move() != null)
+                    .count();
         }
         throw new AssertionError("The plan does not converge");
     }
@@ -84,7 +88,14 @@ class MovePlannerTest {
     private Map<Integer, NodeHealth> createHealth() {
         Map<Integer, NodeHealth> health = new TreeMap<>();
         for (int nodeId : map.nodes().keySet()) {
-            health.put(nodeId, NodeHealth.newBuilder().setMapEpoch(map.epoch()).addAllCompleteCopysetIds(map.listCopysets(nodeId).stream().map(Copyset::copysetId).toList()).build());
+            health.put(
+                    nodeId,
+                    NodeHealth.newBuilder()
+                            .setMapEpoch(map.epoch())
+                            .addAllCompleteCopysetIds(map.listCopysets(nodeId).stream()
+                                    .map(Copyset::copysetId)
+                                    .toList())
+                            .build());
         }
         return health;
     }

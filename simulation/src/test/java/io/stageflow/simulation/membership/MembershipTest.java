@@ -1,9 +1,11 @@
 package io.stageflow.simulation.membership;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.membership.ClusterAdministration;
 import io.stageflow.cluster.membership.ClusterMap;
-import io.stageflow.cluster.membership.MapCodec;
 import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.membership.MembershipService;
 import io.stageflow.cluster.membership.NodeExcludedException;
@@ -16,13 +18,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 class MembershipTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(90);
 
-    /// A node with Raft groups and without a message log.
+    /** A node with Raft groups and without a message log. */
     private static final class TestNode {
         final MembershipService membership;
         final MicroRaftGroups groups;
@@ -31,7 +31,8 @@ class MembershipTest {
         TestNode(NodeEnvironment environment, ClusterMap map) {
             Rpc rpc = new Rpc(environment);
             membership = new MembershipService(environment, rpc, map);
-            groups = new MicroRaftGroups(environment, rpc, membership, membership.getStateMachine(), membership.getStateMachine());
+            groups = new MicroRaftGroups(
+                    environment, rpc, membership, membership.getStateMachine(), membership.getStateMachine());
             administration = new ClusterAdministration(environment, rpc, membership, groups, groups::isCopysetComplete);
             administration.setReplacementDelay(Duration.ofSeconds(20));
             groups.start();
@@ -41,7 +42,8 @@ class MembershipTest {
     }
 
     private ClusterMap initialMap = SimulatedCluster.createMap(6);
-    private final SimulatedCluster<TestNode> cluster = new SimulatedCluster<>(1, 0, environment -> new TestNode(environment, initialMap));
+    private final SimulatedCluster<TestNode> cluster =
+            new SimulatedCluster<>(1, 0, environment -> new TestNode(environment, initialMap));
     private final Simulation simulation = cluster.getSimulation();
 
     @Test
@@ -93,7 +95,9 @@ class MembershipTest {
         cluster.getMachine(partnerId).cutPower();
         simulation.advanceTime(Duration.ofSeconds(15));
         assertThat(getMap(0)).isEqualTo(initialMap);
-        assertThat(simulation.awaitResult(getAdministration(0).checkStop(0))).isNotEmpty().allMatch(obstacle -> obstacle.startsWith("nodeId=" + partnerId));
+        assertThat(simulation.awaitResult(getAdministration(0).checkStop(0)))
+                .isNotEmpty()
+                .allMatch(obstacle -> obstacle.startsWith("nodeId=" + partnerId));
         simulation.advanceTime(Duration.ofSeconds(30));
         assertThat(getMap(0).holdsData(partnerId)).isFalse();
         assertThat(simulation.awaitResult(getAdministration(0).checkStop(0))).isEmpty();
@@ -102,12 +106,14 @@ class MembershipTest {
     @Test
     void declarationsRestoreTheMapGroupAfterItsMajorityIsLost() {
         startCluster();
-        List<Integer> memberIds = initialMap.getGroupCopyset(ClusterMap.MAP_GROUP_ID).nodeIds();
+        List<Integer> memberIds =
+                initialMap.getGroupCopyset(ClusterMap.MAP_GROUP_ID).nodeIds();
         int survivorId = memberIds.getFirst();
         List<Integer> lostNodeIds = memberIds.subList(1, 3);
         assertRefused(getAdministration(survivorId).declareLost(lostNodeIds.getFirst()), "is running");
         lostNodeIds.forEach(nodeId -> cluster.getMachine(nodeId).wipeStorage());
-        lostNodeIds.forEach(nodeId -> simulation.awaitResult(getAdministration(survivorId).declareLost(nodeId)));
+        lostNodeIds.forEach(
+                nodeId -> simulation.awaitResult(getAdministration(survivorId).declareLost(nodeId)));
         simulation.runUntil(() -> lostNodeIds.stream().noneMatch(getMap(survivorId)::holdsData), TIMEOUT);
     }
 
@@ -115,7 +121,9 @@ class MembershipTest {
     void mapChangeReachesThreeHundredNodesWithinTwoSeconds() {
         initialMap = SimulatedCluster.createMap(300);
         startCluster();
-        long epoch = simulation.awaitResult(cluster.getNode(0).membership.changeMap(map -> map)).epoch();
+        long epoch = simulation
+                .awaitResult(cluster.getNode(0).membership.changeMap(map -> map))
+                .epoch();
         long commitNanos = simulation.getNanoTime();
         for (TestNode node : cluster.listRunningNodes()) {
             simulation.runUntil(() -> node.membership.getMap().epoch() == epoch, TIMEOUT);
@@ -130,7 +138,10 @@ class MembershipTest {
     }
 
     private void assertRefused(CompletableFuture<?> command, String reason) {
-        assertThatThrownBy(() -> simulation.awaitResult(command)).cause().isInstanceOf(IllegalArgumentException.class).hasMessageContaining(reason);
+        assertThatThrownBy(() -> simulation.awaitResult(command))
+                .cause()
+                .isInstanceOf(IllegalArgumentException.class)
+                .hasMessageContaining(reason);
     }
 
     private ClusterAdministration getAdministration(int nodeId) {

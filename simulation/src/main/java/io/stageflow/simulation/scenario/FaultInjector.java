@@ -1,0 +1,219 @@
+package io.stageflow.simulation.scenario;
+
+import io.stageflow.simulation.SimulatedDisk;
+import io.stageflow.simulation.SimulatedMachine;
+import io.stageflow.simulation.SimulatedNetwork;
+import io.stageflow.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+
+/**
+ * Injects a random subset of the fault kinds at random times.
+ *
+ * <p>Faults that destroy nothing durable hit any number of machines at once. Faults that do destroy durable data hit
+ * one machine, and move to another only when every copyset is complete again: that is the condition of the guarantees.
+ */
+final class FaultInjector {
+    enum Fault {
+        KILL,
+        POWER_LOSS,
+        POWER_LOSS_DURING_WRITE,
+        CLUSTER_POWER_LOSS,
+        PAUSE,
+        SLOW_CPU,
+        SLOW_DISK,
+        STALLED_DISK,
+        FULL_DISK,
+        CLOCK_JUMP,
+        ISOLATION,
+        ONE_WAY_PARTITION,
+        FLAPPING_PARTITION,
+        SLOW_LINK,
+        FRAME_LOSS,
+        FRAME_DUPLICATION,
+        FRAME_REORDERING,
+        ROLLBACK,
+        WIPE,
+        BIT_FLIP,
+        FAILED_SYNC,
+        PERMANENT_LOSS,
+        JOIN,
+        DRAIN
+    }
+
+    private static final Duration MAX_FAULT_DURATION = Duration.ofSeconds(8);
+
+    private final ScenarioCluster cluster;
+    private final Simulation simulation;
+    private final SimulatedNetwork network;
+    private final Workload workload;
+    private final Operator operator;
+    private final SplittableRandom random;
+    private final List<Fault> enabledFaults;
+    private final Duration maxFaultInterval;
+    private final List<Runnable> pendingRecoveries = new ArrayList<>();
+    private final Map<Integer, List<SimulatedMachine.StorageImage>> imagesByNodeId = new TreeMap<>();
+    private SimulatedMachine<Client> dataLossMachine;
+
+    private boolean isStopped;
+    private int faultCount;
+
+    FaultInjector(ScenarioCluster cluster, Workload workload, Operator operator) {
+        this.cluster = cluster;
+        this.simulation = cluster.simulation;
+        this.network = cluster.machines.getNetwork();
+        this.workload = workload;
+        this.operator = operator;
+        this.random = simulation.getRandom().split();
+        this.enabledFaults = random.ints(1 + random.nextInt(16), 0, Fault.values().length)
+                .mapToObj(index -> Fault.values()[index])
+                .toList();
+        this.maxFaultInterval = Duration.ofMillis(random.nextInt(600, 5000));
+        this.dataLossMachine = cluster.drawMachine();
+    }
+
+    void start() {
+        cluster.listMachines()
+                .forEach(machine -> imagesByNodeId
+                        .computeIfAbsent(machine.getNodeId(), _ -> new ArrayList<>())
+                        .add(machine.snapshotStorage()));
+        simulation.schedule(cluster.drawDuration(maxFaultInterval), () -> {
+            // A fault is most likely to expose a defect while requests are in flight.
+            SimulatedMachine<Client> machine = cluster.drawMachine();
+            cluster.runClient(machine, workload::startSession);
+            cluster.runClient(cluster.drawMachine(), workload::startSession);
+            simulation.schedule(cluster.drawLogUniformDuration(Duration.ofMillis(50)), () -> {
+                if (!isStopped) {
+                    injectFault(enabledFaults.get(random.nextInt(enabledFaults.size())), machine);
+                    start();
+                }
+            });
+        });
+    }
+
+    /** Ends all faults, and returns how many were injected. */
+    int stop() {
+        isStopped = true;
+        pendingRecoveries.forEach(Runnable::run);
+        pendingRecoveries.clear();
+        network.clearFaults();
+        return faultCount;
+    }
+
+    private void injectFault(Fault fault, SimulatedMachine<Client> drawnMachine) {
+        SimulatedMachine<Client> machine = switch (fault) {
+            case ROLLBACK, WIPE, BIT_FLIP, FAILED_SYNC, PERMANENT_LOSS -> selectDataLossMachine(drawnMachine);
+            default -> drawnMachine;
+        };
+        if (cluster.isRetired(machine)) {
+            return;
+        }
+        Duration duration = cluster.drawDuration(MAX_FAULT_DURATION.dividedBy(1L << random.nextInt(5)));
+        cluster.traceEvent(fault + " nodeId=" + machine.getNodeId() + " durationMillis=" + duration.toMillis());
+        faultCount++;
+        Runnable recovery = beginFault(fault, machine);
+        pendingRecoveries.add(recovery);
+        simulation.schedule(duration, () -> {
+            if (pendingRecoveries.remove(recovery)) {
+                recovery.run();
+            }
+        });
+    }
+
+    /** Returns the action that ends the fault. */
+    private Runnable beginFault(Fault fault, SimulatedMachine<Client> machine) {
+        int nodeId = machine.getNodeId();
+        SimulatedDisk disk = machine.getDisk();
+        if (fault == Fault.BIT_FLIP || fault == Fault.FAILED_SYNC) {
+            cluster.markLatentDamage(machine);
+        }
+        if (fault == Fault.FULL_DISK || fault == Fault.FAILED_SYNC) {
+            cluster.markDiskFaulty(machine);
+        }
+        Runnable restart = () -> cluster.ensureRunning(machine);
+        return switch (fault) {
+            case KILL -> applyFault(machine::kill, restart);
+            case POWER_LOSS -> applyFault(machine::cutPower, restart);
+            case POWER_LOSS_DURING_WRITE ->
+                applyFault(() -> machine.cutPowerAfterDiskOperations(random.nextInt(6)), () -> {
+                    machine.cutPower();
+                    restart.run();
+                });
+            case CLUSTER_POWER_LOSS ->
+                applyFault(
+                        () -> cluster.listMachines().forEach(SimulatedMachine::cutPower),
+                        () -> cluster.listMachines().forEach(cluster::ensureRunning));
+            case PAUSE -> applyFault(machine::pause, machine::resume);
+            case SLOW_CPU ->
+                applyFault(() -> machine.setCpuSlowdown(random.nextInt(10, 500)), () -> machine.setCpuSlowdown(1));
+            case SLOW_DISK -> applyFault(() -> disk.setSlowdown(random.nextInt(10, 2000)), () -> disk.setSlowdown(1));
+            case STALLED_DISK -> applyFault(() -> machine.setDiskStalled(true), () -> machine.setDiskStalled(false));
+            case FULL_DISK ->
+                applyFault(
+                        () -> disk.setCapacityBytes(disk.getUsedBytes() + random.nextInt(2000)),
+                        () -> disk.setCapacityBytes(SimulatedDisk.DEFAULT_CAPACITY_BYTES));
+            case CLOCK_JUMP ->
+                applyFault(() -> machine.shiftWallClock(Duration.ofSeconds(random.nextInt(-86_400, 86_400))), () -> {});
+            case ISOLATION ->
+                applyFault(() -> network.setNodeIsolated(nodeId, true), () -> network.setNodeIsolated(nodeId, false));
+            case ONE_WAY_PARTITION -> new RandomPartition(cluster, random, RandomPartition.Mode.ONE_WAY)::heal;
+            case FLAPPING_PARTITION -> new RandomPartition(cluster, random, RandomPartition.Mode.FLAPPING)::heal;
+            case SLOW_LINK ->
+                applyFault(
+                        () -> network.setNodeDelay(nodeId, cluster.drawLogUniformDuration(Duration.ofSeconds(5))),
+                        () -> network.setNodeDelay(nodeId, Duration.ZERO));
+            case FRAME_LOSS ->
+                applyFault(
+                        () -> network.setLossProbability(random.nextDouble(0.5)), () -> network.setLossProbability(0));
+            case FRAME_DUPLICATION ->
+                applyFault(
+                        () -> network.setDuplicationProbability(random.nextDouble()),
+                        () -> network.setDuplicationProbability(0));
+            case FRAME_REORDERING ->
+                applyFault(
+                        () -> network.setReordering(
+                                random.nextDouble(0.5), cluster.drawLogUniformDuration(MAX_FAULT_DURATION)),
+                        () -> network.setReordering(0, Duration.ZERO));
+            case ROLLBACK -> applyFault(() -> rollBackStorage(machine), restart);
+            case WIPE ->
+                applyFault(
+                        () -> {
+                            machine.wipeStorage();
+                            cluster.discardDeferredResults(machine);
+                        },
+                        restart);
+            case BIT_FLIP -> applyFault(() -> disk.flipRandomBit(""), () -> {});
+            case FAILED_SYNC ->
+                applyFault(
+                        () -> disk.setSyncFailureProbability(random.nextDouble()),
+                        () -> disk.setSyncFailureProbability(0));
+            case PERMANENT_LOSS -> operator.destroyMachine(machine);
+            case JOIN -> applyFault(operator::joinMachine, () -> {});
+            case DRAIN -> applyFault(() -> operator.drainMachine(machine), () -> {});
+        };
+    }
+
+    private static Runnable applyFault(Runnable fault, Runnable recovery) {
+        fault.run();
+        return recovery;
+    }
+
+    private SimulatedMachine<Client> selectDataLossMachine(SimulatedMachine<Client> drawnMachine) {
+        if (cluster.getLatentDamageMachine().isEmpty()
+                && cluster.listRedundancyGaps().isEmpty()) {
+            dataLossMachine = drawnMachine;
+        }
+        return dataLossMachine;
+    }
+
+    private void rollBackStorage(SimulatedMachine<Client> machine) {
+        List<SimulatedMachine.StorageImage> images =
+                imagesByNodeId.getOrDefault(machine.getNodeId(), List.of(machine.snapshotStorage()));
+        machine.restoreStorage(images.get(random.nextInt(images.size())));
+        cluster.discardDeferredResults(machine);
+    }
+}

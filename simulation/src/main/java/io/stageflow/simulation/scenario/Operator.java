@@ -1,0 +1,131 @@
+package io.stageflow.simulation.scenario;
+
+import io.stageflow.cluster.ClusterNode;
+import io.stageflow.cluster.membership.ClusterMap;
+import io.stageflow.cluster.membership.NodeInfo;
+import io.stageflow.simulation.SimulatedCluster;
+import io.stageflow.simulation.SimulatedMachine;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Runs administrative commands on random nodes, and repeats each until it succeeds. */
+final class Operator {
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(1500);
+
+    private final ScenarioCluster cluster;
+    private int pendingCommandCount;
+    private int pendingJoinCount;
+    private boolean hasJoined;
+    private boolean hasDrained;
+    private boolean hasDestroyed;
+
+    Operator(ScenarioCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    boolean isIdle() {
+        return pendingCommandCount == 0;
+    }
+
+    /** Adds one machine, once per scenario. */
+    void joinMachine() {
+        if (!hasJoined) {
+            hasJoined = true;
+            requestJoin();
+        }
+    }
+
+    /** Drains and removes {@code machine} and adds another, once per scenario. */
+    void drainMachine(SimulatedMachine<Client> machine) {
+        if (hasDrained) {
+            return;
+        }
+        hasDrained = true;
+        int nodeId = machine.getNodeId();
+        requestJoin();
+        repeatCommand(
+                "drain nodeId=" + nodeId,
+                node -> {
+                    ClusterMap map = node.getMembership().getMap();
+                    boolean isActive = !map.nodes().containsKey(nodeId)
+                            || map.getNode(nodeId).state() == NodeInfo.State.ACTIVE;
+                    return isActive
+                            ? node.getAdministration().drainNode(nodeId)
+                            : CompletableFuture.completedFuture(map);
+                },
+                map -> !map.holdsData(nodeId),
+                _ -> {
+                    cluster.retireMachine(machine);
+                    repeatCommand(
+                            "remove nodeId=" + nodeId,
+                            node -> node.getAdministration().removeNode(nodeId),
+                            _ -> true,
+                            _ -> {});
+                });
+    }
+
+    /** Destroys {@code machine}, once per scenario. The returned action declares it lost and adds another machine. */
+    Runnable destroyMachine(SimulatedMachine<Client> machine) {
+        if (hasDestroyed) {
+            return () -> {};
+        }
+        hasDestroyed = true;
+        machine.wipeStorage();
+        cluster.retireMachine(machine);
+        return () -> repeatCommand(
+                "declare-lost nodeId=" + machine.getNodeId(),
+                node -> node.getAdministration().declareLost(machine.getNodeId()),
+                _ -> true,
+                _ -> requestJoin());
+    }
+
+    private void requestJoin() {
+        if (pendingJoinCount++ == 0) {
+            joinNextMachine();
+        }
+    }
+
+    private void joinNextMachine() {
+        NodeInfo newNode =
+                SimulatedCluster.createNodeInfo(cluster.machines.listMachines().size());
+        repeatCommand(
+                "join nodeId=" + newNode.nodeId(),
+                node -> node.getAdministration().joinNode(newNode),
+                _ -> true,
+                map -> {
+                    cluster.addMachine(map);
+                    if (--pendingJoinCount > 0) {
+                        joinNextMachine();
+                    }
+                });
+    }
+
+    private void repeatCommand(
+            String description,
+            Function<ClusterNode<Integer>, CompletableFuture<ClusterMap>> command,
+            Predicate<ClusterMap> isDone,
+            Consumer<ClusterMap> onDone) {
+        pendingCommandCount++;
+        cluster.simulation.schedule(Duration.ZERO, new Runnable() {
+            private @Nullable ClusterMap result;
+
+            @Override
+            public void run() {
+                if (result != null && isDone.test(result)) {
+                    cluster.traceEvent(description + " succeeded");
+                    pendingCommandCount--;
+                    onDone.accept(result);
+                } else {
+                    cluster.runClient(cluster.drawMachine(), client -> {
+                        var _ = command.apply(client.node).thenAccept(map -> result = map);
+                    });
+                    cluster.simulation.schedule(RETRY_INTERVAL, this);
+                }
+            }
+        });
+    }
+}

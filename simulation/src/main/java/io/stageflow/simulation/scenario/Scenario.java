@@ -1,0 +1,194 @@
+package io.stageflow.simulation.scenario;
+
+import io.stageflow.cluster.log.StreamRecovery;
+import io.stageflow.cluster.membership.ClusterMap;
+import io.stageflow.simulation.SimulatedCluster;
+import io.stageflow.simulation.SimulatedMachine;
+import io.stageflow.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** One seeded run: load and faults, then the liveness checks on the healed cluster. */
+public final class Scenario {
+    private static final Duration FAULT_PHASE_DURATION = Duration.ofSeconds(15);
+    private static final Duration LIVENESS_TIMEOUT = Duration.ofSeconds(120);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+    private static final int[] NODE_COUNTS = {3, 3, 4, 4, 5, 5, 6, 7};
+
+    /** The totals of a run that violated no invariant. */
+    public record Outcome(
+            long traceHash, long eventCount, long faultCount, long acknowledgedCount, Duration virtualTime) {}
+
+    private final ScenarioCluster cluster;
+    private final Simulation simulation;
+    private final History history;
+
+    /** {@code trace} receives one line for each fault, restart and administrative command. */
+    public Scenario(long seed, Consumer<String> trace) {
+        this.cluster = new ScenarioCluster(seed, trace);
+        this.simulation = cluster.simulation;
+        this.history = cluster.history;
+    }
+
+    /**
+     * Runs with 3 to 7 nodes, depending on the seed. Throws an {@link AssertionError} that names the seed and the
+     * violated invariant.
+     */
+    public Outcome run() {
+        return run(NODE_COUNTS[simulation.getRandom().nextInt(NODE_COUNTS.length)]);
+    }
+
+    public Outcome run(int nodeCount) {
+        ClusterMap map = SimulatedCluster.createMap(nodeCount);
+        map.nodes().forEach((_, _) -> cluster.addMachine(map));
+        Workload workload = new Workload(cluster);
+        Operator operator = new Operator(cluster);
+        FaultInjector injector = new FaultInjector(cluster, workload, operator);
+        workload.start();
+        injector.start();
+        checkMemoryRepeatedly();
+        simulation.advanceTime(FAULT_PHASE_DURATION);
+        cluster.traceEvent("all faults end");
+        workload.stop();
+        int faultCount = injector.stop();
+        awaitLiveness(
+                Invariant.I11_EVERY_MEMBER_CATCHES_UP,
+                () -> Stream.concat(
+                                cluster.listRedundancyGaps().stream(),
+                                operator.isIdle() ? Stream.empty() : Stream.of("an administrative command"))
+                        .toList());
+        checkAcceptance();
+        checkDelivery();
+        checkDeferredCoverage();
+        checkBodies();
+        long acknowledgedCount = history.listOperations().stream()
+                .filter(operation -> operation.state == Operation.State.ACKNOWLEDGED)
+                .count();
+        return new Outcome(
+                simulation.getTraceHash(),
+                simulation.getEventCount(),
+                faultCount,
+                acknowledgedCount,
+                Duration.ofNanos(simulation.getNanoTime()));
+    }
+
+    private void checkMemoryRepeatedly() {
+        for (Client client : cluster.machines.listRunningNodes()) {
+            double usedBytes = client.environment.getMetrics().listMetrics().stream()
+                    .filter(metric -> metric.name().endsWith("_memory_bytes"))
+                    .mapToDouble(metric -> metric.supplier().getAsDouble())
+                    .sum();
+            Invariant.I1_MEMORY_WITHIN_BUDGET.check(
+                    simulation,
+                    usedBytes >= 0 && usedBytes <= client.environment.getMemoryBudgetBytes(),
+                    () -> "nodeId=" + client.environment.getNodeId() + " usedBytes=" + usedBytes);
+        }
+        simulation.schedule(Duration.ofSeconds(1), this::checkMemoryRepeatedly);
+    }
+
+    private void checkAcceptance() {
+        List<Operation> probes = new ArrayList<>();
+        awaitLiveness(Invariant.EVERY_NODE_ACCEPTS_AFTER_FAULTS, () -> {
+            List<Integer> nodeIds = listNodeIds(client -> probes.stream()
+                    .noneMatch(probe -> probe.nodeId == client.environment.getNodeId()
+                            && probe.state == Operation.State.ACKNOWLEDGED));
+            nodeIds.forEach(nodeId -> cluster.runClient(cluster.machines.getMachine(nodeId), client -> {
+                Operation probe =
+                        history.createOperation(Operation.Kind.REQUEST, Workload.KEYS, Operation.MIN_BODY_SIZE_BYTES);
+                probes.add(probe);
+                client.uploadBody(client.openSession(), probe, upload -> client.commitUpload(upload, probe));
+            }));
+            return nodeIds;
+        });
+    }
+
+    private void checkDelivery() {
+        awaitLiveness(
+                Invariant.I3_EVERY_COMMIT_ENDS,
+                () -> listNodeIds(client -> !client.getPendingCommits().isEmpty()));
+        awaitLiveness(
+                Invariant.I10_ACKNOWLEDGED_REQUEST_APPLIED,
+                () -> history.listOperations().stream()
+                        .filter(operation -> operation.state == Operation.State.ACKNOWLEDGED && !operation.isApplied())
+                        .toList());
+        awaitLiveness(
+                Invariant.I10_SUPERSEDED_STREAMS_CLOSE,
+                () -> listNodeIds(client -> client.node.getLog().getRecovery().listOpenStreams().stream()
+                        .anyMatch(StreamRecovery.OpenStream::isSuperseded)));
+    }
+
+    private void checkDeferredCoverage() {
+        Set<String> uncoveredKeys = new TreeSet<>(Workload.KEYS);
+        awaitLiveness(Invariant.I12_EVERY_OUTPUT_COVERED, () -> {
+            uncoveredKeys.forEach(key -> cluster.runClient(
+                    cluster.drawMachine(),
+                    client -> client.queryDeferredStage(key, coverage -> {
+                        if (history.getOutputs(key).keySet().stream().allMatch(coverage::contains)) {
+                            uncoveredKeys.remove(key);
+                        }
+                    })));
+            return uncoveredKeys;
+        });
+    }
+
+    /** Reads every referenced body while one more machine is down, which shows that repair has restored both copies. */
+    private void checkBodies() {
+        awaitLiveness(Invariant.I11_EVERY_MEMBER_CATCHES_UP, cluster::listRedundancyGaps);
+        SimulatedMachine<Client> machine = cluster.getLatentDamageMachine().orElseGet(cluster::drawMachine);
+        cluster.traceEvent("final kill nodeId=" + machine.getNodeId());
+        machine.kill();
+        cluster.retireMachine(machine);
+        Set<Operation> unreadOperations = new LinkedHashSet<>(history.listOperations());
+        awaitLiveness(Invariant.I5_REFERENCED_BODY_READABLE, () -> {
+            unreadOperations.removeIf(operation -> operation.kind == Operation.Kind.RELEASE
+                    || operation.releasingKeys.size() == operation.referencesByKey.size());
+            for (Operation operation : unreadOperations) {
+                Set<String> unreadKeys = new TreeSet<>(operation.referencesByKey.keySet());
+                unreadKeys.removeAll(operation.releasingKeys);
+                unreadKeys.forEach(key -> cluster.runClient(
+                        cluster.drawMachine(),
+                        client -> client.readBody(key, operation, () -> {
+                            if (unreadKeys.remove(key) && unreadKeys.isEmpty()) {
+                                unreadOperations.remove(operation);
+                            }
+                        })));
+            }
+            return unreadOperations;
+        });
+    }
+
+    /** Returns the nodes that are down or whose client satisfies {@code isPending}. */
+    private List<Integer> listNodeIds(Predicate<Client> isPending) {
+        return cluster.listMachines().stream()
+                .filter(machine -> !machine.isRunning() || isPending.test(machine.getNode()))
+                .map(SimulatedMachine::getNodeId)
+                .toList();
+    }
+
+    /** Advances the time until {@code pendingItems} returns nothing. */
+    private void awaitLiveness(Invariant invariant, Supplier<Collection<?>> pendingItems) {
+        long deadlineNanos = simulation.getNanoTime() + LIVENESS_TIMEOUT.toNanos();
+        while (true) {
+            Collection<?> items = pendingItems.get();
+            if (items.isEmpty()) {
+                cluster.traceEvent(invariant + " holds");
+                return;
+            }
+            invariant.check(
+                    simulation,
+                    simulation.getNanoTime() < deadlineNanos,
+                    () -> "pendingCount=" + items.size() + " "
+                            + items.stream().limit(4).toList());
+            simulation.advanceTime(POLL_INTERVAL);
+        }
+    }
+}

@@ -1,0 +1,175 @@
+package io.stageflow.simulation.scenario;
+
+import io.stageflow.cluster.ClusterNode;
+import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.membership.ClusterAdministration;
+import io.stageflow.cluster.membership.ClusterMap;
+import io.stageflow.cluster.membership.Copyset;
+import io.stageflow.cluster.membership.NodeExcludedException;
+import io.stageflow.simulation.SimulatedCluster;
+import io.stageflow.simulation.SimulatedMachine;
+import io.stageflow.simulation.SimulatedProcess;
+import io.stageflow.simulation.Simulation;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The machines of a scenario, each running a production {@link ClusterNode} with a {@link ListGraph}. */
+final class ScenarioCluster {
+    final Simulation simulation;
+    final History history;
+    final SimulatedCluster<Client> machines;
+    private final SplittableRandom random;
+    private final Consumer<String> trace;
+    private final Map<Integer, ClusterMap> initialMaps = new TreeMap<>();
+    private final Map<Integer, ChecksumStore> stores = new TreeMap<>();
+    private final BitSet retiredNodeIds = new BitSet();
+    private final BitSet faultyDiskNodeIds = new BitSet();
+    private final Duration replacementDelay;
+    private @Nullable SimulatedMachine<Client> latentDamageMachine;
+
+    ScenarioCluster(long seed, Consumer<String> trace) {
+        this.machines = new SimulatedCluster<>(seed, 0, this::startClient);
+        this.simulation = machines.getSimulation();
+        this.history = new History(simulation);
+        this.random = simulation.getRandom().split();
+        this.trace = trace;
+        this.replacementDelay =
+                random.nextInt(4) == 0 ? Duration.ofSeconds(2) : ClusterAdministration.DEFAULT_REPLACEMENT_DELAY;
+    }
+
+    /** Adds and starts the machine with the next node id. */
+    void addMachine(ClusterMap initialMap) {
+        SimulatedMachine<Client> machine = machines.addMachine();
+        initialMaps.put(machine.getNodeId(), initialMap);
+        machine.setCoreCount(1 + random.nextInt(2));
+        machine.getDisk().setSyncListener(sectors -> history.onSync(machine.getNodeId(), sectors));
+        machine.setHaltHandler(cause -> onHalt(machine, cause));
+        ensureRunning(machine);
+    }
+
+    void ensureRunning(SimulatedMachine<Client> machine) {
+        if (!machine.isRunning() && !isRetired(machine)) {
+            traceEvent("start nodeId=" + machine.getNodeId());
+            machine.start();
+        }
+    }
+
+    /** The machine is never started again. */
+    void retireMachine(SimulatedMachine<Client> machine) {
+        retiredNodeIds.set(machine.getNodeId());
+    }
+
+    boolean isRetired(SimulatedMachine<Client> machine) {
+        return retiredNodeIds.get(machine.getNodeId());
+    }
+
+    /** From now on, an I/O error is a valid reason for the machine's process to halt. */
+    void markDiskFaulty(SimulatedMachine<Client> machine) {
+        faultyDiskNodeIds.set(machine.getNodeId());
+    }
+
+    /** Records damage that the node may not have detected yet, so that its reports no longer prove redundancy. */
+    void markLatentDamage(SimulatedMachine<Client> machine) {
+        latentDamageMachine = machine;
+    }
+
+    Optional<SimulatedMachine<Client>> getLatentDamageMachine() {
+        return Optional.ofNullable(latentDamageMachine);
+    }
+
+    void discardDeferredResults(SimulatedMachine<Client> machine) {
+        stores.remove(machine.getNodeId());
+    }
+
+    /** Returns the machines that are not retired. */
+    List<SimulatedMachine<Client>> listMachines() {
+        return machines.listMachines().stream()
+                .filter(machine -> !isRetired(machine))
+                .toList();
+    }
+
+    SimulatedMachine<Client> drawMachine() {
+        List<SimulatedMachine<Client>> candidates = listMachines();
+        return candidates.get(random.nextInt(candidates.size()));
+    }
+
+    Duration drawDuration(Duration maxDuration) {
+        return Duration.ofNanos(random.nextLong(maxDuration.toNanos()));
+    }
+
+    /** Makes each order of magnitude from 10 microseconds to {@code maxDuration} equally likely. */
+    Duration drawLogUniformDuration(Duration maxDuration) {
+        return Duration.ofNanos((long) (1e4 * StrictMath.pow(maxDuration.toNanos() / 1e4, random.nextDouble())));
+    }
+
+    /** Runs {@code action} on the machine's event loop, unless the machine is down. */
+    void runClient(SimulatedMachine<Client> machine, Consumer<Client> action) {
+        if (machine.isRunning()) {
+            Client client = machine.getNode();
+            client.environment.execute(() -> action.accept(client));
+        }
+    }
+
+    /** Returns why not every copyset has three complete members. Empty if the cluster can afford to lose a disk. */
+    List<String> listRedundancyGaps() {
+        List<String> gaps = new ArrayList<>();
+        Set<Long> epochs = new TreeSet<>();
+        for (SimulatedMachine<Client> machine : listMachines()) {
+            if (!machine.isRunning()) {
+                return List.of("nodeId=" + machine.getNodeId() + " is down");
+            }
+            ClusterNode<Integer> node = machine.getNode().node;
+            ClusterMap map = node.getMembership().getMap();
+            epochs.add(map.epoch());
+            for (Copyset copyset : map.listCopysets(machine.getNodeId())) {
+                if (copyset.move() != null
+                        || copyset.nodeIds().stream().anyMatch(retiredNodeIds::get)
+                        || !node.isCopysetComplete(copyset.copysetId())) {
+                    gaps.add("nodeId=" + machine.getNodeId() + " " + copyset + " " + node.listProblems());
+                }
+            }
+        }
+        return epochs.size() > 1 ? List.of("mapEpochs=" + epochs) : gaps;
+    }
+
+    void traceEvent(String description) {
+        trace.accept(simulation.getNanoTime() / 1_000_000 + " ms: " + description);
+    }
+
+    private Client startClient(NodeEnvironment environment) {
+        ChecksumStore store = stores.computeIfAbsent(environment.getNodeId(), _ -> new ChecksumStore());
+        store.discardUncommittedResults();
+        ClusterNode<Integer> node = new ClusterNode<>(
+                environment,
+                Objects.requireNonNull(initialMaps.get(environment.getNodeId())),
+                ListGraph.createGraph(environment, history, store));
+        node.getAdministration().setReplacementDelay(replacementDelay);
+        node.start();
+        return new Client((SimulatedProcess) environment, node, history);
+    }
+
+    private void onHalt(SimulatedMachine<Client> machine, Throwable cause) {
+        traceEvent("halt nodeId=" + machine.getNodeId() + ": " + cause);
+        boolean isExpected = cause instanceof NodeExcludedException
+                ? isRetired(machine)
+                : faultyDiskNodeIds.get(machine.getNodeId())
+                        && (cause instanceof IOException || cause.getCause() instanceof IOException);
+        if (isExpected) {
+            simulation.schedule(Duration.ofSeconds(1), () -> ensureRunning(machine));
+        } else {
+            simulation.reportFailure("A node halted: " + cause + " nodeId=" + machine.getNodeId(), cause);
+        }
+    }
+}
