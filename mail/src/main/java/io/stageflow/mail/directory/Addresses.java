@@ -9,9 +9,10 @@ final class Addresses {
 
     private Addresses() {}
 
-    /** Returns {@code address} in lower case and Unicode normalization form C. */
+    /** Returns {@code address} in lower case and Unicode normalization form C, without quotes around the local part. */
     static String normalizeAddress(String address) {
-        return Normalizer.normalize(address.toLowerCase(Locale.ROOT), Normalizer.Form.NFC);
+        String unquoted = address.startsWith("\"") ? address.replaceFirst("^\"(.+)\"@", "$1@") : address;
+        return Normalizer.normalize(unquoted.toLowerCase(Locale.ROOT), Normalizer.Form.NFC);
     }
 
     /** Returns {@code address} without the part from the first plus sign to the at sign. */

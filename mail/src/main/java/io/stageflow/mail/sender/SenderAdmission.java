@@ -1,11 +1,18 @@
 package io.stageflow.mail.sender;
 
 import io.stageflow.core.graph.Admission;
+import io.stageflow.core.graph.OverloadReason;
 import io.stageflow.core.graph.SourceSession;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.function.LongSupplier;
 
-/** Decides which connections and messages a node admits. Thread-safe. A refusal allocates nothing. */
+/**
+ * Decides which connections and messages a node admits. Thread-safe. Refusing a connection allocates nothing.
+ *
+ * <p>A connection has one message in flight, so a sender's share of the node is its share of the open connections. A
+ * sender above its fair share meets a threshold just below that of its class, and gets the capacity that the others
+ * leave.
+ */
 public final class SenderAdmission {
     /** The result of {@link #admitConnection}. */
     public sealed interface Decision permits Refusal, Permit {}
@@ -16,24 +23,35 @@ public final class SenderAdmission {
         BLOCKED
     }
 
-    private static final double CONNECT_LOAD = 0.9;
-    private static final double NEXT_MESSAGE_LOAD = 1.3;
-    /** The first message of a connection has paid for the greeting and the TLS handshake. */
-    private static final double FIRST_MESSAGE_LOAD = 1.5;
-
+    private static final double OVER_SHARE_CONNECT_MARGIN = 0.12;
+    private static final double OVER_SHARE_MESSAGE_MARGIN = 0.03;
     private static final int MIN_FAIR_SHARE = 2;
+    /** Unknown senders may exceed their threshold for this many connections per message of a higher class. */
+    private static final double UNKNOWN_SHARE = 0.1;
+
+    private static final double MAX_UNKNOWN_CREDIT = 4;
+    private static final double UNKNOWN_SHARE_CONNECT_LOAD = 1.7;
+    /** From this share of the connection limit, slow connections close and senders are held to their fair share. */
+    private static final double SCARCE_CONNECTION_SHARE = 0.5;
+    /** The connections beyond this share of the limit are for good and trusted senders. */
+    private static final double UNRESERVED_CONNECTION_SHARE = 0.85;
+
     private static final int MIN_CONTENT_BYTES_PER_SECOND = 16 * 1024;
     private static final int OVER_SHARE_MIN_CONTENT_BYTES_PER_SECOND = 256 * 1024;
     private static final long MEMORY_PRESSURE_NANOS = 2_000_000_000L;
 
+    private final SenderRegistry registry;
     private final LoadEstimator load;
     private final int maxConnectionCount;
     private final LongSupplier nanoClock;
     private final Long2IntOpenHashMap connectionCountsBySender = new Long2IntOpenHashMap();
     private int connectionCount;
+    private double unknownCredit;
     private long memoryPressureEndNanos;
 
-    public SenderAdmission(LoadEstimator load, int maxConnectionCount, LongSupplier nanoClock) {
+    public SenderAdmission(
+            SenderRegistry registry, LoadEstimator load, int maxConnectionCount, LongSupplier nanoClock) {
+        this.registry = registry;
         this.load = load;
         this.maxConnectionCount = maxConnectionCount;
         this.nanoClock = nanoClock;
@@ -43,34 +61,73 @@ public final class SenderAdmission {
     /** The client's address is IPv6 or IPv4-mapped, in two halves. */
     public synchronized Decision admitConnection(long addressHigh, long addressLow) {
         long nowNanos = nanoClock.getAsLong();
-        if (connectionCount >= maxConnectionCount || load.estimateLoad(nowNanos) >= CONNECT_LOAD) {
-            return Refusal.BUSY;
+        long senderKey = SenderKeys.createKey(addressHigh, addressLow);
+        SenderClass senderClass = registry.classifySender(addressHigh, addressLow);
+        boolean isOverShare = exceedsFairShare(senderClass, connectionCountsBySender.get(senderKey) + 1);
+        double maxLoad = senderClass.connectLoad - (isOverShare ? OVER_SHARE_CONNECT_MARGIN : 0);
+        if (senderClass == SenderClass.UNKNOWN && !isOverShare && unknownCredit >= 1) {
+            maxLoad = UNKNOWN_SHARE_CONNECT_LOAD;
         }
-        long senderKey = addressHigh == 0 ? addressLow : addressHigh;
+        if (connectionCount >= getConnectionLimit(senderClass, isOverShare) || load.estimateLoad(nowNanos) >= maxLoad) {
+            registry.countAttempt(senderKey, false);
+            return senderClass == SenderClass.BLOCKED ? Refusal.BLOCKED : Refusal.BUSY;
+        }
+        if (senderClass == SenderClass.UNKNOWN) {
+            unknownCredit = Math.max(0, unknownCredit - 1);
+        }
         connectionCount++;
         connectionCountsBySender.addTo(senderKey, 1);
         load.addGreetedClients(1, nowNanos);
-        return new Permit(senderKey);
+        return new Permit(addressHigh, addressLow);
     }
 
     public synchronized int getConnectionCount() {
         return connectionCount;
     }
 
+    /** The share leaves room for one more sender, so that a single sender cannot define it. */
+    private boolean exceedsFairShare(SenderClass senderClass, int senderConnectionCount) {
+        return senderClass != SenderClass.TRUSTED
+                && senderConnectionCount
+                        > Math.max(MIN_FAIR_SHARE, Math.ceilDiv(connectionCount, connectionCountsBySender.size() + 1));
+    }
+
+    private double getConnectionLimit(SenderClass senderClass, boolean isOverShare) {
+        if (isOverShare || senderClass == SenderClass.SPAM) {
+            return SCARCE_CONNECTION_SHARE * maxConnectionCount;
+        }
+        return senderClass == SenderClass.UNKNOWN
+                ? UNRESERVED_CONNECTION_SHARE * maxConnectionCount
+                : maxConnectionCount;
+    }
+
     /** An admitted connection. */
     public final class Permit implements Decision {
+        private final long addressHigh;
+        private final long addressLow;
         private final long senderKey;
         private boolean hasRequestedMessage;
 
-        private Permit(long senderKey) {
-            this.senderKey = senderKey;
+        private Permit(long addressHigh, long addressLow) {
+            this.addressHigh = addressHigh;
+            this.addressLow = addressLow;
+            this.senderKey = SenderKeys.createKey(addressHigh, addressLow);
         }
 
         public <I> Admission<I> admitMessage(SourceSession<I> session, long declaredSizeBytes) {
             synchronized (SenderAdmission.this) {
-                double maxLoad = hasRequestedMessage ? NEXT_MESSAGE_LOAD : FIRST_MESSAGE_LOAD;
+                SenderClass senderClass = registry.classifySender(addressHigh, addressLow);
+                Admission<I> admission = session.admitRequest(declaredSizeBytes, getMaxMessageLoad(senderClass));
                 endGreeting();
-                return session.admitRequest(declaredSizeBytes, maxLoad);
+                boolean isAdmitted = admission instanceof Admission.Admitted;
+                registry.countAttempt(senderKey, isAdmitted);
+                if (isAdmitted && (senderClass == SenderClass.GOOD || senderClass == SenderClass.TRUSTED)) {
+                    unknownCredit = Math.min(MAX_UNKNOWN_CREDIT, unknownCredit + UNKNOWN_SHARE);
+                } else if (admission instanceof Admission.Refused(OverloadReason reason)
+                        && reason == OverloadReason.MEMORY_FULL) {
+                    reportMemoryPressure();
+                }
+                return admission;
             }
         }
 
@@ -97,7 +154,7 @@ public final class SenderAdmission {
          */
         public boolean isUnderPressure() {
             synchronized (SenderAdmission.this) {
-                return 2 * connectionCount > maxConnectionCount
+                return connectionCount >= SCARCE_CONNECTION_SHARE * maxConnectionCount
                         || nanoClock.getAsLong() - memoryPressureEndNanos < 0
                         || Double.isInfinite(load.getSourceLoad());
             }
@@ -105,11 +162,24 @@ public final class SenderAdmission {
 
         public int getMinContentBytesPerSecond() {
             synchronized (SenderAdmission.this) {
-                return connectionCountsBySender.get(senderKey)
-                                > Math.max(MIN_FAIR_SHARE, connectionCount / (connectionCountsBySender.size() + 1))
+                return isOverShare(registry.classifySender(addressHigh, addressLow))
                         ? OVER_SHARE_MIN_CONTENT_BYTES_PER_SECOND
                         : MIN_CONTENT_BYTES_PER_SECOND;
             }
+        }
+
+        private double getMaxMessageLoad(SenderClass senderClass) {
+            if (!hasRequestedMessage && senderClass != SenderClass.BLOCKED) {
+                // The connection was admitted for this message, and its TLS handshake has been paid for.
+                return Math.max(senderClass.messageLoad, SenderClass.TRUSTED.connectLoad);
+            }
+            return isOverShare(senderClass)
+                    ? senderClass.connectLoad - OVER_SHARE_MESSAGE_MARGIN
+                    : senderClass.messageLoad;
+        }
+
+        private boolean isOverShare(SenderClass senderClass) {
+            return exceedsFairShare(senderClass, connectionCountsBySender.get(senderKey));
         }
 
         private void endGreeting() {

@@ -1,10 +1,13 @@
 package io.stageflow.mail.smtp;
 
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.stageflow.mail.net.IpRange;
+import io.stageflow.mail.net.ProxyProtocol;
 import io.stageflow.mail.sender.SenderAdmission;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -21,12 +24,18 @@ final class ConnectionGroup implements Acceptor.SocketHandler {
     private static final RecvByteBufAllocator RECEIVE_BUFFERS =
             new FixedRecvByteBufAllocator(32 * 1024).maxMessagesPerRead(4);
 
+    private static final int MAX_UNIDENTIFIED_CHANNEL_COUNT = 2048;
+
     private final EventLoop eventLoop;
     private final SessionContext context;
     private final SenderAdmission admission;
     private final Set<SmtpConnection> connections = new HashSet<>();
     private final Future<?> timeoutCheck;
     private final CompletableFuture<Void> drained = new CompletableFuture<>();
+    /** Connections from a load balancer whose PROXY header has not arrived. */
+    private final Set<Channel> unidentifiedChannels = new HashSet<>();
+
+    private boolean hasRefusedProxiedClient;
 
     ConnectionGroup(EventLoop eventLoop, SessionContext context, SenderAdmission admission) {
         this.eventLoop = eventLoop;
@@ -38,6 +47,9 @@ final class ConnectionGroup implements Acceptor.SocketHandler {
 
     @Override
     public boolean handleSocket(int descriptor, long addressHigh, long addressLow) {
+        if (IpRange.isInAnyRange(context.settings().loadBalancers(), addressHigh, addressLow)) {
+            return handleProxiedSocket(descriptor);
+        }
         SenderAdmission.Decision decision = admission.admitConnection(addressHigh, addressLow);
         if (!(decision instanceof SenderAdmission.Permit permit)) {
             countRefusal(decision).refuseSocket(descriptor);
@@ -61,6 +73,35 @@ final class ConnectionGroup implements Acceptor.SocketHandler {
         List.copyOf(connections).forEach(SmtpConnection::requestShutdown);
         checkDrained();
         return drained;
+    }
+
+    /** The decision follows the header, so the refusal budget is charged according to the previous decision. */
+    private boolean handleProxiedSocket(int descriptor) {
+        if (unidentifiedChannels.size() >= MAX_UNIDENTIFIED_CHANNEL_COUNT) {
+            countRefusal(SenderAdmission.Refusal.BUSY).refuseSocket(descriptor);
+            return false;
+        }
+        Channel channel = registerChannel(descriptor);
+        unidentifiedChannels.add(channel);
+        channel.closeFuture().addListener(_ -> unidentifiedChannels.remove(channel));
+        ProxyProtocol.readHeader(channel, clientAddress -> admitProxiedClient(channel, clientAddress));
+        return !hasRefusedProxiedClient;
+    }
+
+    private void admitProxiedClient(Channel channel, InetAddress clientAddress) {
+        unidentifiedChannels.remove(channel);
+        IpRange address = IpRange.fromAddress(clientAddress);
+        SenderAdmission.Decision decision = timeoutCheck.isCancelled()
+                ? SenderAdmission.Refusal.BUSY
+                : admission.admitConnection(address.high(), address.low());
+        hasRefusedProxiedClient = decision instanceof SenderAdmission.Refusal;
+        if (decision instanceof SenderAdmission.Permit permit) {
+            openConnection(channel, clientAddress, permit);
+        } else {
+            channel.writeAndFlush(ByteBufUtil.writeAscii(
+                    channel.alloc(), countRefusal(decision).getReply().getLine()));
+            channel.close();
+        }
     }
 
     private SocketRefuser countRefusal(SenderAdmission.Decision decision) {

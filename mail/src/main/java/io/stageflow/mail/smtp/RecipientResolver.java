@@ -4,6 +4,7 @@ import io.stageflow.core.graph.GraphRuntime;
 import io.stageflow.core.graph.OverloadReason;
 import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.directory.UserDirectory.Account;
+import io.stageflow.mail.mailbox.MailboxClient;
 import io.stageflow.mail.proto.Envelope;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -22,12 +23,34 @@ final class RecipientResolver {
         this.runtime = runtime;
     }
 
-    CompletableFuture<Resolution> resolveRecipient(String address) {
+    /** The future fails if the usage of a mailbox with a quota cannot be read. */
+    CompletableFuture<Resolution> resolveRecipient(String address, long declaredSizeBytes) {
         return directory
                 .resolveRecipient(address)
                 .handle((accounts, failure) -> failure == null
                         ? new Resolution(accounts, checkAccounts(accounts))
-                        : new Resolution(List.of(), Reply.DIRECTORY_UNAVAILABLE));
+                        : new Resolution(List.of(), Reply.DIRECTORY_UNAVAILABLE))
+                .thenCompose(resolution -> checkQuotas(resolution, declaredSizeBytes));
+    }
+
+    /** An alias is refused only if all its mailboxes are full, so that one of them cannot block the others' mail. */
+    private CompletableFuture<Resolution> checkQuotas(Resolution resolution, long declaredSizeBytes) {
+        if (resolution.refusal() != null) {
+            return CompletableFuture.completedFuture(resolution);
+        }
+        CompletableFuture<Boolean> hasSpace = CompletableFuture.completedFuture(false);
+        for (Account account : resolution.accounts()) {
+            if (account.quotaBytes() == 0) {
+                return CompletableFuture.completedFuture(resolution);
+            }
+            hasSpace = hasSpace.thenCompose(isFound -> isFound
+                    ? CompletableFuture.completedFuture(true)
+                    : new MailboxClient(runtime.getKeyedClient(), account.mailbox())
+                            .readUsage()
+                            .thenApply(usage ->
+                                    usage.getSizeBytes() + Math.max(1, declaredSizeBytes) <= account.quotaBytes()));
+        }
+        return hasSpace.thenApply(isFound -> isFound ? resolution : new Resolution(List.of(), Reply.OVER_QUOTA));
     }
 
     private @Nullable Reply checkAccounts(List<Account> accounts) {

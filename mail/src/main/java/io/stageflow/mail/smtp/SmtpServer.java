@@ -11,9 +11,11 @@ import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.proto.Envelope;
 import io.stageflow.mail.sender.LoadEstimator;
 import io.stageflow.mail.sender.SenderAdmission;
+import io.stageflow.mail.sender.SenderRegistry;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetSocketAddress;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +35,7 @@ public final class SmtpServer implements AutoCloseable {
 
     private final EventLoopGroup eventLoops;
     private final SessionContext context;
+    private final SenderRegistry senders;
     private final SenderAdmission admission;
     private volatile List<Listener> listeners = List.of();
     private volatile InetSocketAddress localAddress;
@@ -47,11 +50,16 @@ public final class SmtpServer implements AutoCloseable {
             Metrics metrics) {
         this.eventLoops = eventLoops;
         this.context = SessionContext.createContext(settings, runtime, directory, tlsContext, metrics);
+        this.senders = new SenderRegistry(settings.trustedRelays(), InstantSource.system());
         this.admission = new SenderAdmission(
+                senders,
                 new LoadEstimator(runtime.getSource(), this::getEventLoopDelayNanos),
                 settings.maxConnectionCount(),
                 System::nanoTime);
         this.localAddress = settings.listenAddress();
+        senders.attachRuntime(runtime);
+        metrics.registerGauge(
+                "smtp_sender_histories", "Addresses and networks with a reputation", senders::getHistoryCount);
         metrics.registerGauge("smtp_open_connections", "Open SMTP connections", admission::getConnectionCount);
         metrics.registerGauge("smtp_weight_percent", "Weight for a load balancer", this::getWeightPercent);
         metrics.registerGauge(
@@ -72,6 +80,10 @@ public final class SmtpServer implements AutoCloseable {
             listeners = List.copyOf(openedListeners);
             acceptor.startAccepting();
         }
+    }
+
+    public SenderRegistry getSenders() {
+        return senders;
     }
 
     public InetSocketAddress getLocalAddress() {

@@ -168,7 +168,7 @@ final class SmtpSession {
             return;
         }
         connection.awaitResult(
-                context.recipientResolver().resolveRecipient(address),
+                context.recipientResolver().resolveRecipient(address, message.getDeclaredSizeBytes()),
                 resolution -> {
                     Reply refusal = resolution.refusal();
                     connection.sendReply(

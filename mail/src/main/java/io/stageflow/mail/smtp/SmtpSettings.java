@@ -1,14 +1,26 @@
 package io.stageflow.mail.smtp;
 
+import io.stageflow.mail.net.IpRange;
 import java.net.InetSocketAddress;
+import java.util.List;
 
-/** The settings of an {@link SmtpServer}. {@code hostname} appears in the greeting and in Received headers. */
+/**
+ * The settings of an {@link SmtpServer}. {@code hostname} appears in the greeting and in Received headers. Connections
+ * from {@code loadBalancers}, and no others, start with a PROXY protocol header.
+ */
 public record SmtpSettings(
-        InetSocketAddress listenAddress, String hostname, long maxMessageSizeBytes, int maxConnectionCount) {
+        InetSocketAddress listenAddress,
+        String hostname,
+        long maxMessageSizeBytes,
+        int maxConnectionCount,
+        List<IpRange> trustedRelays,
+        List<IpRange> loadBalancers) {
     public static final long DEFAULT_MAX_MESSAGE_SIZE_BYTES = 50L << 20;
     public static final int DEFAULT_MAX_CONNECTION_COUNT = 10_000;
 
     public SmtpSettings {
+        trustedRelays = List.copyOf(trustedRelays);
+        loadBalancers = List.copyOf(loadBalancers);
         if (!hostname.matches("[A-Za-z0-9._:\\[\\]-]{1,255}")) {
             throw new IllegalArgumentException("hostname=%s is not a domain name".formatted(hostname));
         }
@@ -22,14 +34,16 @@ public record SmtpSettings(
     }
 
     public static SmtpSettings createDefault(InetSocketAddress listenAddress, String hostname) {
-        return new SmtpSettings(listenAddress, hostname, DEFAULT_MAX_MESSAGE_SIZE_BYTES, DEFAULT_MAX_CONNECTION_COUNT);
+        return new SmtpSettings(
+                listenAddress,
+                hostname,
+                DEFAULT_MAX_MESSAGE_SIZE_BYTES,
+                DEFAULT_MAX_CONNECTION_COUNT,
+                List.of(),
+                List.of());
     }
 
     public SmtpSettings withMaxMessageSizeBytes(long sizeBytes) {
-        return new SmtpSettings(listenAddress, hostname, sizeBytes, maxConnectionCount);
-    }
-
-    public SmtpSettings withMaxConnectionCount(int count) {
-        return new SmtpSettings(listenAddress, hostname, maxMessageSizeBytes, count);
+        return new SmtpSettings(listenAddress, hostname, sizeBytes, maxConnectionCount, trustedRelays, loadBalancers);
     }
 }

@@ -12,8 +12,10 @@ import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.proto.Envelope;
 import io.stageflow.mail.sender.LoadEstimator;
 import io.stageflow.mail.sender.SenderAdmission;
+import io.stageflow.mail.sender.SenderRegistry;
 import java.net.InetAddress;
 import java.nio.charset.StandardCharsets;
+import java.time.InstantSource;
 import java.util.List;
 
 /** One connection after EHLO, without a socket or a thread. */
@@ -26,9 +28,12 @@ final class EmbeddedSession implements AutoCloseable {
     final SmtpConnection connection;
 
     EmbeddedSession(UserDirectory directory) {
-        permit = (SenderAdmission.Permit)
-                new SenderAdmission(new LoadEstimator(runtime.getSource(), () -> 0), 100, () -> 0)
-                        .admitConnection(0, 1);
+        permit = (SenderAdmission.Permit) new SenderAdmission(
+                        new SenderRegistry(List.of(), InstantSource.system()),
+                        new LoadEstimator(runtime.getSource(), () -> 0),
+                        100,
+                        () -> 0)
+                .admitConnection(0, 1);
         SessionContext context = SessionContext.createContext(
                 SmtpFixture.SETTINGS.withMaxMessageSizeBytes(MAX_MESSAGE_SIZE_BYTES),
                 runtime,

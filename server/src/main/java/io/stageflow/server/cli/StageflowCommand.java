@@ -12,7 +12,7 @@ import picocli.CommandLine.Command;
         mixinStandardHelpOptions = true,
         version = "stageflow 0.1.0",
         scope = CommandLine.ScopeType.INHERIT,
-        subcommands = {ClusterCommand.class, NodeCommand.class, TrainCommand.class})
+        subcommands = {ClusterCommand.class, DirectoryCommand.class, NodeCommand.class, TrainCommand.class})
 public final class StageflowCommand {
     private StageflowCommand() {}
 

@@ -4,19 +4,18 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.stageflow.core.graph.Graph;
+import io.stageflow.core.graph.StatelessStage;
 import io.stageflow.mail.MailGraph;
-import io.stageflow.mail.directory.SyntheticDirectory;
 import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.imap.ImapServer;
 import io.stageflow.mail.imap.ImapSettings;
 import io.stageflow.mail.mailbox.MailboxStage;
+import io.stageflow.mail.proto.Delivery;
 import io.stageflow.mail.proto.Envelope;
 import io.stageflow.mail.score.ScoreStage;
 import io.stageflow.mail.score.SignatureSet;
 import io.stageflow.mail.score.SpamModel;
 import io.stageflow.mail.search.IndexStage;
-import io.stageflow.mail.smtp.SmtpServer;
-import io.stageflow.mail.smtp.SmtpSettings;
 import io.stageflow.server.config.Settings;
 import io.stageflow.server.node.Application;
 import io.stageflow.server.node.NodeSettings;
@@ -26,28 +25,24 @@ import org.jspecify.annotations.Nullable;
 /** The mail graph with its SMTP and IMAP front ends, configured from a node's settings. */
 public final class MailApplication implements Application<Envelope> {
     private final NodeSettings nodeSettings;
-    private final SmtpSettings smtpSettings;
+    private final ReceiverConfiguration receiver;
     private final ImapSettings imapSettings;
-    private final UserDirectory directory;
+    private final DirectoryConfiguration directoryConfiguration;
     private final ScoreStage scoreStage;
+    private final StatelessStage<Envelope, Delivery> scoreAndScanStage;
     private final @Nullable SslContext tlsContext;
 
     public MailApplication(Settings settings, NodeSettings nodeSettings) throws IOException {
         this.nodeSettings = nodeSettings;
-        String hostname = settings.requireString("hostname");
-        smtpSettings = settings.require(
-                "smtp.listen", value -> SmtpSettings.createDefault(Settings.resolveAddress(value), hostname));
+        receiver = ReceiverConfiguration.readSettings(settings, nodeSettings);
         imapSettings =
                 settings.require("imap.listen", value -> ImapSettings.createDefault(Settings.resolveAddress(value)));
-        settings.requireString("directory.type");
-        directory = new SyntheticDirectory(
-                settings.requireString("directory.domain"),
-                settings.require("directory.mailbox_count", Settings.createIntegerParser(1, Integer.MAX_VALUE)),
-                settings.requireString("directory.password"));
+        directoryConfiguration = new DirectoryConfiguration(settings, nodeSettings.dataDirectory());
         SpamModel model = settings.find("score.model_file", value -> SpamModel.loadFile(settings.resolvePath(value)))
                 .orElseGet(SpamModel::loadDefault);
         scoreStage = new ScoreStage(
                 model, SignatureSet.loadFiles(settings.getList("score.signature_files", settings::resolvePath)));
+        scoreAndScanStage = ScannerConfiguration.addScanners(settings, scoreStage);
         tlsContext = settings.find(
                         "tls.certificate_file",
                         value -> SslContextBuilder.forServer(
@@ -63,19 +58,13 @@ public final class MailApplication implements Application<Envelope> {
     public Graph<Envelope> createGraph() {
         IndexStage indexStage =
                 new IndexStage(nodeSettings.dataDirectory().resolve("index"), nodeSettings.memoryBudgetBytes() / 10);
-        return MailGraph.createGraph(scoreStage, new MailboxStage(), indexStage);
+        return MailGraph.createGraph(scoreAndScanStage, new MailboxStage(), indexStage);
     }
 
     @Override
     public void startFrontEnds(Services<Envelope> services) throws IOException {
-        new SmtpServer(
-                        smtpSettings,
-                        services.eventLoopGroup(),
-                        services.runtime(),
-                        directory,
-                        () -> tlsContext,
-                        services.metrics())
-                .start();
+        UserDirectory directory = directoryConfiguration.startDirectory(services.metrics());
+        receiver.startServer(services, directory, () -> tlsContext);
         new ImapServer(
                         imapSettings,
                         services.eventLoopGroup(),

@@ -1,0 +1,95 @@
+package io.stageflow.mail.directory;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.stageflow.mail.proto.DirectoryEntry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.StringTokenizer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Parses one line of a user file. Spaces, tabs, commas and semicolons separate fields.
+ *
+ * <pre>{@code
+ * user  ADDRESS PASSWORD_HASH|* [QUOTA]   # comment
+ * alias ADDRESS|@DOMAIN TARGET...
+ * }</pre>
+ */
+final class UserFileParser {
+    /** Includes the no-break space and the byte order mark. */
+    private static final String SEPARATORS = " \t,;\u00A0\uFEFF";
+
+    private static final int MAX_ADDRESS_SIZE_BYTES = 254;
+    private static final int ARGON2_FIELD_COUNT = 3;
+
+    private UserFileParser() {}
+
+    /**
+     * Returns null for a line without an entry. The message of an {@link IllegalArgumentException} never quotes the
+     * password field.
+     */
+    static DirectoryEntry.@Nullable Builder parseLine(String line, LocalDomains domains) {
+        List<String> fields = splitFields(line);
+        if (fields.isEmpty()) {
+            return null;
+        }
+        boolean isAlias = fields.getFirst().equalsIgnoreCase("alias");
+        if (fields.size() < 3 || !(isAlias || fields.getFirst().equalsIgnoreCase("user"))) {
+            throw new IllegalArgumentException(
+                    "expected 'user ADDRESS PASSWORD_HASH [QUOTA]' or 'alias ADDRESS TARGET...'");
+        }
+        DirectoryEntry.Builder entry =
+                DirectoryEntry.newBuilder().setAddress(parseAddress(fields.get(1), domains, isAlias));
+        List<String> values = fields.subList(2, fields.size());
+        if (isAlias) {
+            values.forEach(target -> entry.addTargets(parseAddress(target, domains, false)));
+            return entry;
+        }
+        // The parameters of an Argon2 hash contain commas.
+        int hashFieldCount = values.getFirst().contains("$argon2") ? Math.min(ARGON2_FIELD_COUNT, values.size()) : 1;
+        entry.setPasswordHash(parseHash(String.join(",", values.subList(0, hashFieldCount))));
+        return values.size() == hashFieldCount
+                ? entry
+                : entry.setQuotaBytes(
+                        ByteSizes.parseSize(String.join(" ", values.subList(hashFieldCount, values.size()))));
+    }
+
+    private static List<String> splitFields(String line) {
+        List<String> fields = new ArrayList<>();
+        for (StringTokenizer tokenizer = new StringTokenizer(line, SEPARATORS); tokenizer.hasMoreTokens(); ) {
+            String field = tokenizer.nextToken();
+            if (field.startsWith("#")) {
+                break;
+            }
+            fields.add(field);
+        }
+        return fields;
+    }
+
+    private static String parseAddress(String field, LocalDomains domains, boolean allowsCatchAll) {
+        String address = Addresses.normalizeAddress(field);
+        if (address.indexOf('@') < (allowsCatchAll ? 0 : 1)
+                || address.getBytes(UTF_8).length > MAX_ADDRESS_SIZE_BYTES) {
+            throw new IllegalArgumentException("expected an address of the form name@domain, of at most %d bytes"
+                    .formatted(MAX_ADDRESS_SIZE_BYTES));
+        }
+        if (!domains.containsAddress(address)) {
+            throw new IllegalArgumentException("%s is not in one of the configured domains".formatted(address));
+        }
+        return address;
+    }
+
+    /** Accepts and drops a Dovecot scheme prefix such as {@code {SHA512-CRYPT}}. */
+    private static String parseHash(String field) {
+        if (field.equals("*")) {
+            return "";
+        }
+        String hash = field.startsWith("{") ? field.substring(field.indexOf('}') + 1) : field;
+        if (!PasswordHashes.isSupported(hash)) {
+            throw new IllegalArgumentException(
+                    "the password must be * or a SHA-crypt, bcrypt or Argon2 (at most 64 MiB) hash; 'openssl passwd -6' creates one");
+        }
+        return hash;
+    }
+}

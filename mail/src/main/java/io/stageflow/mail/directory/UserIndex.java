@@ -1,0 +1,240 @@
+package io.stageflow.mail.directory;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.stageflow.mail.directory.UserDirectory.Account;
+import io.stageflow.mail.proto.DirectoryEntry;
+import java.io.BufferedOutputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.LineNumberReader;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteOrder;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.apache.commons.codec.digest.MurmurHash2;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * An immutable, memory-mapped hash table of a user file. It uses no heap per user. Thread-safe once built.
+ *
+ * <pre>{@code
+ * header:  magic and version, source fingerprint, table offset, entry count (8 bytes each, big-endian)
+ * records: length (4), DirectoryEntry
+ * table:   linear-probing slots of hash tag (3) and record offset (5); 0 is an empty slot
+ * }</pre>
+ */
+final class UserIndex {
+    static final int MAX_ALIAS_MAILBOX_COUNT = 1000;
+
+    /** "SFUSERS" and the format version. */
+    private static final long MAGIC = 0x53465553455253_01L;
+
+    private static final int FINGERPRINT_OFFSET = 8;
+    private static final int TABLE_POINTER_OFFSET = 16;
+    private static final int ENTRY_COUNT_OFFSET = 24;
+    private static final int HEADER_SIZE_BYTES = 32;
+    private static final int ENTRIES_PER_PROGRESS_LINE = 5_000_000;
+    private static final long OFFSET_MASK = (1L << 40) - 1;
+    private static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
+    private static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
+
+    private final MemorySegment file;
+    private final MemorySegment table;
+
+    private UserIndex(MemorySegment file) {
+        this.file = file;
+        this.table = file.asSlice(file.get(LONG, TABLE_POINTER_OFFSET));
+    }
+
+    /**
+     * Opens {@code indexFile} if it has {@code fingerprint}, and otherwise replaces it with an index of
+     * {@code userFile}.
+     */
+    static UserIndex openIndex(Path userFile, Path indexFile, LocalDomains domains, long fingerprint, Arena arena)
+            throws IOException {
+        if (Files.exists(indexFile) && Files.size(indexFile) > HEADER_SIZE_BYTES) {
+            try (FileChannel channel = FileChannel.open(indexFile)) {
+                MemorySegment file = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
+                if (file.get(LONG, 0) == MAGIC
+                        && file.get(LONG, FINGERPRINT_OFFSET) == fingerprint
+                        && file.byteSize()
+                                == computeFileSize(
+                                        file.get(LONG, TABLE_POINTER_OFFSET), file.get(LONG, ENTRY_COUNT_OFFSET))) {
+                    return new UserIndex(file);
+                }
+            }
+        }
+        Path temporaryFile = indexFile.resolveSibling(indexFile.getFileName() + ".tmp");
+        Files.deleteIfExists(temporaryFile);
+        try (FileChannel channel = FileChannel.open(
+                temporaryFile,
+                Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.READ, StandardOpenOption.WRITE),
+                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")))) {
+            long entryCount = writeRecords(userFile, domains, channel.position(HEADER_SIZE_BYTES));
+            long tableOffset = channel.position();
+            MemorySegment file =
+                    channel.map(FileChannel.MapMode.READ_WRITE, 0, computeFileSize(tableOffset, entryCount), arena);
+            file.asSlice(0, HEADER_SIZE_BYTES)
+                    .asByteBuffer()
+                    .putLong(MAGIC)
+                    .putLong(fingerprint)
+                    .putLong(tableOffset)
+                    .putLong(entryCount);
+            UserIndex index = new UserIndex(file);
+            index.streamRecordOffsets().forEach(index::insertRecord);
+            index.streamRecordOffsets().mapToObj(index::readEntry).forEach(index::checkTargets);
+            if (index.findEntry(domains.postmasterAddress()) == null) {
+                throw new IllegalArgumentException(
+                        "the postmaster address %s has no entry".formatted(domains.postmasterAddress()));
+            }
+            file.force();
+            Files.move(temporaryFile, indexFile, StandardCopyOption.ATOMIC_MOVE);
+            return index;
+        } catch (IllegalArgumentException failure) {
+            throw new IllegalArgumentException(userFile + ": " + failure.getMessage(), failure);
+        } finally {
+            Files.deleteIfExists(temporaryFile);
+        }
+    }
+
+    long getEntryCount() {
+        return file.get(LONG, ENTRY_COUNT_OFFSET);
+    }
+
+    long getSizeBytes() {
+        return file.byteSize();
+    }
+
+    @Nullable
+    DirectoryEntry findEntry(String address) {
+        long slot = table.getAtIndex(LONG, findSlotIndex(address, MurmurHash2.hash64(address)));
+        return slot == 0 ? null : readEntry(slot & OFFSET_MASK);
+    }
+
+    /** Expands aliases transitively. Each address is visited once, so cycles end. */
+    List<Account> findAccounts(String address) {
+        List<Account> accounts = new ArrayList<>();
+        Set<String> visited = new HashSet<>();
+        for (Deque<String> pending = new ArrayDeque<>(List.of(address)); !pending.isEmpty(); pending.remove()) {
+            DirectoryEntry entry = visited.add(pending.element()) ? findEntry(pending.element()) : null;
+            if (entry != null && entry.getTargetsCount() == 0) {
+                accounts.add(new Account(entry.getAddress(), entry.getQuotaBytes()));
+            } else if (entry != null) {
+                pending.addAll(entry.getTargetsList());
+            }
+        }
+        return accounts;
+    }
+
+    private static long computeFileSize(long tableOffset, long entryCount) {
+        return tableOffset + Long.BYTES * (entryCount * 3 / 2 + 1);
+    }
+
+    private static long writeRecords(Path userFile, LocalDomains domains, FileChannel channel) throws IOException {
+        DataOutputStream output =
+                new DataOutputStream(new BufferedOutputStream(Channels.newOutputStream(channel), 1 << 16));
+        LineNumberReader reader = new LineNumberReader(Files.newBufferedReader(userFile));
+        long entryCount = 0;
+        try (reader) {
+            for (String line = reader.readLine(); line != null; line = reader.readLine()) {
+                DirectoryEntry.Builder entry = UserFileParser.parseLine(line, domains);
+                if (entry != null) {
+                    byte[] encoded =
+                            entry.setLineNumber(reader.getLineNumber()).build().toByteArray();
+                    output.writeInt(encoded.length);
+                    output.write(encoded);
+                    if (++entryCount % ENTRIES_PER_PROGRESS_LINE == 0) {
+                        LoggerFactory.getLogger(UserIndex.class)
+                                .info("Indexing userFile={}: entryCount={}", userFile, entryCount);
+                    }
+                }
+            }
+        } catch (CharacterCodingException failure) {
+            throw new IllegalArgumentException("the file is not encoded in UTF-8", failure);
+        } catch (IllegalArgumentException failure) {
+            throw new IllegalArgumentException(
+                    "line %d: %s".formatted(reader.getLineNumber(), failure.getMessage()), failure);
+        }
+        output.flush();
+        return entryCount;
+    }
+
+    private LongStream streamRecordOffsets() {
+        return LongStream.iterate(HEADER_SIZE_BYTES, offset -> offset + Integer.BYTES + file.get(INT, offset))
+                .limit(getEntryCount());
+    }
+
+    private void insertRecord(long offset) {
+        DirectoryEntry entry = readEntry(offset);
+        long hash = MurmurHash2.hash64(entry.getAddress());
+        long slotIndex = findSlotIndex(entry.getAddress(), hash);
+        long slot = table.getAtIndex(LONG, slotIndex);
+        if (slot != 0) {
+            throw createError(
+                    entry,
+                    "is already defined in line "
+                            + readEntry(slot & OFFSET_MASK).getLineNumber());
+        }
+        table.setAtIndex(LONG, slotIndex, (hash & ~OFFSET_MASK) | offset);
+    }
+
+    private void checkTargets(DirectoryEntry entry) {
+        for (String target : entry.getTargetsList()) {
+            if (findEntry(target) == null) {
+                throw createError(entry, "has the target %s, which has no entry".formatted(target));
+            }
+        }
+        int mailboxCount = entry.getTargetsCount() == 0
+                ? 1
+                : findAccounts(entry.getAddress()).size();
+        if (mailboxCount == 0 || mailboxCount > MAX_ALIAS_MAILBOX_COUNT) {
+            throw createError(
+                    entry,
+                    "expands to %d mailboxes; expected 1 to %d".formatted(mailboxCount, MAX_ALIAS_MAILBOX_COUNT));
+        }
+    }
+
+    private static IllegalArgumentException createError(DirectoryEntry entry, String problem) {
+        return new IllegalArgumentException(
+                "line %d: %s %s".formatted(entry.getLineNumber(), entry.getAddress(), problem));
+    }
+
+    /** Returns the slot of {@code address}, or the empty slot where it belongs. */
+    private long findSlotIndex(String address, long hash) {
+        long slotCount = table.byteSize() / Long.BYTES;
+        for (long index = (hash & OFFSET_MASK) % slotCount; ; index = (index + 1) % slotCount) {
+            long slot = table.getAtIndex(LONG, index);
+            if (slot == 0
+                    || (((slot ^ hash) & ~OFFSET_MASK) == 0
+                            && readEntry(slot & OFFSET_MASK).getAddress().equals(address))) {
+                return index;
+            }
+        }
+    }
+
+    private DirectoryEntry readEntry(long offset) {
+        try {
+            return DirectoryEntry.parseFrom(
+                    file.asSlice(offset + Integer.BYTES, file.get(INT, offset)).toArray(ValueLayout.JAVA_BYTE));
+        } catch (InvalidProtocolBufferException failure) {
+            throw new UncheckedIOException("the user index is corrupt at offset=" + offset, failure);
+        }
+    }
+}

@@ -1,0 +1,72 @@
+package io.stageflow.mail.scanner;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.stageflow.core.graph.Body;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.net.SocketAddress;
+import java.net.StandardProtocolFamily;
+import java.net.StandardSocketOptions;
+import java.net.UnixDomainSocketAddress;
+import java.nio.channels.Channels;
+import java.nio.channels.SocketChannel;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** One request on a new TCP or Unix socket, whose response ends when the daemon closes the connection. */
+final class DaemonCall {
+    /** Writes a request. */
+    interface RequestEncoder {
+        void writeRequest(OutputStream output) throws IOException;
+    }
+
+    /** Below the runtime's timeout for a hung item, which would blame the message. */
+    private static final long BASE_TIMEOUT_MILLIS = 10_000;
+
+    private static final long PING_TIMEOUT_MILLIS = 3000;
+    private static final long BODY_BYTES_PER_MILLISECOND = 2500;
+    private static final int MAX_RESPONSE_SIZE_BYTES = 1 << 20;
+
+    private DaemonCall() {}
+
+    static void expectPong(SocketAddress address, String request) throws IOException {
+        if (!sendRequest(address, PING_TIMEOUT_MILLIS, output -> output.write(request.getBytes(UTF_8)))
+                .toLowerCase(Locale.ROOT)
+                .contains("pong")) {
+            throw new IOException("no response to a ping");
+        }
+    }
+
+    static long computeTimeoutMillis(Body body) {
+        return BASE_TIMEOUT_MILLIS + body.getSizeBytes() / BODY_BYTES_PER_MILLISECOND;
+    }
+
+    static String sendRequest(SocketAddress address, long timeoutMillis, RequestEncoder encoder) throws IOException {
+        CompletableFuture<Void> deadline = new CompletableFuture<>();
+        try (SocketChannel channel = address instanceof UnixDomainSocketAddress
+                ? SocketChannel.open(StandardProtocolFamily.UNIX)
+                : SocketChannel.open().setOption(StandardSocketOptions.TCP_NODELAY, true)) {
+            // Sockets have no write timeout; closing the channel ends whichever call is blocked.
+            deadline.orTimeout(timeoutMillis, TimeUnit.MILLISECONDS).whenComplete((_, _) -> closeChannel(channel));
+            channel.connect(address);
+            OutputStream output = new BufferedOutputStream(Channels.newOutputStream(channel));
+            encoder.writeRequest(output);
+            output.flush();
+            return new String(Channels.newInputStream(channel).readNBytes(MAX_RESPONSE_SIZE_BYTES), UTF_8);
+        } finally {
+            deadline.complete(null);
+        }
+    }
+
+    private static void closeChannel(SocketChannel channel) {
+        try {
+            channel.close();
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+}

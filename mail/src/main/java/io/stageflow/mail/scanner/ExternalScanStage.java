@@ -1,0 +1,88 @@
+package io.stageflow.mail.scanner;
+
+import com.google.protobuf.ByteString;
+import io.stageflow.core.graph.Body;
+import io.stageflow.core.graph.StatelessStage;
+import io.stageflow.core.graph.UnavailableException;
+import io.stageflow.mail.proto.Delivery;
+import io.stageflow.mail.proto.Envelope;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Adds the verdicts of external scanners to those of the built-in stage. The first Junk verdict ends the scan. */
+public final class ExternalScanStage implements StatelessStage<Envelope, Delivery> {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ExternalScanStage.class);
+
+    private final StatelessStage<Envelope, Delivery> builtInStage;
+    private final List<ExternalScanner> scanners;
+    private final AtomicBoolean isAvailable = new AtomicBoolean(true);
+
+    public ExternalScanStage(StatelessStage<Envelope, Delivery> builtInStage, List<ExternalScanner> scanners) {
+        this.builtInStage = builtInStage;
+        this.scanners = List.copyOf(scanners);
+    }
+
+    @Override
+    public Delivery processItem(Envelope envelope, Body body) throws Exception {
+        Delivery.Builder delivery = builtInStage.processItem(envelope, body).toBuilder();
+        for (ExternalScanner scanner : scanners) {
+            if (!delivery.getIsJunk()) {
+                ExternalScanner.Verdict verdict = scanMessage(scanner, envelope, body);
+                delivery.setIsJunk(verdict.isJunk())
+                        .setHeaderPrefix(delivery.getHeaderPrefix()
+                                .concat(ByteString.copyFromUtf8(verdict.headerLine() + "\r\n")));
+            }
+        }
+        return delivery.build();
+    }
+
+    @Override
+    public Delivery createFallback(Envelope envelope) {
+        return builtInStage.createFallback(envelope);
+    }
+
+    @Override
+    public boolean isBlocking() {
+        return true;
+    }
+
+    @Override
+    public boolean isAvailable() {
+        return isAvailable.get();
+    }
+
+    /** Pings every daemon and updates {@link #isAvailable}. Blocks; the owner calls it about once a second. */
+    public void checkDaemons() {
+        for (ExternalScanner scanner : scanners) {
+            try {
+                scanner.pingDaemon();
+            } catch (IOException failure) {
+                if (isAvailable.getAndSet(false)) {
+                    LOGGER.warn("scanner={} is unavailable: {}", scanner, failure.toString());
+                }
+                return;
+            }
+        }
+        if (!isAvailable.getAndSet(true)) {
+            LOGGER.info("All scanners are available");
+        }
+    }
+
+    private ExternalScanner.Verdict scanMessage(ExternalScanner scanner, Envelope envelope, Body body)
+            throws IOException {
+        if (isAvailable()) {
+            try {
+                return scanner.scanMessage(envelope, body);
+            } catch (IOException failure) {
+                checkDaemons();
+                if (isAvailable()) {
+                    throw failure;
+                }
+            }
+        }
+        throw new UnavailableException("a scanner is unavailable");
+    }
+}

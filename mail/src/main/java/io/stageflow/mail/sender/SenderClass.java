@@ -1,0 +1,24 @@
+package io.stageflow.mail.sender;
+
+/**
+ * A sender's priority under overload, as the loads below which it is admitted.
+ *
+ * <p>A class's {@code messageLoad} is above its {@code connectLoad}, so open connections come before new ones, and
+ * below the next class's {@code connectLoad}, so its open connections cannot exclude that class.
+ */
+public enum SenderClass {
+    BLOCKED(0, 0),
+    SPAM(0.6, 0.7),
+    UNKNOWN(0.75, 0.95),
+    GOOD(1.2, 1.5),
+    /** A configured relay or an allowed range; exempt from reputation and fair shares. */
+    TRUSTED(1.8, 2);
+
+    final double connectLoad;
+    final double messageLoad;
+
+    SenderClass(double connectLoad, double messageLoad) {
+        this.connectLoad = connectLoad;
+        this.messageLoad = messageLoad;
+    }
+}

@@ -1,0 +1,158 @@
+package io.stageflow.mail.sender;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.stageflow.core.graph.GraphRuntime;
+import io.stageflow.mail.MailGraph;
+import io.stageflow.mail.net.IpRange;
+import io.stageflow.mail.proto.Delivery;
+import io.stageflow.mail.proto.Envelope;
+import io.stageflow.mail.proto.SenderGossip;
+import io.stageflow.mail.proto.SenderHistory;
+import io.stageflow.mail.proto.SenderRule;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import java.time.InstantSource;
+import java.util.Comparator;
+import java.util.List;
+import org.slf4j.LoggerFactory;
+
+/** What a node knows about senders: rules, reputation and admission counts, in at most 8 MiB. Thread-safe. */
+public final class SenderRegistry {
+    public static final int FORMAT_VERSION = 1;
+
+    /** One sender. The verdict counts are recent and shared; the admission counts are this node's since its start. */
+    public record Report(
+            String sender,
+            SenderClass senderClass,
+            int hamCount,
+            int spamCount,
+            long admittedCount,
+            long refusedCount) {}
+
+    private static final int MAX_COUNTED_SENDER_COUNT = 12_000;
+    private static final int MAX_SHARED_ADDRESS_COUNT = 1400;
+    private static final int MAX_SHARED_NETWORK_COUNT = 400;
+    private static final long ONE_ADMISSION = 1L << Integer.SIZE;
+
+    private final List<IpRange> trustedRelays;
+    private final InstantSource clock;
+    private final SenderRules rules = new SenderRules();
+    private final ReputationTable addresses = new ReputationTable(49_000, 1);
+    private final ReputationTable networks = new ReputationTable(24_000, 8);
+    /** Admitted messages in the high 32 bits and refusals in the low 32 bits, in LRU order. */
+    private final Long2LongLinkedOpenHashMap countsBySender = new Long2LongLinkedOpenHashMap();
+
+    public SenderRegistry(List<IpRange> trustedRelays, InstantSource clock) {
+        this.trustedRelays = List.copyOf(trustedRelays);
+        this.clock = clock;
+    }
+
+    /** Subscribes to the verdicts of the score stage and starts gossip. */
+    public void attachRuntime(GraphRuntime<Envelope> runtime) {
+        runtime.<Envelope, Delivery>addOutputListener(
+                MailGraph.SCORE_STAGE,
+                (envelope, delivery) -> recordVerdict(
+                        IpRange.fromBytes(envelope.getClientAddress().toByteArray()), delivery.getIsJunk()));
+        runtime.shareState(this::createGossip, this::mergeGossip);
+    }
+
+    public SenderRules getRules() {
+        return rules;
+    }
+
+    public synchronized int getHistoryCount() {
+        return addresses.getSize() + networks.getSize();
+    }
+
+    public synchronized Report describeSender(IpRange address) {
+        long key = SenderKeys.createKey(address);
+        SenderHistory history = addresses.describeKey(key, getEpochSecond());
+        long counts = countsBySender.get(key);
+        return new Report(
+                SenderKeys.toRange(key).toString(),
+                classifySender(address.high(), address.low()),
+                history.getHamCount(),
+                history.getSpamCount(),
+                counts / ONE_ADMISSION,
+                counts % ONE_ADMISSION);
+    }
+
+    /** Returns the recent senders with the most attempts on this node. */
+    public List<Report> listSenders(int maxCount) {
+        Long2LongLinkedOpenHashMap counts;
+        synchronized (this) {
+            counts = countsBySender.clone();
+        }
+        return counts.long2LongEntrySet().stream()
+                .sorted(Comparator.comparingLong(
+                        entry -> -(entry.getLongValue() / ONE_ADMISSION + entry.getLongValue() % ONE_ADMISSION)))
+                .limit(maxCount)
+                .map(entry -> describeSender(SenderKeys.toRange(entry.getLongKey())))
+                .toList();
+    }
+
+    synchronized SenderClass classifySender(long addressHigh, long addressLow) {
+        SenderRule.Action action = rules.findAction(addressHigh, addressLow);
+        if (action == SenderRule.Action.BLOCK) {
+            return SenderClass.BLOCKED;
+        }
+        if (action == SenderRule.Action.ALLOW || IpRange.isInAnyRange(trustedRelays, addressHigh, addressLow)) {
+            return SenderClass.TRUSTED;
+        }
+        long key = SenderKeys.createKey(addressHigh, addressLow);
+        long epochSecond = getEpochSecond();
+        SenderClass addressClass = addresses.classifyKey(key, epochSecond);
+        // A mixed history of its own keeps a sender from inheriting the class of its network.
+        return addressClass != SenderClass.UNKNOWN || addresses.hasVerdicts(key, epochSecond)
+                ? addressClass
+                : networks.classifyKey(SenderKeys.getNetworkKey(key), epochSecond);
+    }
+
+    synchronized void countAttempt(long senderKey, boolean isAdmitted) {
+        countsBySender.putAndMoveToLast(
+                senderKey, (countsBySender.get(senderKey) + (isAdmitted ? ONE_ADMISSION : 1)) & Long.MAX_VALUE);
+        if (countsBySender.size() > MAX_COUNTED_SENDER_COUNT) {
+            countsBySender.removeFirstLong();
+        }
+    }
+
+    synchronized void recordVerdict(IpRange address, boolean isSpam) {
+        long key = SenderKeys.createKey(address);
+        long epochSecond = getEpochSecond();
+        addresses.recordVerdict(key, isSpam, epochSecond);
+        networks.recordVerdict(SenderKeys.getNetworkKey(key), isSpam, epochSecond);
+    }
+
+    synchronized byte[] createGossip() {
+        SenderGossip gossip = SenderGossip.newBuilder()
+                .addAllAddresses(addresses.takeUnsharedHistories(MAX_SHARED_ADDRESS_COUNT))
+                .addAllNetworks(networks.takeUnsharedHistories(MAX_SHARED_NETWORK_COUNT))
+                .addAllRules(rules.exportRules())
+                .setFormatVersion(FORMAT_VERSION)
+                .build();
+        return gossip.getAddressesCount() + gossip.getNetworksCount() + gossip.getRulesCount() == 0
+                ? new byte[0]
+                : gossip.toByteArray();
+    }
+
+    /** Merges a partner's gossip or the content of a rules file. Other format versions are ignored. */
+    public synchronized void mergeGossip(byte[] bytes) {
+        SenderGossip gossip;
+        try {
+            gossip = SenderGossip.parseFrom(bytes);
+        } catch (InvalidProtocolBufferException failure) {
+            LoggerFactory.getLogger(SenderRegistry.class)
+                    .warn("Ignoring malformed sender state: {}", failure.getMessage());
+            return;
+        }
+        if (gossip.getFormatVersion() == FORMAT_VERSION) {
+            long epochSecond = getEpochSecond();
+            gossip.getAddressesList().forEach(history -> addresses.mergeHistory(history, epochSecond));
+            gossip.getNetworksList().forEach(history -> networks.mergeHistory(history, epochSecond));
+            rules.mergeRules(gossip.getRulesList());
+        }
+    }
+
+    private long getEpochSecond() {
+        return clock.millis() / 1000;
+    }
+}
