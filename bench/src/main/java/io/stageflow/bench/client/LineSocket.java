@@ -1,0 +1,77 @@
+package io.stageflow.bench.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.Closeable;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.Socket;
+import java.time.Duration;
+import javax.net.ssl.SSLSocketFactory;
+import org.jspecify.annotations.Nullable;
+
+/** A blocking connection of a line-based protocol, for use on one virtual thread. */
+final class LineSocket implements Closeable {
+    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration READ_TIMEOUT = Duration.ofSeconds(30);
+
+    private final Socket socket = new Socket(Proxy.NO_PROXY);
+    private InputStream input = InputStream.nullInputStream();
+    private OutputStream output = OutputStream.nullOutputStream();
+
+    void connect(InetSocketAddress target, @Nullable InetAddress source) throws IOException {
+        socket.setTcpNoDelay(true);
+        socket.setSoTimeout((int) READ_TIMEOUT.toMillis());
+        if (source != null) {
+            socket.bind(new InetSocketAddress(source, 0));
+        }
+        socket.connect(target, (int) CONNECT_TIMEOUT.toMillis());
+        openStreams(socket);
+    }
+
+    void startTls(SSLSocketFactory factory) throws IOException {
+        // Sessions are cached by peer name. A unique name forces a full handshake, as between unrelated senders.
+        openStreams(factory.createSocket(socket, "peer" + System.nanoTime(), socket.getPort(), false));
+    }
+
+    void write(String text) throws IOException {
+        output.write(text.getBytes(UTF_8));
+    }
+
+    void write(ByteArrayOutputStream bytes) throws IOException {
+        bytes.writeTo(output);
+    }
+
+    String readLine() throws IOException {
+        StringBuilder line = new StringBuilder();
+        for (int character = input.read(); character != '\n'; character = input.read()) {
+            if (character < 0) {
+                throw new EOFException("The server closed the connection");
+            }
+            line.append((char) character);
+        }
+        return line.toString().stripTrailing();
+    }
+
+    byte[] readBytes(int count) throws IOException {
+        return input.readNBytes(count);
+    }
+
+    /** Thread-safe: it interrupts a blocked call. */
+    @Override
+    public void close() throws IOException {
+        socket.close();
+    }
+
+    private void openStreams(Socket source) throws IOException {
+        input = new BufferedInputStream(source.getInputStream());
+        output = source.getOutputStream();
+    }
+}

@@ -1,0 +1,113 @@
+package io.stageflow.bench.cluster;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.net.URLConnection;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.DoubleBinaryOperator;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Reads the status of a running cluster over HTTP. */
+public record ClusterMonitor(ClusterFile cluster) {
+    public static final JsonMapper JSON = JsonMapper.builder()
+            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .build();
+    public static final String INDEX_BACKLOG = "deferred_backlog_items";
+    public static final String UNDELIVERED = "source_undelivered_requests";
+    public static final String OLDEST_UNDELIVERED = "source_oldest_undelivered_seconds";
+    public static final String UNSEALED_STREAMS = "takeover_unsealed_streams";
+
+    private static final int HTTP_TIMEOUT_MILLIS = 5_000;
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+    private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(10);
+
+    /** The answer of one node to {@code GET /status}. */
+    public record NodeStatus(boolean ready, double cpuSeconds, Map<String, Double> metrics) {}
+
+    /** The statuses of the nodes that answered at one time. */
+    public record Sample(long timeNanos, List<NodeStatus> statuses) {
+        public double sumCpuSeconds() {
+            return statuses.stream().mapToDouble(NodeStatus::cpuSeconds).sum();
+        }
+
+        /** Sums over nodes and labels. A metric that no node has is an error, never 0. */
+        public double sumMetric(String name) {
+            return reduceMetric(name, Double::sum);
+        }
+
+        public double findMaxMetric(String name) {
+            return reduceMetric(name, Double::max);
+        }
+
+        private double reduceMetric(String name, DoubleBinaryOperator operator) {
+            return statuses.stream()
+                    .flatMap(status -> status.metrics().entrySet().stream())
+                    .filter(entry ->
+                            entry.getKey().equals(name) || entry.getKey().startsWith(name + "{"))
+                    .mapToDouble(Map.Entry::getValue)
+                    .reduce(operator)
+                    .orElseThrow(() -> new IllegalStateException("No node reports metric=" + name));
+        }
+    }
+
+    public static ClusterMonitor open(Path clusterFile) throws IOException {
+        return new ClusterMonitor(JSON.readValue(Files.readAllBytes(clusterFile), ClusterFile.class));
+    }
+
+    public Sample takeSample() {
+        return new Sample(
+                System.nanoTime(),
+                cluster.nodes().parallelStream()
+                        .map(ClusterMonitor::fetchStatus)
+                        .flatMap(Optional::stream)
+                        .toList());
+    }
+
+    /** Waits until all nodes answer, and have delivered and indexed what was accepted. */
+    public Sample waitUntilDrained() throws IOException, InterruptedException {
+        return waitUntilZero(cluster.nodes().size(), List.of(UNDELIVERED, UNSEALED_STREAMS, INDEX_BACKLOG));
+    }
+
+    /**
+     * Waits until {@code nodeCount} nodes answer and each of {@code metricNames} is 0 in two samples in a row. Returns
+     * the second.
+     */
+    public Sample waitUntilZero(int nodeCount, List<String> metricNames) throws IOException, InterruptedException {
+        long deadlineNanos = System.nanoTime() + DRAIN_TIMEOUT.toNanos();
+        int zeroCount = 0;
+        while (System.nanoTime() < deadlineNanos) {
+            Sample sample = takeSample();
+            zeroCount = sample.statuses().size() >= nodeCount
+                            && metricNames.stream().allMatch(name -> sample.sumMetric(name) == 0)
+                    ? zeroCount + 1
+                    : 0;
+            if (zeroCount == 2) {
+                return sample;
+            }
+            Thread.sleep(POLL_INTERVAL);
+        }
+        throw new IOException("metrics=%s did not reach 0 on nodeCount=%d within timeout=%s"
+                .formatted(metricNames, nodeCount, DRAIN_TIMEOUT));
+    }
+
+    private static Optional<NodeStatus> fetchStatus(ClusterFile.Node node) {
+        try {
+            URLConnection connection =
+                    URI.create("http://" + node.http() + "/status").toURL().openConnection();
+            connection.setConnectTimeout(HTTP_TIMEOUT_MILLIS);
+            connection.setReadTimeout(HTTP_TIMEOUT_MILLIS);
+            try (InputStream body = connection.getInputStream()) {
+                return Optional.of(JSON.readValue(body.readAllBytes(), NodeStatus.class));
+            }
+        } catch (IOException unreachable) {
+            return Optional.empty();
+        }
+    }
+}

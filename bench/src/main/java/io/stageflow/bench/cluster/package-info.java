@@ -1,0 +1,2 @@
+/** Starts, observes and kills node processes from outside. */
+package io.stageflow.bench.cluster;

@@ -1,0 +1,77 @@
+package io.stageflow.bench.history;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/** The transactions of one run. Thread-safe. */
+public final class History {
+    private static final String HEADER_PREFIX = "Message-ID: <";
+    /** The server prepends only a few header lines. */
+    private static final int MAX_HEADER_OFFSET = 8_192;
+
+    /** A message of this run as read from a mailbox, without the header lines that the server prepended. */
+    public record StoredMessage(long transactionId, long uid, int sizeBytes, int checksum) {}
+
+    private final String runName;
+    private final AtomicLong lastId = new AtomicLong();
+    private final Queue<Transaction> transactions = new ConcurrentLinkedQueue<>();
+
+    /** {@code runId} distinguishes this run's messages from others in the same mailboxes. */
+    public History(long runId) {
+        this.runName = "run" + Long.toHexString(runId) + ".";
+    }
+
+    public long allocateId() {
+        return lastId.incrementAndGet();
+    }
+
+    public void addTransaction(Transaction transaction) {
+        transactions.add(transaction);
+    }
+
+    public List<Transaction> listTransactions() {
+        return List.copyOf(transactions);
+    }
+
+    public String formatMessageId(long transactionId) {
+        return runName + transactionId + "@bench.example";
+    }
+
+    /** Returns {@code content} behind a Message-ID header that names the transaction. */
+    public byte[] createMessage(long transactionId, byte[] content) {
+        byte[] header = (HEADER_PREFIX + formatMessageId(transactionId) + ">\r\n").getBytes(UTF_8);
+        return ByteBuffer.allocate(header.length + content.length)
+                .put(header)
+                .put(content)
+                .array();
+    }
+
+    /** Returns null for a message that is not from this run. */
+    public @Nullable StoredMessage identifyMessage(long uid, byte[] stored) {
+        String head = new String(stored, 0, Math.min(stored.length, MAX_HEADER_OFFSET), StandardCharsets.ISO_8859_1);
+        int offset = head.indexOf(HEADER_PREFIX + runName);
+        if (offset < 0) {
+            return null;
+        }
+        long transactionId =
+                Long.parseLong(head, offset + HEADER_PREFIX.length() + runName.length(), head.indexOf('@', offset), 10);
+        // A blank line in the prepended part would turn the sender's header into body text.
+        int contentOffset = head.lastIndexOf("\r\n\r\n", offset) < 0 ? offset : 0;
+        return new StoredMessage(
+                transactionId, uid, stored.length - contentOffset, computeChecksum(stored, contentOffset));
+    }
+
+    public static int computeChecksum(byte[] bytes, int offset) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes, offset, bytes.length - offset);
+        return (int) checksum.getValue();
+    }
+}

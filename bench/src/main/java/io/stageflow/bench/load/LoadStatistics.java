@@ -1,0 +1,115 @@
+package io.stageflow.bench.load;
+
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.Recorder;
+
+/** What the senders measure, in intervals. Thread-safe. */
+public final class LoadStatistics {
+    /** The events that are counted. */
+    public enum Counter {
+        /** Scheduled message attempts, retries included. */
+        OFFERED,
+        ACCEPTED,
+        ACCEPTED_BYTES,
+        /** Attempts that reached MAIL. */
+        DECLARED,
+        DECLARED_BYTES,
+        /** Attempts deferred by a reply, to the connection or to the transaction. */
+        REFUSED,
+        REFUSED_CONNECTIONS,
+        /** Attempts whose connection failed or timed out. */
+        UNANSWERED,
+        /** Attempts that the generator could not make, for lack of connections or ports. */
+        NOT_OFFERED
+    }
+
+    /** The durations that are measured. */
+    public enum Latency {
+        /** From the end of the body to the 250. */
+        ACKNOWLEDGMENT,
+        /** From the scheduled arrival to the 250. */
+        SUBMISSION,
+        /** From the 250 until IMAP shows the message, on a sample. */
+        DELIVERY,
+        /** From the scheduled arrival until the generator acted on it. */
+        GENERATOR_LAG
+    }
+
+    /** A summary of one latency. */
+    public record Percentiles(long count, double p50Millis, double p99Millis, double p999Millis, double maxMillis) {
+        static Percentiles summarize(Histogram micros) {
+            return new Percentiles(
+                    micros.getTotalCount(),
+                    micros.getValueAtPercentile(50) / 1e3,
+                    micros.getValueAtPercentile(99) / 1e3,
+                    micros.getValueAtPercentile(99.9) / 1e3,
+                    micros.getMaxValue() / 1e3);
+        }
+    }
+
+    /** The measurements between two calls of {@link #takeInterval}. */
+    public record Interval(double seconds, Map<Counter, Long> counts, Map<Latency, Percentiles> latencies) {
+        private static final double MAX_GENERATOR_LAG_MILLIS = 500;
+
+        public long getCount(Counter counter) {
+            return counts.getOrDefault(counter, 0L);
+        }
+
+        public double getRate(Counter counter) {
+            return getCount(counter) / seconds;
+        }
+
+        public Percentiles getLatency(Latency latency) {
+            return Objects.requireNonNull(latencies.get(latency));
+        }
+
+        /** Whether the generator offered the scheduled load. */
+        public boolean isValid() {
+            return getLatency(Latency.GENERATOR_LAG).p99Millis() < MAX_GENERATOR_LAG_MILLIS
+                    && getCount(Counter.NOT_OFFERED) <= getCount(Counter.OFFERED) / 100;
+        }
+    }
+
+    private final Map<Counter, LongAdder> counters = new ConcurrentHashMap<>();
+    private final Map<Latency, Recorder> recorders = new ConcurrentHashMap<>();
+    private long intervalStartNanos = System.nanoTime();
+
+    void addCount(Counter counter, long amount) {
+        getCounter(counter).add(amount);
+    }
+
+    void recordSince(Latency latency, long startNanos) {
+        getRecorder(latency).recordValue(Math.max(0, System.nanoTime() - startNanos) / 1_000);
+    }
+
+    /** Returns the measurements since the previous call. */
+    public synchronized Interval takeInterval() {
+        long startNanos = intervalStartNanos;
+        intervalStartNanos = System.nanoTime();
+        return new Interval(
+                (intervalStartNanos - startNanos) / 1e9,
+                Stream.of(Counter.values())
+                        .collect(Collectors.toMap(
+                                counter -> counter,
+                                counter -> getCounter(counter).sumThenReset())),
+                Stream.of(Latency.values())
+                        .collect(Collectors.toMap(
+                                latency -> latency,
+                                latency -> Percentiles.summarize(
+                                        getRecorder(latency).getIntervalHistogram()))));
+    }
+
+    private LongAdder getCounter(Counter counter) {
+        return counters.computeIfAbsent(counter, _ -> new LongAdder());
+    }
+
+    private Recorder getRecorder(Latency latency) {
+        return recorders.computeIfAbsent(latency, _ -> new Recorder(2));
+    }
+}

@@ -1,0 +1,2 @@
+/** The scenarios. Each ends by checking the whole history. */
+package io.stageflow.bench.scenario;

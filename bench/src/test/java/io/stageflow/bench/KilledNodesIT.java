@@ -1,0 +1,16 @@
+package io.stageflow.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Kills real node processes under load and checks the history. */
+class KilledNodesIT {
+    @ParameterizedTest
+    @ValueSource(strings = {"kill-one", "kill-all"})
+    void deliversEveryAcceptedMessageOnce(String scenario) {
+        assertThat(BenchMain.runCommand(scenario, "--nodes", "3", "--duration", "16s"))
+                .isZero();
+    }
+}
