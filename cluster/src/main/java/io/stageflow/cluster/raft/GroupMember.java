@@ -154,6 +154,10 @@ final class GroupMember {
         if (!isAllowed) {
             return;
         }
+        if (message.hasPreVote() && message.getTerm() > log.getCurrentTerm() + 1) {
+            // MicroRaft ignores the term of a refusal, so the only member with a complete log could campaign in vain.
+            node.toFollower(message.getTerm());
+        }
         if (message.getVote().getSuspectsLoss()) {
             restriction.setSuspectsLoss(true);
         }
