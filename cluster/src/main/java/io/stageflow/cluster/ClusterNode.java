@@ -1,5 +1,10 @@
 package io.stageflow.cluster;
 
+import java.util.function.Function;
+import java.util.concurrent.CompletableFuture;
+import io.stageflow.cluster.keyed.proto.LostItem;
+import io.stageflow.cluster.keyed.LostItemFinder;
+import io.stageflow.cluster.keyed.PartitionReplay;
 import io.stageflow.cluster.deferred.DeferredRunner;
 import io.stageflow.cluster.execution.GraphExecutor;
 import io.stageflow.cluster.execution.SharedState;
@@ -45,6 +50,8 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
     private final PartitionClient keyedClient;
     private final GraphExecutor<I> executor;
     private final DeferredRunner deferredRunner;
+private final PartitionReplay replay;
+private final LostItemFinder lostItemFinder;
     private final ClusterAdministration administration;
 
     public ClusterNode(NodeEnvironment environment, ClusterMap initialMap, Graph<I> graph) {
@@ -57,7 +64,9 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
         KeyWatchers watchers = new KeyWatchers(environment, rpc, membership, groups, stateMachine);
         keyedClient = new PartitionClient(environment.getEventLoop(), membership, groups, log, watchers);
         executor = new GraphExecutor<>(environment, rpc, membership, groups, log, log.getRecovery(), graph);
-        deferredRunner = new DeferredRunner(
+        replay = new PartitionReplay(environment, membership, groups, log.getInventory(), executor::processStoredRecord);
+lostItemFinder = new LostItemFinder(environment, rpc, groups, log);
+deferredRunner = new DeferredRunner(
                 environment,
                 rpc,
                 membership,
@@ -74,6 +83,7 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
         log.start();
         membership.start(groups);
         deferredRunner.start();
+replay.start();
         executor.start(deferredRunner::getBacklogPressure);
         new ReleaseOutbox(environment, groups, log).start();
         administration.start();
@@ -103,8 +113,14 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
                                     .sorted()
                                     .toList()));
         }
-        return problems;
+        replay.describeProblem().ifPresent(problems::add);
+return problems;
     }
+
+/// Lists the items of a partition whose body has no copy left. It reads every body of the partition. Thread-safe.
+public CompletableFuture<List<LostItem>> listLostItems(int partitionId) {
+ return CompletableFuture.supplyAsync(() -> lostItemFinder.listLostItems(partitionId), environment.getEventLoop()).thenCompose(Function.identity());
+}
 
     /** Whether this node is in service in the copyset and holds all data of its slot. */
     public boolean isCopysetComplete(int copysetId) {

@@ -1,5 +1,7 @@
 package io.stageflow.cluster.execution;
 
+import java.util.concurrent.CompletableFuture;
+import io.stageflow.cluster.log.RecordContent;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.stageflow.cluster.execution.proto.ExecutionHeartbeat;
@@ -64,7 +66,10 @@ public final class GraphExecutor<I> {
         takeovers.start();
     }
 
-    public Source<I> getSource() {
+    /// Runs a record of the message log through the stateless stages, and returns the encoded input of the keyed stage.
+public CompletableFuture<byte[]> processStoredRecord(RecordContent content) { return context.processStoredRecord(content, false); }
+
+public Source<I> getSource() {
         return source;
     }
 

@@ -119,14 +119,7 @@ final class StreamTakeover<I> {
 
         CompletableFuture<Void> process(RecoveredRecord recovered, boolean usesFallback) {
             RecordContent content = recovered.content();
-            I input = StageConsumer.decodeItem(context.inputCodec(), Objects.requireNonNull(content.input()));
-            CompletableFuture<byte[]> item = new CompletableFuture<>();
-            if (usesFallback) {
-                item.complete(context.pipeline().createFallback(input));
-            } else {
-                context.pipeline().processItem(input, content, item::complete);
-            }
-            return item.thenAccept(bytes -> resequencer.releaseRequest(
+            return context.processStoredRecord(content, usesFallback).thenAccept(bytes -> resequencer.releaseRequest(
                     this, context.router().createRoute(messageId, content.keys()), bytes, recovered.reference()));
         }
 

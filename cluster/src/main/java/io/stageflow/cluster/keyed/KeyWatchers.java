@@ -72,7 +72,7 @@ public final class KeyWatchers {
         }
         CompletableFuture<Packet<Empty>> watcher = new CompletableFuture<>();
         byte[] result =
-                stateMachine.runQuery(partitionId, state, watch.getQuery().toByteArray());
+                stateMachine.runStageQuery(state, watch.getQuery());
         // A replica that lags would otherwise make its caller poll without a pause.
         boolean isUnchanged = Arrays.equals(result, watch.getKnownResult().toByteArray());
         Duration delay = isUnchanged ? POLL_DURATION : groups.isLocalLeader(partitionId) ? Duration.ZERO : RETRY_DELAY;

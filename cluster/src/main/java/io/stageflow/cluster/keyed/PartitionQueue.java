@@ -115,10 +115,10 @@ final class PartitionQueue {
         return entryCount;
     }
 
-    void completeEntries(int entryCount, long nowNanos) {
+    void completeEntries(int entryCount, boolean hasDuplicates, long nowNanos) {
         lastProgressNanos = nowNanos;
         for (int index = 0; index < entryCount; index++) {
-            readyEntries.remove().route.completeEntry();
+            readyEntries.remove().route.completeEntry(hasDuplicates);
         }
     }
 }

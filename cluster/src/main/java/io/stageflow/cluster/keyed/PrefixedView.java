@@ -23,6 +23,9 @@ class PrefixedView implements KeyedView {
     }
 
     @Override
+public long getLossGeneration() { return PartitionLayout.readNumber(partition, PartitionLayout.LOSS_GENERATION_KEY); }
+
+@Override
     public byte @Nullable [] get(byte[] entryKey) {
         return partition.get(addPrefix(entryKey));
     }

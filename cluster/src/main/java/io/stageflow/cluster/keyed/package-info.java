@@ -15,6 +15,8 @@
  * 5 nodeId(4)                          -> floor: lower epochs are closed (8)
  * 6 releaseId(8)                       -> Release
  * 7                                    -> last release id (8)
+ * 8                                    -> loss generation (8)
+ * 9                                    -> id of the replay in progress (8)
  * }</pre>
  *
  * <p>A delivery record carries all keys of its message in one partition, so deduplicating by message id per partition

@@ -1,5 +1,9 @@
 package io.stageflow.cluster.log;
 
+import java.util.Optional;
+import io.stageflow.core.scheduler.EventLoop;
+import io.stageflow.cluster.log.proto.IndexedBatch;
+import io.stageflow.cluster.log.proto.ReleaseEntry;
 import com.google.protobuf.ByteString;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.log.proto.BatchHeader;
@@ -29,7 +33,8 @@ final class CopysetRepair {
     private static final Logger LOGGER = LoggerFactory.getLogger(CopysetRepair.class);
     private static final Duration RETRY_DELAY = Duration.ofMillis(200);
     private static final Duration REPAIR_INTERVAL = Duration.ofHours(6);
-    private static final int COPY_STEP_SIZE_BYTES = 1 << 20;
+    private static final Duration REQUESTED_REPAIR_DELAY = Duration.ofSeconds(5);
+private static final int COPY_STEP_SIZE_BYTES = 1 << 20;
 
     /** Repair waits this many times the duration of each step, which grows with the load on both nodes. */
     private static final int REPAIR_PAUSE_FACTOR = 9;
@@ -41,6 +46,9 @@ final class CopysetRepair {
     private final PeerTable.Peer self;
     private final Set<Integer> awaitedNodeIds = new TreeSet<>();
     private boolean isStopped;
+private boolean isRepairRequested;
+private boolean isIdle;
+private EventLoop.Timer repairTimer = () -> {};
 
     CopysetRepair(LogContext context, Function<BatchHeader, CompletableFuture<Void>> batchCopier, int copysetId) {
         this.context = context;
@@ -71,7 +79,23 @@ final class CopysetRepair {
         });
     }
 
-    private void repair() {
+    /// Starts a pass soon, or soon after the running one.
+void requestRepair() {
+ if (!isRepairRequested) {
+  isRepairRequested = true;
+  if (isIdle) { scheduleRepair(); }
+ }
+}
+
+private void scheduleRepair() {
+ isIdle = true;
+ repairTimer.cancel();
+ repairTimer = context.schedule((isRepairRequested ? REQUESTED_REPAIR_DELAY : REPAIR_INTERVAL).toNanos(), this::repair);
+}
+
+private void repair() {
+isIdle = false;
+isRepairRequested = false;
         runForBothPairs(
                 (nodeId, excludedSlot) -> copyRange(
                         nodeId,
@@ -81,7 +105,7 @@ final class CopysetRepair {
                 this::repair,
                 () -> {
                     self.repairedCopysetIds.add(copysetId);
-                    context.schedule(REPAIR_INTERVAL.toNanos(), this::repair);
+                    scheduleRepair();
                 });
     }
 
@@ -195,11 +219,19 @@ final class CopysetRepair {
                                 .queryIndex(
                                         Priority.CATCH_UP,
                                         index -> page.getBatchesList().stream()
-                                                .filter(batch -> !index.containsBatch(batch))
-                                                .toList());
-                    })
-                    .thenAccept(missingBatches::addAll);
-        }
+                                                .map(batch -> Optional.ofNullable(index.getBatch(batch))).toList())
+ .thenCompose(localBatches -> compareBatches(page.getBatchesList(), localBatches));
+});
+}
+
+private CompletableFuture<Void> compareBatches(List<BatchHeader> remoteBatches, List<Optional<IndexedBatch>> localBatches) {
+ List<ReleaseEntry> missingReleases = new ArrayList<>();
+ for (int index = 0; index < remoteBatches.size(); index++) {
+  BatchHeader remote = remoteBatches.get(index);
+  localBatches.get(index).ifPresentOrElse(local -> missingReleases.addAll(Releases.listMissingReleases(remote, local.getHeader())), () -> missingBatches.add(remote));
+ }
+ return context.store().appendReleases(missingReleases);
+}
 
         private CompletableFuture<Void> copyBatches() {
             List<CompletableFuture<Void>> copies = new ArrayList<>();

@@ -1,5 +1,7 @@
 package io.stageflow.cluster.log;
 
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import io.stageflow.cluster.io.KeyValueStore;
@@ -22,36 +24,36 @@ final class LogIndex {
     private static final byte[] STREAMS_START_KEY = {RecordLocation.INDEX_PREFIX, 2};
     private static final byte[] STREAMS_END_KEY = {RecordLocation.INDEX_PREFIX, 3};
 
-    private final KeyValueStore store;
+    private static final byte[] LIVE_BYTES_PREFIX = {RecordLocation.INDEX_PREFIX, 3};
+
+private final KeyValueStore store;
 
     LogIndex(KeyValueStore store) {
         this.store = store;
     }
 
-    static Mutation createMutation(SegmentEntry entry, long position) {
-        if (entry.hasBatch()) {
-            return new Mutation(
-                    RecordLocation.getLast(entry.getBatch()).toIndexKey(),
-                    IndexedBatch.newBuilder()
-                            .setHeader(entry.getBatch())
-                            .setPosition(position)
-                            .build()
-                            .toByteArray());
-        }
-        StreamState stream = entry.getStream();
-        return new Mutation(
-                ByteBuffer.allocate(14)
-                        .put(STREAMS_START_KEY)
-                        .putInt(stream.getNodeId())
-                        .putLong(stream.getEpoch())
-                        .array(),
-                stream.toByteArray());
-    }
+    static byte[] createStreamKey(StreamState stream) {
+ return ByteBuffer.allocate(14).put(STREAMS_START_KEY).putInt(stream.getNodeId()).putLong(stream.getEpoch()).array();
+}
+
+/// Returns the bytes that compaction of the segment would write.
+long getLiveBytes(long segmentId) { return readNumber(createLiveBytesKey(segmentId)); }
+
+Mutation createLiveBytesMutation(long segmentId, long changeBytes) {
+ long liveBytes = getLiveBytes(segmentId) + changeBytes;
+ return new Mutation(createLiveBytesKey(segmentId), liveBytes <= 0 ? null : ByteBuffer.allocate(8).putLong(liveBytes).array());
+}
+
+private static byte[] createLiveBytesKey(long segmentId) { return ByteBuffer.allocate(6).put(LIVE_BYTES_PREFIX).putInt((int) segmentId).array(); }
+
+private long readNumber(byte[] key) {
+ byte[] value = store.get(key);
+ return value == null ? 0 : ByteBuffer.wrap(value).getLong();
+}
 
     /** Returns the position up to which the segments are indexed. */
     long getPosition() {
-        byte[] position = store.get(POSITION_KEY);
-        return position == null ? 0 : ByteBuffer.wrap(position).getLong();
+        return readNumber(POSITION_KEY);
     }
 
     /** Writes {@code mutations}, to which it adds the new position. */
@@ -74,19 +76,45 @@ final class LogIndex {
         return listBatches(start.toIndexKey(), start.toStreamEndKey(), maxCount);
     }
 
-    boolean containsBatch(BatchHeader batch) {
-        return store.get(RecordLocation.getLast(batch).toIndexKey()) != null;
-    }
+    /// Returns the local copy of `batch`.
+@Nullable IndexedBatch getBatch(BatchHeader batch) {
+ byte[] value = store.get(RecordLocation.getLast(batch).toIndexKey());
+ return value == null ? null : parseValue(IndexedBatch.parser(), value);
+}
+
+/// Returns the batch that contains `location`.
+@Nullable IndexedBatch findBatch(RecordLocation location) {
+ List<IndexedBatch> batches = listBatchesFrom(location, 1);
+ return batches.isEmpty() || RecordLocation.getFirst(batches.getFirst().getHeader()).messageId().sequence() > location.messageId().sequence() ? null : batches.getFirst();
+}
+
+List<RecordLocation> listFirstOfEachPair() {
+ return listFirstLocations(location -> RecordLocation.createPairKey(location.copysetId(), location.excludedSlot() + 1));
+}
+
+List<StreamId> listStoredStreams() {
+ return listFirstLocations(RecordLocation::toStreamEndKey).stream().map(location -> location.messageId().streamId()).distinct().toList();
+}
+
+/// Returns the first location of each group of batches; `groupEnd` gives the key at which a location's group ends.
+private List<RecordLocation> listFirstLocations(Function<RecordLocation, byte[]> groupEnd) {
+ List<RecordLocation> locations = new ArrayList<>();
+ byte[] endKey = RecordLocation.createPairKey(Integer.MAX_VALUE, 0);
+ List<IndexedBatch> next = listBatches(RecordLocation.createPairKey(0, 0), endKey, 1);
+ while (!next.isEmpty()) {
+  locations.add(RecordLocation.getFirst(next.getFirst().getHeader()));
+  next = listBatches(groupEnd.apply(locations.getLast()), endKey, 1);
+ }
+ return locations;
+}
+
+private static <M> M parseValue(Parser<M> parser, byte[] value) {
+ try { return parser.parseFrom(value); } catch (InvalidProtocolBufferException exception) { throw new UncheckedIOException(exception); }
+}
 
     private <M> List<M> listValues(Parser<M> parser, byte[] startKey, byte[] endKey, int maxCount) {
         List<M> values = new ArrayList<>();
-        store.scan(startKey, endKey, (_, value) -> {
-            try {
-                return values.add(parser.parseFrom(value)) && values.size() < maxCount;
-            } catch (InvalidProtocolBufferException exception) {
-                throw new UncheckedIOException(exception);
-            }
-        });
+        store.scan(startKey, endKey, (_, value) -> values.add(parseValue(parser, value)) && values.size() < maxCount);
         return values;
     }
 }

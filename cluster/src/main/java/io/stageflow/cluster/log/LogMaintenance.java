@@ -1,5 +1,6 @@
 package io.stageflow.cluster.log;
 
+import io.stageflow.core.graph.BodyReclaimedException;
 import com.google.protobuf.ByteString;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.log.proto.BatchHeader;
@@ -39,6 +40,7 @@ final class LogMaintenance {
         this.context = context;
         this.selector = selector;
         context.store().setCorruptionListener(this::replaceCorruptBatch);
+context.store().setWriteFailureListener(this::requestRepair);
         Metrics metrics = context.environment().getMetrics();
         metrics.registerCounter("log_repaired_bytes", "Record bytes that catch-up and repair copied to this node", () ->
                 (double) repairedBytes);
@@ -56,6 +58,7 @@ final class LogMaintenance {
 
     void start() {
         updateCopysets(context.getMap());
+new LogCompactor(context, this::copyBatch, this::requestRepair).start();
         context.membership().addMapListener(this::updateCopysets);
         context.schedule(FIRST_SCRUB_DELAY.toNanos(), () -> scrubFrom(RecordLocation.createPairKey(0, 0)));
     }
@@ -68,34 +71,44 @@ final class LogMaintenance {
                 .toList();
     }
 
-    private void updateCopysets(ClusterMap map) {
+    private void requestRepair() { repairs.values().forEach(CopysetRepair::requestRepair); }
+
+private CompletableFuture<Void> repairBatch(BatchHeader batch) {
+ return copyBatch(batch).thenRun(() -> repairedBytes += Releases.computeLiveBytes(batch));
+}
+
+private void updateCopysets(ClusterMap map) {
         repairs.values().removeIf(CopysetRepair::stopIfReplaced);
         for (Copyset copyset : map.listCopysets(context.getNodeId())) {
             if (!repairs.containsKey(copyset.copysetId())) {
-                CopysetRepair repair = new CopysetRepair(context, this::copyBatch, copyset.copysetId());
+                CopysetRepair repair = new CopysetRepair(context, this::repairBatch, copyset.copysetId());
                 repairs.put(copyset.copysetId(), repair);
                 repair.catchUp();
             }
         }
     }
 
-    /** Stores a batch here, taking each record from whichever copy is intact. */
+    /** Stores a batch here, taking each live record from whichever copy is intact. */
     private CompletableFuture<Void> copyBatch(BatchHeader batch) {
         RecordLocation first = RecordLocation.getFirst(batch);
-        List<CompletableFuture<byte[]>> reads = IntStream.range(0, batch.getRecordSizesCount())
-                .mapToObj(index -> selector.readRecord(first.addToSequence(index), Priority.REPAIR))
-                .toList();
-        return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
-                .thenCompose(_ -> context.store()
-                        .appendBatch(
-                                batch,
-                                reads.stream().map(CompletableFuture::join).toList()))
-                .thenRun(() -> batch.getRecordSizesList().forEach(sizeBytes -> repairedBytes += sizeBytes));
+        BatchHeader.Builder header = batch.toBuilder().clearRecordSizes();
+List<CompletableFuture<byte[]>> reads = IntStream.range(0, batch.getRecordSizesCount())
+ .mapToObj(index -> Releases.isDead(batch, index) ? CompletableFuture.completedFuture(LogStore.NO_RECORD)
+  : selector.readRecord(first.addToSequence(index), Priority.REPAIR).exceptionallyCompose(failure -> {
+   if (!(Futures.unwrapFailure(failure) instanceof BodyReclaimedException)) { return CompletableFuture.failedFuture(failure); }
+   header.putReleases(index, Releases.mergeReleases(Releases.getReleases(batch, index), Releases.DISCARDED));
+   return CompletableFuture.completedFuture(LogStore.NO_RECORD);
+  })).toList();
+return Futures.collectResults(reads).thenCompose(records -> {
+ records.forEach(record -> header.addRecordSizes(record.length));
+ return context.store().appendBatch(header.build(), records);
+});
     }
 
     private void replaceCorruptBatch(BatchHeader batch) {
         if (corruptLocations.size() < SCRUB_STEP_BATCH_COUNT && corruptLocations.add(batch.getFirstLocation())) {
             if (Long.bitCount(++corruptBatchCount) == 1) {
+requestRepair(); // The same fault may have damaged entries that the index never received.
                 LOGGER.warn(
                         "Replacing the corrupt batch at {} (corruptBatchCount={})",
                         RecordLocation.getFirst(batch),
@@ -103,7 +116,7 @@ final class LogMaintenance {
             }
             Futures.handleResult(
                     context.environment(),
-                    copyBatch(batch).whenComplete((_, _) -> corruptLocations.remove(batch.getFirstLocation())),
+                    repairBatch(batch).whenComplete((_, _) -> corruptLocations.remove(batch.getFirstLocation())),
                     _ -> {},
                     _ -> {});
         }

@@ -1,5 +1,13 @@
 package io.stageflow.cluster.log;
 
+import io.stageflow.cluster.log.proto.ReleaseList;
+import io.stageflow.cluster.log.proto.ReleaseEntry;
+import java.util.concurrent.Callable;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.Set;
 import io.stageflow.cluster.io.DiskFile;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.KeyValueStore.Mutation;
@@ -33,6 +41,11 @@ final class LogStore {
     /** The result of reading a record that is missing or corrupt. */
     static final byte[] NO_RECORD = {};
 
+/// The result of reading a dead record.
+static final byte[] RECLAIMED_RECORD = {0};
+
+private static final int MIN_RECLAIMED_BYTES = 256 << 10;
+
     private static final Logger LOGGER = LoggerFactory.getLogger(LogStore.class);
     private static final int MAX_COMMIT_SIZE_BYTES = 2 << 20;
     private static final int READ_THREAD_COUNT = 4;
@@ -48,7 +61,11 @@ final class LogStore {
     private final TaskExecutor readExecutor;
     private final ArrayDeque<PendingEntry> pendingEntries = new ArrayDeque<>();
     private Consumer<BatchHeader> corruptionListener = _ -> {};
-    private long pendingBytes;
+    /// Keeps a segment from being deleted between an index lookup and the read that follows it.
+private final ReadWriteLock deletionLock = new ReentrantReadWriteLock();
+private Runnable writeFailureListener = () -> {};
+private CompletableFuture<Void> lastEntryDurable = CompletableFuture.completedFuture(null);
+private long pendingBytes;
     private long writtenBytes;
     private long syncCount;
     private boolean isCommitting;
@@ -73,8 +90,11 @@ final class LogStore {
         try {
             segments.replayEntries(
                     position,
-                    (entry, entryPosition) -> index.addEntries(
-                            new ArrayList<>(List.of(LogIndex.createMutation(entry, entryPosition))), position));
+                    (entry, entryPosition) -> {
+IndexUpdate update = new IndexUpdate(index);
+update.addEntry(entry, entryPosition);
+update.commit(position);
+});
         } catch (IOException exception) {
             throw new UncheckedIOException("cannot replay the message log", exception);
         }
@@ -82,7 +102,9 @@ final class LogStore {
         return index.listStreams();
     }
 
-    void setCorruptionListener(Consumer<BatchHeader> corruptionListener) {
+    void setWriteFailureListener(Runnable writeFailureListener) { this.writeFailureListener = writeFailureListener; }
+
+void setCorruptionListener(Consumer<BatchHeader> corruptionListener) {
         this.corruptionListener = corruptionListener;
     }
 
@@ -107,14 +129,68 @@ final class LogStore {
                 SegmentEntry.newBuilder().setStream(stream).build(), List.of()));
     }
 
-    <T> CompletableFuture<T> queryIndex(Priority priority, Function<LogIndex, T> query) {
+    CompletableFuture<Void> appendReleases(List<ReleaseEntry> releases) {
+ return releases.isEmpty() ? CompletableFuture.completedFuture(null) : appendEntry(new SegmentFiles.Entry(SegmentEntry.newBuilder().setReleases(ReleaseList.newBuilder().addAllEntries(releases)).build(), List.of()));
+}
+
+CompletableFuture<Void> awaitPendingEntries() { return lastEntryDurable; }
+
+/// Removes batches from the index, which leaves their bytes to compaction.
+CompletableFuture<Integer> removeBatches(List<BatchHeader> batches) {
+ return writeExecutor.submit(Priority.ACCEPTED, () -> {
+  IndexUpdate update = new IndexUpdate(index);
+  batches.forEach(update::removeBatch);
+  update.commit(index.getPosition());
+  return batches.size();
+ });
+}
+
+/// Closes and returns segments that are at least half dead, and whose live bytes fit in a quarter of the free space.
+CompletableFuture<Set<Long>> selectSparseSegments() {
+ return readExecutor.submit(Priority.REPAIR, () -> {
+  Set<Long> segmentIds = new TreeSet<>();
+  long remainingBytes = environment.getDisk().getFreeBytes() / 4;
+  for (Map.Entry<Long, Long> segment : segments.getSegmentSizes().entrySet()) {
+   long liveBytes = index.getLiveBytes(segment.getKey());
+   if (segment.getValue() - liveBytes >= Math.max(liveBytes, MIN_RECLAIMED_BYTES) && liveBytes <= remainingBytes) {
+    remainingBytes -= liveBytes;
+    segmentIds.add(segment.getKey());
+   }
+  }
+  return segmentIds;
+ }).thenCompose(segmentIds -> writeExecutor.submit(Priority.ACCEPTED, () -> {
+  for (long segmentId : segmentIds) { segments.closeSegment(segmentId); }
+  return segmentIds;
+ }));
+}
+
+/// Makes the index durable, deletes segments to which it does not refer, and returns their size in bytes.
+CompletableFuture<Long> deleteSegments(Set<Long> segmentIds) {
+ return readExecutor.submit(Priority.REPAIR, () -> {
+  environment.getKeyValueStore().flush();
+  // Only the reads that began before this point can have found a position in these segments.
+  deletionLock.writeLock().lock();
+  deletionLock.writeLock().unlock();
+  long sizeBytes = 0;
+  for (long segmentId : segmentIds) { sizeBytes += segments.deleteSegment(segmentId); }
+  return sizeBytes;
+ });
+}
+
+private <T> CompletableFuture<T> submitRead(Priority priority, Callable<T> read) {
+ return readExecutor.submit(priority, () -> {
+  deletionLock.readLock().lock();
+  try { return read.call(); } finally { deletionLock.readLock().unlock(); }
+ });
+}
+
+<T> CompletableFuture<T> queryIndex(Priority priority, Function<LogIndex, T> query) {
         return readExecutor.submit(priority, () -> query.apply(index));
     }
 
-    /** Returns the record at each location, or {@link #NO_RECORD}. */
+    /** Returns the record at each location, {@link #RECLAIMED_RECORD} or {@link #NO_RECORD}. */
     CompletableFuture<List<byte[]>> readRecords(List<RecordLocation> locations, Priority priority) {
-        return readExecutor.submit(priority, () -> {
-            try (RecordCursor cursor = new RecordCursor()) {
+        return submitRead(priority, () -> { try (RecordCursor cursor = new RecordCursor()) {
                 List<byte[]> records = new ArrayList<>(locations.size());
                 for (RecordLocation location : locations) {
                     records.add(cursor.readRecord(location));
@@ -129,8 +205,7 @@ final class LogStore {
      * listener.
      */
     CompletableFuture<List<IndexedBatch>> verifyBatches(byte[] startKey, int maxCount) {
-        return readExecutor.submit(Priority.REPAIR, () -> {
-            List<IndexedBatch> batches =
+        return submitRead(Priority.REPAIR, () -> { List<IndexedBatch> batches =
                     index.listBatches(startKey, RecordLocation.createPairKey(Integer.MAX_VALUE, 0), maxCount);
             for (IndexedBatch batch : batches) {
                 try (DiskFile file = segments.openSegment(batch.getPosition())) {
@@ -183,17 +258,19 @@ final class LogStore {
                                 "A write to the message log failed; bodies go to other nodes: {}", failure.toString());
                     }
                     remainingFailureChecks = FAILURE_CHECK_COUNT;
+writeFailureListener.run();
                     commitEntries();
                     group.forEach(pending -> pending.durable().completeExceptionally(failure));
                 });
     }
 
     private long writeGroup(List<PendingEntry> group) throws IOException {
-        List<Mutation> mutations = new ArrayList<>();
+        
+IndexUpdate update = new IndexUpdate(index);
         long endPosition = segments.appendEntries(
                 group.stream().map(PendingEntry::entry).toList(),
-                (entry, position) -> mutations.add(LogIndex.createMutation(entry, position)));
-        index.addEntries(mutations, endPosition);
+                update::addEntry);
+update.commit(endPosition);
         return endPosition;
     }
 
@@ -214,19 +291,13 @@ final class LogStore {
         private long segmentId;
 
         byte[] readRecord(RecordLocation location) throws IOException {
-            List<IndexedBatch> batches = index.listBatchesFrom(location, 1);
-            long recordIndex = batches.isEmpty()
-                    ? -1
-                    : location.messageId().sequence()
-                            - RecordLocation.getFirst(batches.getFirst().getHeader())
-                                    .messageId()
-                                    .sequence();
-            if (recordIndex < 0) {
-                return NO_RECORD;
-            }
-            BatchHeader header = batches.getFirst().getHeader();
-            long position = batches.getFirst().getPosition();
-            for (int earlierIndex = 0; earlierIndex < (int) recordIndex; earlierIndex++) {
+            IndexedBatch batch = index.findBatch(location);
+if (batch == null) { return NO_RECORD; }
+BatchHeader header = batch.getHeader();
+int recordIndex = location.getIndexIn(header);
+if (Releases.isDead(header, recordIndex)) { return RECLAIMED_RECORD; }
+long position = batch.getPosition();
+            for (int earlierIndex = 0; earlierIndex < recordIndex; earlierIndex++) {
                 position += header.getRecordSizes(earlierIndex);
             }
             if (file == null || segmentId != position >>> 32) {
@@ -234,7 +305,7 @@ final class LogStore {
                 file = segments.openSegment(position);
                 segmentId = position >>> 32;
             }
-            byte[] record = SegmentFiles.readBytes(file, position, header.getRecordSizes((int) recordIndex));
+            byte[] record = SegmentFiles.readBytes(file, position, header.getRecordSizes(recordIndex));
             if (RecordCodec.isIntact(location.messageId(), record)) {
                 return record;
             }

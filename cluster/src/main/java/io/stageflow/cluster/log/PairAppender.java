@@ -1,5 +1,6 @@
 package io.stageflow.cluster.log;
 
+import java.util.ArrayList;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.Mechanism;
 import io.stageflow.cluster.log.StreamTable.KnownStream;
@@ -39,10 +40,12 @@ final class PairAppender {
     record Batch(MessageId firstMessageId, List<byte[]> records, List<Long> predecessorDistances) {}
 
     private final LogContext context;
+private final ReleaseSender releases;
     private List<Copyset> ownCopysets;
     private long hedgedCount;
 
-    PairAppender(LogContext context) {
+    PairAppender(LogContext context, ReleaseSender releases) {
+this.releases = releases;
         this.context = context;
         ownCopysets = context.getMap().listCopysets(context.getNodeId());
         context.membership().addMapListener(map -> ownCopysets = map.listCopysets(context.getNodeId()));
@@ -108,6 +111,7 @@ final class PairAppender {
 
         private EventLoop.Timer nextAttemptTimer = () -> {};
         private int attemptCount;
+private final List<RecordLocation> attemptedLocations = new ArrayList<>(1);
 
         Append(Batch batch, @Nullable KnownStream stream) {
             this.pendingBatch = batch;
@@ -145,10 +149,12 @@ final class PairAppender {
                             startAttempt();
                         });
             }
-            Packet<AppendRequest> request = createRequest(batch, location);
+            if (!attemptedLocations.contains(location)) { attemptedLocations.add(location); }
+Packet<AppendRequest> request = createRequest(batch, location);
             CompletableFuture<AppendResponse> first = sendRequest(nodeIds.get(0), request, attempt);
             CompletableFuture<AppendResponse> second = sendRequest(nodeIds.get(1), request, attempt);
-            first.thenAcceptBoth(second, (one, other) -> {
+            List<Long> predecessorDistances = batch.predecessorDistances();
+first.thenAcceptBoth(second, (one, other) -> {
                 // I11: a member that restarted after its response may have lost the batch, and has not copied it.
                 if (one.getIncarnation() != other.getPeerIncarnation()
                         || other.getIncarnation() != one.getPeerIncarnation()) {
@@ -157,7 +163,10 @@ final class PairAppender {
                 }
                 pendingBatch = null;
                 nextAttemptTimer.cancel();
-                durable.complete(location);
+                if (stream != null && !durable.isDone() && attemptedLocations.size() > 1) {
+ releases.addHedgedBatch(predecessorDistances, location, attemptedLocations);
+}
+durable.complete(location);
             });
         }
 

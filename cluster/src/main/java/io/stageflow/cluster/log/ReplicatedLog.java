@@ -1,5 +1,10 @@
 package io.stageflow.cluster.log;
 
+import io.stageflow.cluster.log.proto.RecordReleases;
+import io.stageflow.cluster.log.proto.InventoryResponse;
+import io.stageflow.core.graph.BodyReclaimedException;
+import io.stageflow.cluster.rpc.Packet;
+import io.stageflow.cluster.io.Futures;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.stageflow.cluster.io.NodeEnvironment;
@@ -31,6 +36,7 @@ public final class ReplicatedLog implements MessageLog {
     private final StreamOpener opener;
     private final StreamScanner scanner;
     private final LogMaintenance maintenance;
+private final ReleaseSender releases;
     private @Nullable StreamWriter writer;
 
     public ReplicatedLog(NodeEnvironment environment, Rpc rpc, Membership membership) {
@@ -39,15 +45,18 @@ public final class ReplicatedLog implements MessageLog {
         self = context.peers().getPeer(environment.getNodeId());
         self.incarnation = environment.getRandom().nextLong() | 1;
         selector = new ReplicaSelector(context);
-        appender = new PairAppender(context);
+        releases = new ReleaseSender(context);
+appender = new PairAppender(context, releases);
         opener = new StreamOpener(context);
-        scanner = new StreamScanner(context, selector, appender, opener);
+        scanner = new StreamScanner(context, selector, appender, opener, releases);
         maintenance = new LogMaintenance(context, selector);
     }
 
     public void start() {
         context.streams().restoreStreams(context.store().open());
         new LogReplica(context).registerHandlers();
+new ReleaseReceiver(context, releases).registerHandler();
+context.rpc().registerHandler(LogMethods.INVENTORY, (_, _) -> createInventory().thenApply(Packet::of));
         context.membership().registerHeartbeatExtension(Membership.HeartbeatTopic.MESSAGE_LOG, new Heartbeats());
         maintenance.start();
         EventLoop eventLoop = context.environment().getEventLoop();
@@ -55,7 +64,21 @@ public final class ReplicatedLog implements MessageLog {
         eventLoop.schedule(CHECKPOINT_INTERVAL.toNanos(), this::persistCheckpoints);
     }
 
-    public StreamRecovery getRecovery() {
+    public LogInventory getInventory() { return new LogInventory(context, selector, appender); }
+
+/// Reads a body, and returns whether a part of it has no copy left although it was not reclaimed.
+public CompletableFuture<Boolean> isBodyLost(BodyReference reference) {
+ return readContent(reference, Priority.CATCH_UP).thenCompose(this::readChunks).thenApply(_ -> false)
+  .exceptionallyCompose(failure -> RecordLostException.isPermanent(failure) ? CompletableFuture.completedFuture(Futures.unwrapFailure(failure) instanceof RecordLostException) : CompletableFuture.failedFuture(failure));
+}
+
+@Override
+public CompletableFuture<Boolean> hasUnreadableChunk(RecordContent content) {
+ return readChunks(content).thenApply(_ -> false)
+  .exceptionallyCompose(failure -> RecordLostException.isPermanent(failure) ? CompletableFuture.completedFuture(true) : CompletableFuture.failedFuture(failure));
+}
+
+public StreamRecovery getRecovery() {
         return scanner;
     }
 
@@ -101,14 +124,18 @@ public final class ReplicatedLog implements MessageLog {
 
     @Override
     public void discardChunks(List<BodyReference> chunks) {
-        // Space is not reclaimed: the chunks stay in their segments, unreferenced.
+        chunks.forEach(chunk -> releases.discardCopy(RecordLocation.decode(chunk.encoded())));
     }
 
     @Override
     public CompletableFuture<Void> releaseBody(BodyReference reference, String key) {
-        return CompletableFuture.failedFuture(
-                new UnavailableException("space is not reclaimed; the release stays in its outbox"));
-    }
+        return releases.sendRelease(RecordLocation.decode(reference.encoded()), RecordReleases.newBuilder().addKeys(key).build()).thenAccept(isStored -> {
+ if (!isStored) { throw new UnavailableException("a replica has not stored the release of reference=" + reference); }
+});
+}
+
+@Override
+public void markApplied(MessageId messageId, BodyReference delivered, boolean mayBeDuplicate) { releases.resolveCopies(messageId, delivered, mayBeDuplicate); }
 
     @Override
     public void markFinished(MessageId messageId) {
@@ -135,7 +162,20 @@ public final class ReplicatedLog implements MessageLog {
                 .thenApply(RecordCodec::decodeRecord);
     }
 
-    private void persistCheckpoints() {
+    private CompletableFuture<Void> readChunks(RecordContent content) {
+ return Futures.runSequentially(context.environment(), content.chunks(), chunk -> readContent(chunk, Priority.CATCH_UP));
+}
+
+private CompletableFuture<InventoryResponse> createInventory() {
+ CompletableFuture<MessageId> settled = writer == null ? CompletableFuture.completedFuture(new MessageId(new StreamId(context.getNodeId(), 0), 0)) : writer.awaitSettled();
+ return settled.thenCombine(context.store().queryIndex(Priority.CATCH_UP, LogIndex::listStoredStreams), (last, streamIds) -> {
+  InventoryResponse.Builder response = InventoryResponse.newBuilder().setSettledEpoch(last.streamId().epoch()).setSettledSequence(last.sequence());
+  streamIds.forEach(streamId -> response.addStoredStreamsBuilder().setNodeId(streamId.nodeId()).setEpoch(streamId.epoch()));
+  return response.build();
+ });
+}
+
+private void persistCheckpoints() {
         context.streams()
                 .persistStreams()
                 .whenComplete((_, _) -> context.schedule(CHECKPOINT_INTERVAL.toNanos(), this::persistCheckpoints));

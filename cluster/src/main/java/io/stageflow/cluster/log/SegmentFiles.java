@@ -1,5 +1,7 @@
 package io.stageflow.cluster.log;
 
+import java.util.TreeMap;
+import java.util.Map;
 import io.stageflow.cluster.io.Disk;
 import io.stageflow.cluster.io.DiskFile;
 import io.stageflow.cluster.log.proto.BatchHeader;
@@ -28,11 +30,12 @@ final class SegmentFiles {
     private static final String DIRECTORY = "log";
     private static final int MAGIC = 0x53464C47;
     private static final int FORMAT_VERSION = 1;
-    private static final int PREFIX_SIZE_BYTES = 12;
+    static final int PREFIX_SIZE_BYTES = 12;
     private static final int MAX_HEADER_SIZE_BYTES = 16 << 20;
     private static final int SEGMENT_SIZE_BYTES = 128 << 20;
 
     private final Disk disk;
+private final Map<Long, Long> finalSizes = new TreeMap<>();
     private ByteBuffer buffer = ByteBuffer.allocate(0);
     private @Nullable DiskFile activeFile;
     private long activeSegmentId;
@@ -45,8 +48,7 @@ final class SegmentFiles {
     /** Visits the entries from {@code startPosition} on, after making them durable. */
     void replayEntries(long startPosition, EntryVisitor visitor) throws IOException {
         activeSegmentId = startPosition >>> 32;
-        for (String name : disk.listFiles(DIRECTORY)) {
-            long segmentId = name.matches("[0-9a-f]{8}\\.segment") ? Long.parseLong(name.substring(0, 8), 16) : -1;
+        for (long segmentId : listSegmentIds()) {
             if (segmentId >= startPosition >>> 32) {
                 activeSegmentId = segmentId;
                 try (DiskFile file = openSegment(segmentId << 32)) {
@@ -99,9 +101,46 @@ final class SegmentFiles {
     }
 
     DiskFile openSegment(long position) throws IOException {
-        return disk.openFile(
-                DIRECTORY + "/" + java.util.HexFormat.of().toHexDigits((int) (position >>> 32)) + ".segment");
-    }
+        return disk.openFile(formatPath(position >>> 32));
+}
+
+/// Returns the size in bytes of each segment, by segment id. Only compaction calls this.
+Map<Long, Long> getSegmentSizes() throws IOException {
+ Map<Long, Long> sizes = new TreeMap<>();
+ List<Long> segmentIds = listSegmentIds();
+for (long segmentId : segmentIds) { Long sizeBytes = finalSizes.get(segmentId);
+  if (sizeBytes == null) {
+   try (DiskFile file = openSegment(segmentId << 32)) { sizeBytes = file.getSizeBytes(); }
+  }
+  sizes.put(segmentId, sizeBytes);
+  if (segmentId != segmentIds.getLast()) { finalSizes.put(segmentId, sizeBytes); }
+ }
+ return sizes;
+}
+
+/// Ensures that nothing more is appended to the segment. For the write thread.
+void closeSegment(long segmentId) throws IOException {
+ DiskFile file = activeFile;
+ if (file != null && segmentId == activeSegmentId) {
+  activeFile = null;
+  file.close();
+ }
+}
+
+/// Deletes a closed segment and returns its size in bytes. Only compaction calls this.
+long deleteSegment(long segmentId) throws IOException {
+ long sizeBytes;
+ try (DiskFile file = openSegment(segmentId << 32)) { sizeBytes = file.getSizeBytes(); }
+ finalSizes.remove(segmentId);
+ disk.deleteFile(formatPath(segmentId));
+ return sizeBytes;
+}
+
+private List<Long> listSegmentIds() throws IOException {
+ return disk.listFiles(DIRECTORY).stream().filter(name -> name.matches("[0-9a-f]{8}\\.segment")).map(name -> Long.parseLong(name.substring(0, 8), 16)).toList();
+}
+
+private static String formatPath(long segmentId) { return DIRECTORY + "/" + java.util.HexFormat.of().toHexDigits((int) segmentId) + ".segment"; }
 
     /**
      * Reads {@code sizeBytes} at {@code position}; bytes beyond the end of the file are zero, which no checksum
@@ -146,7 +185,7 @@ final class SegmentFiles {
         RecordLocation first = RecordLocation.getFirst(batch);
         long recordPosition = position;
         for (int index = 0; index < batch.getRecordSizesCount(); index++) {
-            if (!RecordCodec.isIntact(
+            if (!Releases.isDead(batch, index) && !RecordCodec.isIntact(
                     first.addToSequence(index).messageId(),
                     readBytes(file, recordPosition, batch.getRecordSizes(index)))) {
                 return false;

@@ -1,5 +1,6 @@
 package io.stageflow.cluster.log;
 
+import java.util.LinkedHashSet;
 import io.stageflow.cluster.log.StreamTable.KnownStream;
 import io.stageflow.cluster.log.proto.BatchHeader;
 import io.stageflow.cluster.log.proto.ScanResponse;
@@ -23,15 +24,18 @@ final class StreamScanner implements StreamRecovery {
     private final ReplicaSelector selector;
     private final PairAppender appender;
     private final StreamOpener opener;
+private final ReleaseSender releases;
     private List<Integer> partnerIds;
 
-    StreamScanner(LogContext context, ReplicaSelector selector, PairAppender appender, StreamOpener opener) {
+    StreamScanner(LogContext context, ReplicaSelector selector, PairAppender appender, StreamOpener opener, ReleaseSender releases) {
+this.releases = releases;
         this.context = context;
         this.selector = selector;
         this.appender = appender;
         this.opener = opener;
         partnerIds = context.getMap().listPartners(context.getNodeId());
         context.membership().addMapListener(map -> partnerIds = map.listPartners(context.getNodeId()));
+context.membership().addMapListener(_ -> context.streams().listOpenStreams().forEach(this::detectLostPair));
     }
 
     @Override
@@ -135,8 +139,13 @@ final class StreamScanner implements StreamRecovery {
         });
     }
 
-    private StreamScan mergeResponses(KnownStream stream, Map<Integer, ScanResponse> responses) {
+    private void detectLostPair(KnownStream stream) {
+ stream.hasLostPair |= stream.copysetIds.stream().anyMatch(copysetId -> copysetId < context.getMap().copysets().size() && listMembers(copysetId).size() < 2);
+}
+
+private StreamScan mergeResponses(KnownStream stream, Map<Integer, ScanResponse> responses) {
         responses.values().forEach(response -> context.streams().mergeState(response.getStream()));
+detectLostPair(stream);
         Map<Long, ScannedRecord> records = new TreeMap<>();
         responses.forEach((nodeId, response) -> {
             for (BatchHeader batch : response.getBatchesList()) {
@@ -148,6 +157,9 @@ final class StreamScanner implements StreamRecovery {
                     RecordLocation location = first.addToSequence(index);
                     long sequence = location.messageId().sequence();
                     long distance = batch.getPredecessorDistances(index);
+if (Releases.isDead(batch, index)) {
+ stream.checkpoint.add(sequence); // Only a finished record dies.
+}
                     if (distance >= 0 && !stream.isClosed && !stream.checkpoint.contains(sequence)) {
                         records.computeIfAbsent(
                                         sequence,
@@ -157,12 +169,21 @@ final class StreamScanner implements StreamRecovery {
                 }
             }
         });
-        return new StreamScan(stream.checkpoint.copy(), List.copyOf(records.values()));
+        records.keySet().removeIf(stream.checkpoint::contains);
+if (stream.hasLostPair && context.isLost(stream.streamId.nodeId()) && isSealed(stream, responses)) {
+ // A missing predecessor may have been acknowledged and then lost, so its successors are delivered, in sequence order.
+ long previousSequence = 0;
+ for (ScannedRecord record : records.values()) {
+  record.predecessorSequence = previousSequence;
+  previousSequence = record.getMessageId().sequence();
+ }
+}
+return new StreamScan(stream.checkpoint.copy(), List.copyOf(records.values()));
     }
 
     private final class ScannedRecord implements FoundRecord {
-        private final long predecessorSequence;
-        private final Set<RecordLocation> foundLocations = new HashSet<>();
+        private long predecessorSequence;
+        private final Set<RecordLocation> foundLocations = new LinkedHashSet<>();
         private RecordLocation bestLocation;
         private boolean hasTwoCopies;
 
@@ -190,6 +211,7 @@ final class StreamScanner implements StreamRecovery {
 
         @Override
         public CompletableFuture<RecoveredRecord> recover() {
+releases.registerCopies(getMessageId(), List.copyOf(foundLocations));
             return selector.readRecord(bestLocation, Priority.ACCEPTED).thenCompose(record -> {
                 CompletableFuture<RecordLocation> durable = hasTwoCopies
                         ? CompletableFuture.completedFuture(bestLocation)

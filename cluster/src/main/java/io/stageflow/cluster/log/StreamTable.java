@@ -22,6 +22,7 @@ final class StreamTable {
         final SequenceSet checkpoint = new SequenceSet();
         boolean isFenced;
         boolean isClosed;
+boolean hasLostPair;
         private StreamState durableState = StreamState.getDefaultInstance();
 
         private KnownStream(StreamId streamId, List<Integer> copysetIds) {
@@ -41,7 +42,7 @@ final class StreamTable {
             return encodeIdentity()
                     .addAllCheckpointDeltas(deltas.subList(0, Math.min(deltas.size(), MAX_CHECKPOINT_DELTA_COUNT)))
                     .setIsFenced(isFenced)
-                    .setIsClosed(isClosed)
+                    .setIsClosed(isClosed).setHasLostPair(hasLostPair)
                     .build();
         }
     }
@@ -68,6 +69,7 @@ final class StreamTable {
         });
         stream.checkpoint.addAll(SequenceSet.fromDeltas(state.getCheckpointDeltasList()));
         stream.isClosed |= state.getIsClosed();
+stream.hasLostPair |= state.getHasLostPair();
         stream.isFenced |= state.getIsFenced() || stream.isClosed;
         return stream;
     }
@@ -111,7 +113,12 @@ final class StreamTable {
                 activeStreams.values().stream().map(this::persistStream).toArray(CompletableFuture<?>[]::new));
     }
 
-    private void markDurable(KnownStream stream, StreamState state) {
+    /// Stores every stream again, so that an index that is rebuilt after compaction still has them.
+CompletableFuture<Void> rewriteStreams() {
+ return CompletableFuture.allOf(streams.values().stream().map(stream -> store.appendStream(stream.encodeState())).toArray(CompletableFuture<?>[]::new));
+}
+
+private void markDurable(KnownStream stream, StreamState state) {
         stream.durableState = state;
         if (state.getIsClosed()) {
             activeStreams.remove(stream.streamId);

@@ -26,7 +26,8 @@ final class StreamWriter {
     private final List<Long> predecessorDistances = new ArrayList<>();
     private final List<MessageLog.Append> appends = new ArrayList<>();
     private EventLoop.Timer flushTimer = () -> {};
-    private int batchSizeBytes;
+    private CompletableFuture<Void> flushedBatches = CompletableFuture.completedFuture(null);
+private int batchSizeBytes;
     private long lastSequence;
     private long lastFlushNanos;
 
@@ -37,7 +38,13 @@ final class StreamWriter {
         this.lastFlushNanos = context.getNanoTime();
     }
 
-    StreamId getStreamId() {
+    /// Returns the last message id so far, once every append up to it is durable or has failed.
+CompletableFuture<MessageId> awaitSettled() {
+ MessageId last = new MessageId(stream.streamId, lastSequence);
+ return (appends.isEmpty() ? flushedBatches : CompletableFuture.allOf(flushedBatches, appends.getLast().durable())).handle((_, _) -> last);
+}
+
+StreamId getStreamId() {
         return stream.streamId;
     }
 
@@ -68,7 +75,8 @@ final class StreamWriter {
         List<MessageLog.Append> flushed = List.copyOf(appends);
         PairAppender.Batch batch = new PairAppender.Batch(
                 flushed.getFirst().messageId(), List.copyOf(records), List.copyOf(predecessorDistances));
-        appends.clear();
+        flushedBatches = CompletableFuture.allOf(flushedBatches, flushed.getLast().durable());
+appends.clear();
         records.clear();
         predecessorDistances.clear();
         batchSizeBytes = 0;

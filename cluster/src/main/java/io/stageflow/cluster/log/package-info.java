@@ -17,8 +17,10 @@
  * F0 00                                                          -> position(8)
  * F0 01 copysetId(4) variant(1) nodeId(4) epoch(8) lastSequence(8) -> IndexedBatch
  * F0 02 nodeId(4) epoch(8)                                       -> StreamState
+ * F0 03 segmentId(4)                                             -> live bytes(8)
  * }</pre>
  *
- * <p>Invariant: the index names only entries that have been synced.
+ * <p>Invariants: the index names only entries that have been synced. A segment is deleted only when the durable index
+ * does not refer to it. Releases only grow, and a record with an input dies only after it is finished.
  */
 package io.stageflow.cluster.log;

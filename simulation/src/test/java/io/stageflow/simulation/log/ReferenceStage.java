@@ -1,0 +1,58 @@
+package io.stageflow.simulation.log;
+
+import io.stageflow.core.graph.BodyReference;
+import io.stageflow.core.graph.Codec;
+import io.stageflow.core.graph.Graph;
+import io.stageflow.core.graph.KeyedStage;
+import io.stageflow.core.graph.KeyedState;
+import io.stageflow.core.graph.KeyedView;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/// A keyed stage that keeps, per key, the ids of its requests and their body references. A command releases a reference.
+final class ReferenceStage implements KeyedStage<Integer> {
+ record Element(int requestId, BodyReference reference) {}
+
+ record Listing(long lossGeneration, List<Element> elements) {}
+
+ private static final byte[] LIST_KEY = {0};
+
+ static Graph<Integer> createGraph() {
+  return Graph.fromSource("submit", Codec.<Integer>of(id -> ByteBuffer.allocate(4).putInt(id).array(), bytes -> ByteBuffer.wrap(bytes).getInt())).addKeyedStage("references", new ReferenceStage());
+ }
+
+ static Listing decodeListing(byte[] result) {
+  ByteBuffer buffer = ByteBuffer.wrap(result);
+  Listing listing = new Listing(buffer.getLong(), new ArrayList<>());
+  while (buffer.hasRemaining()) {
+   int requestId = buffer.getInt();
+   byte[] reference = new byte[buffer.getInt()];
+   buffer.get(reference);
+   listing.elements().add(new Element(requestId, new BodyReference(reference)));
+  }
+  return listing;
+ }
+
+ @Override
+ public void applyItem(KeyedState state, Integer requestId, BodyReference body) {
+  byte[] list = readList(state);
+  state.put(LIST_KEY, ByteBuffer.allocate(list.length + 8 + body.encoded().length).put(list).putInt(requestId).putInt(body.encoded().length).put(body.encoded()).array());
+  state.emitOutput(new byte[0], body);
+ }
+
+ @Override
+ public byte[] applyCommand(KeyedState state, byte[] command) {
+  state.releaseBody(new BodyReference(command));
+  return new byte[0];
+ }
+
+ @Override
+ public byte[] runQuery(KeyedView state, byte[] query) {
+  byte[] list = readList(state);
+  return ByteBuffer.allocate(8 + list.length).putLong(state.getLossGeneration()).put(list).array();
+ }
+
+ private static byte[] readList(KeyedView state) { return Objects.requireNonNullElse(state.get(LIST_KEY), new byte[0]); }
+}
