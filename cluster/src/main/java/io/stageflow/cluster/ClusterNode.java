@@ -1,10 +1,5 @@
 package io.stageflow.cluster;
 
-import java.util.function.Function;
-import java.util.concurrent.CompletableFuture;
-import io.stageflow.cluster.keyed.proto.LostItem;
-import io.stageflow.cluster.keyed.LostItemFinder;
-import io.stageflow.cluster.keyed.PartitionReplay;
 import io.stageflow.cluster.deferred.DeferredRunner;
 import io.stageflow.cluster.execution.GraphExecutor;
 import io.stageflow.cluster.execution.SharedState;
@@ -12,8 +7,11 @@ import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.keyed.KeyWatchers;
 import io.stageflow.cluster.keyed.KeyedStateMachine;
 import io.stageflow.cluster.keyed.LocalPartitionOutputs;
+import io.stageflow.cluster.keyed.LostItemFinder;
 import io.stageflow.cluster.keyed.PartitionClient;
+import io.stageflow.cluster.keyed.PartitionReplay;
 import io.stageflow.cluster.keyed.ReleaseOutbox;
+import io.stageflow.cluster.keyed.proto.LostItem;
 import io.stageflow.cluster.log.ReplicatedLog;
 import io.stageflow.cluster.membership.ClusterAdministration;
 import io.stageflow.cluster.membership.ClusterMap;
@@ -33,8 +31,10 @@ import io.stageflow.core.scheduler.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -50,8 +50,8 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
     private final PartitionClient keyedClient;
     private final GraphExecutor<I> executor;
     private final DeferredRunner deferredRunner;
-private final PartitionReplay replay;
-private final LostItemFinder lostItemFinder;
+    private final PartitionReplay replay;
+    private final LostItemFinder lostItemFinder;
     private final ClusterAdministration administration;
 
     public ClusterNode(NodeEnvironment environment, ClusterMap initialMap, Graph<I> graph) {
@@ -64,9 +64,10 @@ private final LostItemFinder lostItemFinder;
         KeyWatchers watchers = new KeyWatchers(environment, rpc, membership, groups, stateMachine);
         keyedClient = new PartitionClient(environment.getEventLoop(), membership, groups, log, watchers);
         executor = new GraphExecutor<>(environment, rpc, membership, groups, log, log.getRecovery(), graph);
-        replay = new PartitionReplay(environment, membership, groups, log.getInventory(), executor::processStoredRecord);
-lostItemFinder = new LostItemFinder(environment, rpc, groups, log);
-deferredRunner = new DeferredRunner(
+        replay =
+                new PartitionReplay(environment, membership, groups, log.getInventory(), executor::processStoredRecord);
+        lostItemFinder = new LostItemFinder(environment, rpc, groups, log);
+        deferredRunner = new DeferredRunner(
                 environment,
                 rpc,
                 membership,
@@ -83,7 +84,7 @@ deferredRunner = new DeferredRunner(
         log.start();
         membership.start(groups);
         deferredRunner.start();
-replay.start();
+        replay.start();
         executor.start(deferredRunner::getBacklogPressure);
         new ReleaseOutbox(environment, groups, log).start();
         administration.start();
@@ -114,13 +115,17 @@ replay.start();
                                     .toList()));
         }
         replay.describeProblem().ifPresent(problems::add);
-return problems;
+        return problems;
     }
 
-/// Lists the items of a partition whose body has no copy left. It reads every body of the partition. Thread-safe.
-public CompletableFuture<List<LostItem>> listLostItems(int partitionId) {
- return CompletableFuture.supplyAsync(() -> lostItemFinder.listLostItems(partitionId), environment.getEventLoop()).thenCompose(Function.identity());
-}
+    /**
+     * Lists the items of a partition whose body has no copy left. It reads every body of the partition. Thread-safe.
+     */
+    public CompletableFuture<List<LostItem>> listLostItems(int partitionId) {
+        return CompletableFuture.supplyAsync(
+                        () -> lostItemFinder.listLostItems(partitionId), environment.getEventLoop())
+                .thenCompose(Function.identity());
+    }
 
     /** Whether this node is in service in the copyset and holds all data of its slot. */
     public boolean isCopysetComplete(int copysetId) {

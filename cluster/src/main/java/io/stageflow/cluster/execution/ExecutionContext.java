@@ -1,12 +1,12 @@
 package io.stageflow.cluster.execution;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.Objects;
-import io.stageflow.cluster.log.RecordContent;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.keyed.DeliveryRouter;
 import io.stageflow.cluster.log.MessageLog;
+import io.stageflow.cluster.log.RecordContent;
 import io.stageflow.core.graph.Codec;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 
 /** The components of one node that both the writer and takeovers use. */
 record ExecutionContext<I>(
@@ -15,17 +15,21 @@ record ExecutionContext<I>(
         MessageLog log,
         StatelessPipeline<I> pipeline,
         DeliveryRouter router) {
-    /// Returns the encoded input of the keyed stage for a record that was read from the log.
-CompletableFuture<byte[]> processStoredRecord(RecordContent content, boolean usesFallback) {
- I input = StageConsumer.decodeItem(inputCodec, Objects.requireNonNull(content.input()));
- return log.hasUnreadableChunk(content).thenCompose(isUnreadable -> {
-  CompletableFuture<byte[]> item = new CompletableFuture<>();
-  if (usesFallback || isUnreadable) { item.complete(pipeline.createFallback(input)); } else { pipeline.processItem(input, content, item::complete); }
-  return item;
- });
-}
+    /** Returns the encoded input of the keyed stage for a record that was read from the log. */
+    CompletableFuture<byte[]> processStoredRecord(RecordContent content, boolean usesFallback) {
+        I input = StageConsumer.decodeItem(inputCodec, Objects.requireNonNull(content.input()));
+        return log.hasUnreadableChunk(content).thenCompose(isUnreadable -> {
+            CompletableFuture<byte[]> item = new CompletableFuture<>();
+            if (usesFallback || isUnreadable) {
+                item.complete(pipeline.createFallback(input));
+            } else {
+                pipeline.processItem(input, content, item::complete);
+            }
+            return item;
+        });
+    }
 
-Resequencer createResequencer() {
+    Resequencer createResequencer() {
         return new Resequencer(log, router);
     }
 }

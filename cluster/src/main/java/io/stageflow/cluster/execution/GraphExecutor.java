@@ -1,13 +1,12 @@
 package io.stageflow.cluster.execution;
 
-import java.util.concurrent.CompletableFuture;
-import io.stageflow.cluster.log.RecordContent;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.stageflow.cluster.execution.proto.ExecutionHeartbeat;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.keyed.DeliveryRouter;
 import io.stageflow.cluster.log.MessageLog;
+import io.stageflow.cluster.log.RecordContent;
 import io.stageflow.cluster.log.StreamRecovery;
 import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.raft.RaftGroups;
@@ -15,6 +14,7 @@ import io.stageflow.cluster.rpc.Rpc;
 import io.stageflow.core.graph.Graph;
 import io.stageflow.core.graph.OverloadReason;
 import io.stageflow.core.graph.Source;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
@@ -66,10 +66,14 @@ public final class GraphExecutor<I> {
         takeovers.start();
     }
 
-    /// Runs a record of the message log through the stateless stages, and returns the encoded input of the keyed stage.
-public CompletableFuture<byte[]> processStoredRecord(RecordContent content) { return context.processStoredRecord(content, false); }
+    /**
+     * Runs a record of the message log through the stateless stages, and returns the encoded input of the keyed stage.
+     */
+    public CompletableFuture<byte[]> processStoredRecord(RecordContent content) {
+        return context.processStoredRecord(content, false);
+    }
 
-public Source<I> getSource() {
+    public Source<I> getSource() {
         return source;
     }
 

@@ -52,9 +52,9 @@ final class Resequencer {
     /** Delivers {@code request} once all earlier requests have been released. */
     void releaseRequest(Request request, DeliveryRouter.Route route, byte[] item, BodyReference body) {
         request.delivery = () -> router.deliverItem(route, item, body, () -> {
-log.markApplied(request.messageId, body, route.mayBeDuplicate());
-markApplied(request);
-});
+            log.markApplied(request.messageId, body, route.mayBeDuplicate());
+            markApplied(request);
+        });
         for (Request first = heldRequests.peek();
                 first != null && first.delivery != null;
                 first = heldRequests.peek()) {

@@ -15,7 +15,6 @@ import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -119,8 +118,12 @@ final class StreamTakeover<I> {
 
         CompletableFuture<Void> process(RecoveredRecord recovered, boolean usesFallback) {
             RecordContent content = recovered.content();
-            return context.processStoredRecord(content, usesFallback).thenAccept(bytes -> resequencer.releaseRequest(
-                    this, context.router().createRoute(messageId, content.keys()), bytes, recovered.reference()));
+            return context.processStoredRecord(content, usesFallback)
+                    .thenAccept(bytes -> resequencer.releaseRequest(
+                            this,
+                            context.router().createRoute(messageId, content.keys()),
+                            bytes,
+                            recovered.reference()));
         }
 
         @Override

@@ -1,15 +1,15 @@
 package io.stageflow.cluster.io;
 
-import java.util.function.Supplier;
-import java.util.function.Function;
-import java.util.Iterator;
-import java.util.List;
 import io.stageflow.core.graph.UnavailableException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Iterator;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Ends future chains so that no defect is lost: a {@link CompletableFuture} otherwise swallows a callback's exception.
@@ -41,40 +41,58 @@ public final class Futures {
         });
     }
 
-    /// Returns the results of `futures` in order, once all have completed.
-public static <T> CompletableFuture<List<T>> collectResults(List<CompletableFuture<T>> futures) {
- return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new)).thenApply(_ -> futures.stream().map(CompletableFuture::join).toList());
-}
+    /** Returns the results of {@code futures} in order, once all have completed. */
+    public static <T> CompletableFuture<List<T>> collectResults(List<CompletableFuture<T>> futures) {
+        return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> futures.stream().map(CompletableFuture::join).toList());
+    }
 
-/// Runs `step`, each time in a new event loop task, until it returns false or fails.
-public static CompletableFuture<Void> repeatWhileTrue(NodeEnvironment environment, Supplier<CompletableFuture<Boolean>> step) {
- CompletableFuture<Void> done = new CompletableFuture<>();
- runStep(environment, step, done);
- return done;
-}
+    /** Runs {@code step}, each time in a new event loop task, until it returns false or fails. */
+    public static CompletableFuture<Void> repeatWhileTrue(
+            NodeEnvironment environment, Supplier<CompletableFuture<Boolean>> step) {
+        CompletableFuture<Void> done = new CompletableFuture<>();
+        runStep(environment, step, done);
+        return done;
+    }
 
-private static void runStep(NodeEnvironment environment, Supplier<CompletableFuture<Boolean>> step, CompletableFuture<Void> done) {
- handleResult(environment, CompletableFuture.supplyAsync(step, environment.getEventLoop()).thenCompose(Function.identity()), hasNext -> {
-  if (hasNext) { runStep(environment, step, done); } else { done.complete(null); }
- }, done::completeExceptionally);
-}
+    private static void runStep(
+            NodeEnvironment environment, Supplier<CompletableFuture<Boolean>> step, CompletableFuture<Void> done) {
+        handleResult(
+                environment,
+                CompletableFuture.supplyAsync(step, environment.getEventLoop()).thenCompose(Function.identity()),
+                hasNext -> {
+                    if (hasNext) {
+                        runStep(environment, step, done);
+                    } else {
+                        done.complete(null);
+                    }
+                },
+                done::completeExceptionally);
+    }
 
-/// Runs `task` for one element at a time, and stops at the first failure.
-public static <T> CompletableFuture<Void> runSequentially(NodeEnvironment environment, List<T> elements, Function<T, CompletableFuture<?>> task) {
- Iterator<T> iterator = elements.iterator();
- return elements.isEmpty() ? CompletableFuture.completedFuture(null) : repeatWhileTrue(environment, () -> task.apply(iterator.next()).thenApply(_ -> iterator.hasNext()));
-}
+    /** Runs {@code task} for one element at a time, and stops at the first failure. */
+    public static <T> CompletableFuture<Void> runSequentially(
+            NodeEnvironment environment, List<T> elements, Function<T, CompletableFuture<?>> task) {
+        Iterator<T> iterator = elements.iterator();
+        return elements.isEmpty()
+                ? CompletableFuture.completedFuture(null)
+                : repeatWhileTrue(environment, () -> task.apply(iterator.next()).thenApply(_ -> iterator.hasNext()));
+    }
 
-/// Completes normally after `future`, running `onError` first if that failed with an operating error.
-public static CompletableFuture<Void> recoverFromOperatingError(CompletableFuture<Void> future, Runnable onError) {
- return future.exceptionallyCompose(failure -> {
-  if (!isOperatingError(unwrapFailure(failure))) { return CompletableFuture.failedFuture(failure); }
-  onError.run();
-  return CompletableFuture.completedFuture(null);
- });
-}
+    /**
+     * Completes normally after {@code future}, running {@code onError} first if that failed with an operating error.
+     */
+    public static CompletableFuture<Void> recoverFromOperatingError(CompletableFuture<Void> future, Runnable onError) {
+        return future.exceptionallyCompose(failure -> {
+            if (!isOperatingError(unwrapFailure(failure))) {
+                return CompletableFuture.failedFuture(failure);
+            }
+            onError.run();
+            return CompletableFuture.completedFuture(null);
+        });
+    }
 
-public static Throwable unwrapFailure(Throwable failure) {
+    public static Throwable unwrapFailure(Throwable failure) {
         Throwable cause = failure.getCause();
         return failure instanceof CompletionException && cause != null ? cause : failure;
     }

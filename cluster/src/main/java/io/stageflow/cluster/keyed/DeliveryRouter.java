@@ -1,11 +1,11 @@
 package io.stageflow.cluster.keyed;
 
-import io.stageflow.cluster.keyed.proto.DeliveryResult;
 import com.google.protobuf.UnsafeByteOperations;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.Mechanism;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.keyed.proto.DeliveryBatch;
+import io.stageflow.cluster.keyed.proto.DeliveryResult;
 import io.stageflow.cluster.keyed.proto.PartitionOperation;
 import io.stageflow.cluster.keyed.proto.StreamKey;
 import io.stageflow.cluster.log.MessageId;
@@ -45,25 +45,27 @@ public final class DeliveryRouter {
 
     private static final long FLUSH_INTERVAL_NANOS = Duration.ofMillis(40).toNanos();
     private static final Duration REJECTION_RETRY_DELAY = Duration.ofMillis(500);
-private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(3);
 
     /** The partitions of one message. */
     public static final class Route {
         final MessageId messageId;
         private final Map<Integer, PartitionQueue.Entry> entries = new TreeMap<>();
         private int unappliedCount;
-private boolean mayBeDuplicate;
+        private boolean mayBeDuplicate;
         private Runnable onApplied = () -> {};
 
         private Route(MessageId messageId) {
             this.messageId = messageId;
         }
 
-        /// Whether a partition may have applied another delivery of the message, which may refer to another copy.
-public boolean mayBeDuplicate() { return mayBeDuplicate; }
+        /** Whether a partition may have applied another delivery of the message, which may refer to another copy. */
+        public boolean mayBeDuplicate() {
+            return mayBeDuplicate;
+        }
 
-void completeEntry(boolean hasDuplicates) {
-mayBeDuplicate |= hasDuplicates;
+        void completeEntry(boolean hasDuplicates) {
+            mayBeDuplicate |= hasDuplicates;
             if (--unappliedCount == 0) {
                 onApplied.run();
             }
@@ -230,12 +232,12 @@ mayBeDuplicate |= hasDuplicates;
                                 .toByteArray(),
                         REQUEST_TIMEOUT),
                 encodedResult -> {
-DeliveryResult result = PartitionLayout.parseMessage(DeliveryResult.parser(), encodedResult);
-if (result.getIsRejected()) {
- eventLoop.schedule(REJECTION_RETRY_DELAY.toNanos(), () -> scheduleFlush(queue));
- return;
-}
-queue.appliedFloorCount = floorCount;
+                    DeliveryResult result = PartitionLayout.parseMessage(DeliveryResult.parser(), encodedResult);
+                    if (result.getIsRejected()) {
+                        eventLoop.schedule(REJECTION_RETRY_DELAY.toNanos(), () -> scheduleFlush(queue));
+                        return;
+                    }
+                    queue.appliedFloorCount = floorCount;
                     queue.completeEntries(entryCount, result.getHasDuplicates(), eventLoop.getNanoTime());
                     scheduleFlush(queue);
                 },

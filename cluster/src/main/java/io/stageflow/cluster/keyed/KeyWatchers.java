@@ -71,8 +71,7 @@ public final class KeyWatchers {
                     "cannot watch partitionId=%d with watcherCount=%d".formatted(partitionId, watcherCount));
         }
         CompletableFuture<Packet<Empty>> watcher = new CompletableFuture<>();
-        byte[] result =
-                stateMachine.runStageQuery(state, watch.getQuery());
+        byte[] result = stateMachine.runStageQuery(state, watch.getQuery());
         // A replica that lags would otherwise make its caller poll without a pause.
         boolean isUnchanged = Arrays.equals(result, watch.getKnownResult().toByteArray());
         Duration delay = isUnchanged ? POLL_DURATION : groups.isLocalLeader(partitionId) ? Duration.ZERO : RETRY_DELAY;

@@ -1,8 +1,5 @@
 package io.stageflow.cluster.keyed;
 
-import com.google.protobuf.UnsafeByteOperations;
-import io.stageflow.cluster.keyed.proto.ReplayEnd;
-import io.stageflow.cluster.keyed.proto.DeliveryResult;
 import static io.stageflow.cluster.keyed.PartitionLayout.createCommandKey;
 import static io.stageflow.cluster.keyed.PartitionLayout.createFloorKey;
 import static io.stageflow.cluster.keyed.PartitionLayout.createStreamKey;
@@ -11,15 +8,18 @@ import static io.stageflow.cluster.keyed.PartitionLayout.readNumber;
 import static io.stageflow.cluster.keyed.PartitionLayout.writeNumber;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.stageflow.cluster.keyed.proto.AppliedSequences;
 import io.stageflow.cluster.keyed.proto.CommandResult;
 import io.stageflow.cluster.keyed.proto.CompletedReleases;
 import io.stageflow.cluster.keyed.proto.DeliveryBatch;
 import io.stageflow.cluster.keyed.proto.DeliveryRecord;
+import io.stageflow.cluster.keyed.proto.DeliveryResult;
 import io.stageflow.cluster.keyed.proto.KeyedCommand;
 import io.stageflow.cluster.keyed.proto.KeyedQuery;
 import io.stageflow.cluster.keyed.proto.OpenAttempts;
 import io.stageflow.cluster.keyed.proto.PartitionOperation;
+import io.stageflow.cluster.keyed.proto.ReplayEnd;
 import io.stageflow.cluster.keyed.proto.StreamDeliveries;
 import io.stageflow.cluster.keyed.proto.StreamKey;
 import io.stageflow.cluster.keyed.proto.TakeoverAttempt;
@@ -70,7 +70,7 @@ public final class KeyedStateMachine<I> implements GroupStateMachine {
             case ATTEMPT -> applyAttempt(state, operation.getAttempt());
             case COMPLETED_RELEASES -> removeReleases(state, operation.getCompletedReleases());
             case REPLAY_END -> endReplay(state, operation.getReplayEnd());
-case KIND_NOT_SET ->
+            case KIND_NOT_SET ->
                 throw new IllegalStateException("groupId=" + groupId + " committed an operation of a newer version");
         };
     }
@@ -79,55 +79,69 @@ case KIND_NOT_SET ->
     public byte[] runQuery(int groupId, KeyValueReader state, byte[] encodedQuery) {
         KeyedQuery query = parseMessage(KeyedQuery.parser(), encodedQuery);
         return query.hasKey() && getReplayId(state) == 0
- ? CommandResult.newBuilder().setResult(UnsafeByteOperations.unsafeWrap(runStageQuery(state, query))).build().toByteArray()
- : NO_RESULT;
-}
+                ? CommandResult.newBuilder()
+                        .setResult(UnsafeByteOperations.unsafeWrap(runStageQuery(state, query)))
+                        .build()
+                        .toByteArray()
+                : NO_RESULT;
+    }
 
-/// Starts a replay. Until it ends, the partition rejects ordinary deliveries, commands and queries.
-@Override
-public void applyPossibleLoss(int groupId, KeyValueTransaction state) {
- long generation = readNumber(state, PartitionLayout.LOSS_GENERATION_KEY) + 1;
- writeNumber(state, PartitionLayout.LOSS_GENERATION_KEY, generation);
- writeNumber(state, PartitionLayout.REPLAY_ID_KEY, generation);
-}
+    /** Starts a replay. Until it ends, the partition rejects ordinary deliveries, commands and queries. */
+    @Override
+    public void applyPossibleLoss(int groupId, KeyValueTransaction state) {
+        long generation = readNumber(state, PartitionLayout.LOSS_GENERATION_KEY) + 1;
+        writeNumber(state, PartitionLayout.LOSS_GENERATION_KEY, generation);
+        writeNumber(state, PartitionLayout.REPLAY_ID_KEY, generation);
+    }
 
-byte[] runStageQuery(KeyValueReader state, KeyedQuery query) {
- return vertex.stage().runQuery(new PrefixedView(state, query.getKey()), query.getQuery().toByteArray());
-}
+    byte[] runStageQuery(KeyValueReader state, KeyedQuery query) {
+        return vertex.stage()
+                .runQuery(
+                        new PrefixedView(state, query.getKey()),
+                        query.getQuery().toByteArray());
+    }
 
-/// Returns the id of the replay in progress, or 0.
-static long getReplayId(KeyValueReader state) { return readNumber(state, PartitionLayout.REPLAY_ID_KEY); }
+    /** Returns the id of the replay in progress, or 0. */
+    static long getReplayId(KeyValueReader state) {
+        return readNumber(state, PartitionLayout.REPLAY_ID_KEY);
+    }
 
-static SequenceSet readAppliedSequences(KeyValueReader state, StreamKey stream) {
- return SequenceSet.fromDeltas(parseMessage(AppliedSequences.parser(), state.get(createStreamKey(stream, PartitionLayout.APPLIED_SEQUENCES))).getDeltasList());
-}
+    static SequenceSet readAppliedSequences(KeyValueReader state, StreamKey stream) {
+        return SequenceSet.fromDeltas(parseMessage(
+                        AppliedSequences.parser(),
+                        state.get(createStreamKey(stream, PartitionLayout.APPLIED_SEQUENCES)))
+                .getDeltasList());
+    }
 
-private static byte[] endReplay(KeyValueTransaction state, ReplayEnd end) {
- if (end.getReplayId() == getReplayId(state)) {
-  state.delete(PartitionLayout.REPLAY_ID_KEY);
-  writeNumber(state, PartitionLayout.LOSS_GENERATION_KEY, Math.max(end.getReplayId(), end.getMinLossGeneration()));
- }
- return NO_RESULT;
-}
+    private static byte[] endReplay(KeyValueTransaction state, ReplayEnd end) {
+        if (end.getReplayId() == getReplayId(state)) {
+            state.delete(PartitionLayout.REPLAY_ID_KEY);
+            writeNumber(
+                    state,
+                    PartitionLayout.LOSS_GENERATION_KEY,
+                    Math.max(end.getReplayId(), end.getMinLossGeneration()));
+        }
+        return NO_RESULT;
+    }
 
     private byte[] applyBatch(KeyValueTransaction state, DeliveryBatch batch) {
-DeliveryResult.Builder result = DeliveryResult.newBuilder();
-if (batch.getReplayId() != getReplayId(state)) {
- return result.setIsRejected(true).build().toByteArray();
-}
+        DeliveryResult.Builder result = DeliveryResult.newBuilder();
+        if (batch.getReplayId() != getReplayId(state)) {
+            return result.setIsRejected(true).build().toByteArray();
+        }
         StageTransaction transaction = new StageTransaction(state);
         Map<StreamKey, SequenceSet> appliedByStream = new LinkedHashMap<>();
         Function<StreamKey, SequenceSet> loader = stream -> readAppliedSequences(state, stream);
         for (StreamDeliveries deliveries : batch.getStreamsList()) {
             if (isClosed(state, deliveries.getStream())) {
-result.setHasDuplicates(true);
+                result.setHasDuplicates(true);
                 continue;
             }
             SequenceSet applied = appliedByStream.computeIfAbsent(deliveries.getStream(), loader);
             for (DeliveryRecord record : deliveries.getRecordsList()) {
                 if (applied.contains(record.getSequence())) {
                     duplicateCount++;
-result.setHasDuplicates(true);
+                    result.setHasDuplicates(true);
                 } else {
                     applied.add(record.getSequence());
                     applyRecord(transaction, record);
@@ -146,7 +160,8 @@ result.setHasDuplicates(true);
                             .build()
                             .toByteArray());
         });
-        batch.getFloorsList().forEach(floor -> raiseFloor(state, floor)); return result.build().toByteArray();
+        batch.getFloorsList().forEach(floor -> raiseFloor(state, floor));
+        return result.build().toByteArray();
     }
 
     private void applyRecord(StageTransaction transaction, DeliveryRecord record) {

@@ -19,54 +19,73 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/// Lists the outputs of the keyed stage whose body has no copy left. Owned by the event loop.
+/** Lists the outputs of the keyed stage whose body has no copy left. Owned by the event loop. */
 public final class LostItemFinder {
- private static final RpcMethod<LostItemsRequest, LostItemsResponse> FIND = new RpcMethod<>(95, "find-lost-items", LostItemsRequest.parser(), LostItemsResponse.parser());
- private static final Duration TIMEOUT = Duration.ofSeconds(30);
- private static final int PAGE_SIZE = 32;
+    private static final RpcMethod<LostItemsRequest, LostItemsResponse> FIND =
+            new RpcMethod<>(95, "find-lost-items", LostItemsRequest.parser(), LostItemsResponse.parser());
+    private static final Duration TIMEOUT = Duration.ofSeconds(30);
+    private static final int PAGE_SIZE = 32;
 
- private final NodeEnvironment environment;
- private final Rpc rpc;
- private final RaftGroups groups;
- private final ReplicatedLog log;
+    private final NodeEnvironment environment;
+    private final Rpc rpc;
+    private final RaftGroups groups;
+    private final ReplicatedLog log;
 
- public LostItemFinder(NodeEnvironment environment, Rpc rpc, RaftGroups groups, ReplicatedLog log) {
-  this.environment = environment;
-  this.rpc = rpc;
-  this.groups = groups;
-  this.log = log;
-  rpc.registerHandler(FIND, (_, request) -> checkPage(request.message()).thenApply(Packet::of));
- }
-
- /// Has the partition's leader read every body. Fails if a body is unreadable and one of its nodes may still return.
- public CompletableFuture<List<LostItem>> listLostItems(int partitionId) {
-  List<LostItem> items = new ArrayList<>();
-  LostItemsRequest.Builder request = LostItemsRequest.newBuilder().setPartitionId(partitionId).setStartSequence(1);
-  // The empty query updates the leader hint.
-  return groups.runQuery(partitionId, new byte[0], TIMEOUT).thenCompose(_ -> Futures.repeatWhileTrue(environment, () ->
-    rpc.call(groups.getLeaderHint(partitionId), FIND, Packet.of(request.build()), TIMEOUT).thenApply(page -> {
-     items.addAll(page.message().getItemsList());
-     request.setStartSequence(page.message().getNextSequence());
-     return request.getStartSequence() != 0;
-    }))).thenApply(_ -> items);
- }
-
- private CompletableFuture<LostItemsResponse> checkPage(LostItemsRequest request) {
-  KeyValueReader state = groups.getLocalState(request.getPartitionId());
-  if (state == null || !groups.isLocalLeader(request.getPartitionId()) || KeyedStateMachine.getReplayId(state) != 0) {
-   throw new UnavailableException("partitionId=" + request.getPartitionId() + " is replaying, or its leader has changed");
-  }
-  long endSequence = request.getStartSequence() + PAGE_SIZE;
-  List<KeyedOutput> outputs = new LocalPartitionOutputs(groups).readOutputs(request.getPartitionId(), request.getStartSequence(), endSequence);
-  return Futures.collectResults(outputs.stream().map(output -> log.isBodyLost(output.body())).toList()).thenApply(results -> {
-   LostItemsResponse.Builder response = LostItemsResponse.newBuilder().setNextSequence(outputs.size() < PAGE_SIZE ? 0 : endSequence);
-   for (int index = 0; index < outputs.size(); index++) {
-    if (results.get(index)) {
-     KeyedOutput output = outputs.get(index);
-     response.addItems(LostItem.newBuilder().setKey(output.key()).setMessageId(MessageId.fromReference(output.body()).toString()));
+    public LostItemFinder(NodeEnvironment environment, Rpc rpc, RaftGroups groups, ReplicatedLog log) {
+        this.environment = environment;
+        this.rpc = rpc;
+        this.groups = groups;
+        this.log = log;
+        rpc.registerHandler(FIND, (_, request) -> checkPage(request.message()).thenApply(Packet::of));
     }
-   }
-   return response.build();
-  });
- }
+
+    /**
+     * Has the partition's leader read every body. Fails if a body is unreadable and one of its nodes may still return.
+     */
+    public CompletableFuture<List<LostItem>> listLostItems(int partitionId) {
+        List<LostItem> items = new ArrayList<>();
+        LostItemsRequest.Builder request =
+                LostItemsRequest.newBuilder().setPartitionId(partitionId).setStartSequence(1);
+        // The empty query updates the leader hint.
+        return groups.runQuery(partitionId, new byte[0], TIMEOUT)
+                .thenCompose(_ -> Futures.repeatWhileTrue(
+                        environment,
+                        () -> rpc.call(groups.getLeaderHint(partitionId), FIND, Packet.of(request.build()), TIMEOUT)
+                                .thenApply(page -> {
+                                    items.addAll(page.message().getItemsList());
+                                    request.setStartSequence(page.message().getNextSequence());
+                                    return request.getStartSequence() != 0;
+                                })))
+                .thenApply(_ -> items);
+    }
+
+    private CompletableFuture<LostItemsResponse> checkPage(LostItemsRequest request) {
+        KeyValueReader state = groups.getLocalState(request.getPartitionId());
+        if (state == null
+                || !groups.isLocalLeader(request.getPartitionId())
+                || KeyedStateMachine.getReplayId(state) != 0) {
+            throw new UnavailableException(
+                    "partitionId=" + request.getPartitionId() + " is replaying, or its leader has changed");
+        }
+        long endSequence = request.getStartSequence() + PAGE_SIZE;
+        List<KeyedOutput> outputs = new LocalPartitionOutputs(groups)
+                .readOutputs(request.getPartitionId(), request.getStartSequence(), endSequence);
+        return Futures.collectResults(outputs.stream()
+                        .map(output -> log.isBodyLost(output.body()))
+                        .toList())
+                .thenApply(results -> {
+                    LostItemsResponse.Builder response = LostItemsResponse.newBuilder()
+                            .setNextSequence(outputs.size() < PAGE_SIZE ? 0 : endSequence);
+                    for (int index = 0; index < outputs.size(); index++) {
+                        if (results.get(index)) {
+                            KeyedOutput output = outputs.get(index);
+                            response.addItems(LostItem.newBuilder()
+                                    .setKey(output.key())
+                                    .setMessageId(MessageId.fromReference(output.body())
+                                            .toString()));
+                        }
+                    }
+                    return response.build();
+                });
+    }
 }

@@ -84,7 +84,8 @@ public final class PartitionClient implements KeyedClient {
     public CompletableFuture<byte[]> runQuery(String key, byte[] query) {
         int partitionId = findPartitionId(key);
         byte[] encodedQuery = createQuery(key, query).toByteArray();
-        return runOnEventLoop(() -> groups.runQuery(partitionId, encodedQuery, TIMEOUT)).thenApply(PartitionClient::decodeResult);
+        return runOnEventLoop(() -> groups.runQuery(partitionId, encodedQuery, TIMEOUT))
+                .thenApply(PartitionClient::decodeResult);
     }
 
     @Override
@@ -116,7 +117,8 @@ public final class PartitionClient implements KeyedClient {
     private static byte[] decodeResult(byte[] encodedResult) {
         CommandResult result = PartitionLayout.parseMessage(CommandResult.parser(), encodedResult);
         if (!result.hasResult()) {
-            throw new UnavailableException("the partition is replaying lost deliveries, or this node's stream was closed");
+            throw new UnavailableException(
+                    "the partition is replaying lost deliveries, or this node's stream was closed");
         }
         return result.getResult().toByteArray();
     }

@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 final class PartitionLayout {
     static final byte[] LAST_OUTPUT_KEY = {3};
     static final byte[] LAST_RELEASE_KEY = {7};
-static final byte[] LOSS_GENERATION_KEY = {8};
-static final byte[] REPLAY_ID_KEY = {9};
+    static final byte[] LOSS_GENERATION_KEY = {8};
+    static final byte[] REPLAY_ID_KEY = {9};
 
     static final byte APPLIED_SEQUENCES = 0;
     static final byte OPEN_ATTEMPTS = 1;

@@ -30,143 +30,200 @@ import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// Delivers again, from the message log, what the partitions that this node leads may have lost (I11). Owned by the event loop.
-///
-/// The partition's state is a prefix of its history, so its applied sequences say exactly which records are missing. A new
-/// leader starts again from them.
+/**
+ * Delivers again, from the message log, what the partitions that this node leads may have lost (I11). Owned by the
+ * event loop.
+ *
+ * <p>The partition's state is a prefix of its history, so its applied sequences say exactly which records are missing.
+ * A new leader starts again from them.
+ */
 public final class PartitionReplay {
- private static final Logger LOGGER = LoggerFactory.getLogger(PartitionReplay.class);
- private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
- /// Lets the last appends of dead writers reach their disks.
- private static final Duration START_DELAY = Duration.ofSeconds(2);
- private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
- private static final int WINDOW_SEQUENCE_COUNT = 4096;
- private static final int MAX_CONCURRENT_RECORD_COUNT = 32;
- private static final int MAX_REQUEST_SIZE_BYTES = 64 * 1024;
+    private static final Logger LOGGER = LoggerFactory.getLogger(PartitionReplay.class);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+    /** Lets the last appends of dead writers reach their disks. */
+    private static final Duration START_DELAY = Duration.ofSeconds(2);
 
- private final NodeEnvironment environment;
- private final Membership membership;
- private final RaftGroups groups;
- private final LogInventory inventory;
- private final Function<RecordContent, CompletableFuture<byte[]>> itemFactory;
- private final Set<Integer> busyPartitionIds = new HashSet<>();
- private String lastFailure = "";
- private long replayedCount;
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+    private static final int WINDOW_SEQUENCE_COUNT = 4096;
+    private static final int MAX_CONCURRENT_RECORD_COUNT = 32;
+    private static final int MAX_REQUEST_SIZE_BYTES = 64 * 1024;
 
- /// Creates the component; `itemFactory` runs a record through the stateless stages.
- public PartitionReplay(NodeEnvironment environment, Membership membership, RaftGroups groups, LogInventory inventory, Function<RecordContent, CompletableFuture<byte[]>> itemFactory) {
-  this.environment = environment;
-  this.membership = membership;
-  this.groups = groups;
-  this.inventory = inventory;
-  this.itemFactory = itemFactory;
-  environment.getMetrics().registerCounter("keyed_replayed_records", "Records that this node replayed into partitions", () -> (double) replayedCount);
- }
+    private final NodeEnvironment environment;
+    private final Membership membership;
+    private final RaftGroups groups;
+    private final LogInventory inventory;
+    private final Function<RecordContent, CompletableFuture<byte[]>> itemFactory;
+    private final Set<Integer> busyPartitionIds = new HashSet<>();
+    private String lastFailure = "";
+    private long replayedCount;
 
- public void start() {
-  environment.getEventLoop().scheduleRepeatedly(POLL_INTERVAL, () -> {
-   for (int partitionId : listReplayingPartitions()) {
-    if (busyPartitionIds.add(partitionId)) {
-     environment.getEventLoop().schedule(START_DELAY.toNanos(), new Pass(partitionId, getReplayId(partitionId))::run);
+    /** Creates the component; {@code itemFactory} runs a record through the stateless stages. */
+    public PartitionReplay(
+            NodeEnvironment environment,
+            Membership membership,
+            RaftGroups groups,
+            LogInventory inventory,
+            Function<RecordContent, CompletableFuture<byte[]>> itemFactory) {
+        this.environment = environment;
+        this.membership = membership;
+        this.groups = groups;
+        this.inventory = inventory;
+        this.itemFactory = itemFactory;
+        environment
+                .getMetrics()
+                .registerCounter("keyed_replayed_records", "Records that this node replayed into partitions", () ->
+                        (double) replayedCount);
     }
-   }
-  });
- }
 
- /// Describes the replays that this node leads, if there are any.
- public Optional<String> describeProblem() {
-  List<Integer> partitionIds = listReplayingPartitions();
-  return partitionIds.isEmpty() ? Optional.empty() : Optional.of("partitions " + partitionIds + " are replaying lost deliveries" + lastFailure);
- }
-
- private List<Integer> listReplayingPartitions() {
-  return groups.listLocalGroups().stream().filter(groupId -> groupId != ClusterMap.MAP_GROUP_ID && getReplayId(groupId) != 0).toList();
- }
-
- private long getReplayId(int partitionId) {
-  KeyValueReader state = groups.isLocalLeader(partitionId) ? groups.getLocalState(partitionId) : null;
-  return state == null ? 0 : KeyedStateMachine.getReplayId(state);
- }
-
- /// One attempt at a replay.
- private final class Pass {
-  private final int partitionId;
-  private final long replayId;
-
-  Pass(int partitionId, long replayId) {
-   this.partitionId = partitionId;
-   this.replayId = replayId;
-  }
-
-  void run() {
-   Futures.handleResult(environment,
-     inventory.listStreams()
-       .thenCompose(streams -> Futures.runSequentially(environment, streams, this::replayStream))
-       .thenCompose(_ -> replicateOperation(PartitionOperation.newBuilder().setReplayEnd(ReplayEnd.newBuilder().setReplayId(replayId)
-         .setMinLossGeneration(Math.clamp(Duration.ofMillis(environment.getEventLoop().getEpochMillis()).toMinutes(), 0, 1 << 29)))))
-       .whenComplete((_, _) -> busyPartitionIds.remove(partitionId)),
-     _ -> {
-      lastFailure = "";
-      LOGGER.info("Replayed the message log into partitionId={}", partitionId);
-     },
-     failure -> lastFailure = ": " + failure.getMessage());
-  }
-
-  private CompletableFuture<Void> replayStream(LogInventory.StoredStream stream) {
-   StreamKey streamKey = PartitionLayout.encodeStreamId(stream.streamId());
-   KeyValueReader state = groups.getLocalState(partitionId);
-   if (state == null || getReplayId(partitionId) != replayId) {
-    throw new UnavailableException("this node no longer leads replayId=" + replayId);
-   }
-   if (KeyedStateMachine.isClosed(state, streamKey)) {
-    return CompletableFuture.completedFuture(null);
-   }
-   SequenceSet covered = KeyedStateMachine.readAppliedSequences(state, streamKey);
-   return Futures.repeatWhileTrue(environment, () -> {
-    long startSequence = covered.findNextAbsent(1);
-    return inventory.listRecords(stream, startSequence, WINDOW_SEQUENCE_COUNT).thenCompose(window -> {
-     List<List<LogInventory.StoredRecord>> steps = window.records().stream()
-       .filter(record -> !covered.contains(record.getMessageId().sequence()))
-       .gather(java.util.stream.Gatherers.windowFixed(MAX_CONCURRENT_RECORD_COUNT)).toList();
-     covered.addRange(startSequence, startSequence + WINDOW_SEQUENCE_COUNT);
-     return Futures.runSequentially(environment, steps, records -> Futures.collectResults(records.stream().map(this::processRecord).toList())
-         .thenCompose(deliveries -> sendDeliveries(streamKey, new ArrayDeque<>(deliveries.stream().flatMap(Optional::stream).toList()))))
-       .thenApply(_ -> !window.isLast());
-    });
-   });
-  }
-
-  private CompletableFuture<Optional<DeliveryRecord>> processRecord(LogInventory.StoredRecord record) {
-   return record.recover(key -> membership.getMap().findPartitionId(key) == partitionId)
-     .exceptionallyCompose(failure -> RecordLostException.isPermanent(failure) ? CompletableFuture.completedFuture(Optional.empty()) : CompletableFuture.failedFuture(failure))
-     .thenCompose(recovered -> recovered.isEmpty() ? CompletableFuture.completedFuture(Optional.empty())
-       : itemFactory.apply(recovered.get().content()).thenApply(item -> Optional.of(DeliveryRecord.newBuilder()
-         .setSequence(record.getMessageId().sequence())
-         .addAllKeys(recovered.get().content().keys())
-         .setItem(ByteString.copyFrom(item))
-         .setBodyReference(ByteString.copyFrom(recovered.get().reference().encoded())).build())));
-  }
-
-  private CompletableFuture<Void> sendDeliveries(StreamKey stream, ArrayDeque<DeliveryRecord> records) {
-   return records.isEmpty() ? CompletableFuture.completedFuture(null) : Futures.repeatWhileTrue(environment, () -> {
-    StreamDeliveries.Builder deliveries = StreamDeliveries.newBuilder().setStream(stream);
-    int sizeBytes = 0;
-    while (!records.isEmpty() && sizeBytes < MAX_REQUEST_SIZE_BYTES) {
-     sizeBytes += records.element().getSerializedSize();
-     deliveries.addRecords(records.remove());
+    public void start() {
+        environment.getEventLoop().scheduleRepeatedly(POLL_INTERVAL, () -> {
+            for (int partitionId : listReplayingPartitions()) {
+                if (busyPartitionIds.add(partitionId)) {
+                    environment
+                            .getEventLoop()
+                            .schedule(START_DELAY.toNanos(), new Pass(partitionId, getReplayId(partitionId))::run);
+                }
+            }
+        });
     }
-    return replicateOperation(PartitionOperation.newBuilder().setDeliveries(DeliveryBatch.newBuilder().setReplayId(replayId).addStreams(deliveries))).thenApply(result -> {
-     if (PartitionLayout.parseMessage(DeliveryResult.parser(), result).getIsRejected()) {
-      throw new UnavailableException("replayId=" + replayId + " was superseded");
-     }
-     replayedCount += deliveries.getRecordsCount();
-     return !records.isEmpty();
-    });
-   });
-  }
 
-  private CompletableFuture<byte[]> replicateOperation(PartitionOperation.Builder operation) {
-   return groups.replicate(partitionId, operation.build().toByteArray(), REQUEST_TIMEOUT);
-  }
- }
+    /** Describes the replays that this node leads, if there are any. */
+    public Optional<String> describeProblem() {
+        List<Integer> partitionIds = listReplayingPartitions();
+        return partitionIds.isEmpty()
+                ? Optional.empty()
+                : Optional.of("partitions " + partitionIds + " are replaying lost deliveries" + lastFailure);
+    }
+
+    private List<Integer> listReplayingPartitions() {
+        return groups.listLocalGroups().stream()
+                .filter(groupId -> groupId != ClusterMap.MAP_GROUP_ID && getReplayId(groupId) != 0)
+                .toList();
+    }
+
+    private long getReplayId(int partitionId) {
+        KeyValueReader state = groups.isLocalLeader(partitionId) ? groups.getLocalState(partitionId) : null;
+        return state == null ? 0 : KeyedStateMachine.getReplayId(state);
+    }
+
+    /** One attempt at a replay. */
+    private final class Pass {
+        private final int partitionId;
+        private final long replayId;
+
+        Pass(int partitionId, long replayId) {
+            this.partitionId = partitionId;
+            this.replayId = replayId;
+        }
+
+        void run() {
+            Futures.handleResult(
+                    environment,
+                    inventory
+                            .listStreams()
+                            .thenCompose(streams -> Futures.runSequentially(environment, streams, this::replayStream))
+                            .thenCompose(_ -> replicateOperation(PartitionOperation.newBuilder()
+                                    .setReplayEnd(ReplayEnd.newBuilder()
+                                            .setReplayId(replayId)
+                                            .setMinLossGeneration(Math.clamp(
+                                                    Duration.ofMillis(environment
+                                                                    .getEventLoop()
+                                                                    .getEpochMillis())
+                                                            .toMinutes(),
+                                                    0,
+                                                    1 << 29)))))
+                            .whenComplete((_, _) -> busyPartitionIds.remove(partitionId)),
+                    _ -> {
+                        lastFailure = "";
+                        LOGGER.info("Replayed the message log into partitionId={}", partitionId);
+                    },
+                    failure -> lastFailure = ": " + failure.getMessage());
+        }
+
+        private CompletableFuture<Void> replayStream(LogInventory.StoredStream stream) {
+            StreamKey streamKey = PartitionLayout.encodeStreamId(stream.streamId());
+            KeyValueReader state = groups.getLocalState(partitionId);
+            if (state == null || getReplayId(partitionId) != replayId) {
+                throw new UnavailableException("this node no longer leads replayId=" + replayId);
+            }
+            if (KeyedStateMachine.isClosed(state, streamKey)) {
+                return CompletableFuture.completedFuture(null);
+            }
+            SequenceSet covered = KeyedStateMachine.readAppliedSequences(state, streamKey);
+            return Futures.repeatWhileTrue(environment, () -> {
+                long startSequence = covered.findNextAbsent(1);
+                return inventory
+                        .listRecords(stream, startSequence, WINDOW_SEQUENCE_COUNT)
+                        .thenCompose(window -> {
+                            List<List<LogInventory.StoredRecord>> steps = window.records().stream()
+                                    .filter(record -> !covered.contains(
+                                            record.getMessageId().sequence()))
+                                    .gather(java.util.stream.Gatherers.windowFixed(MAX_CONCURRENT_RECORD_COUNT))
+                                    .toList();
+                            covered.addRange(startSequence, startSequence + WINDOW_SEQUENCE_COUNT);
+                            return Futures.runSequentially(
+                                            environment,
+                                            steps,
+                                            records -> Futures.collectResults(records.stream()
+                                                            .map(this::processRecord)
+                                                            .toList())
+                                                    .thenCompose(deliveries -> sendDeliveries(
+                                                            streamKey,
+                                                            new ArrayDeque<>(deliveries.stream()
+                                                                    .flatMap(Optional::stream)
+                                                                    .toList()))))
+                                    .thenApply(_ -> !window.isLast());
+                        });
+            });
+        }
+
+        private CompletableFuture<Optional<DeliveryRecord>> processRecord(LogInventory.StoredRecord record) {
+            return record.recover(key -> membership.getMap().findPartitionId(key) == partitionId)
+                    .exceptionallyCompose(failure -> RecordLostException.isPermanent(failure)
+                            ? CompletableFuture.completedFuture(Optional.empty())
+                            : CompletableFuture.failedFuture(failure))
+                    .thenCompose(recovered -> recovered.isEmpty()
+                            ? CompletableFuture.completedFuture(Optional.empty())
+                            : itemFactory
+                                    .apply(recovered.get().content())
+                                    .thenApply(item -> Optional.of(DeliveryRecord.newBuilder()
+                                            .setSequence(record.getMessageId().sequence())
+                                            .addAllKeys(
+                                                    recovered.get().content().keys())
+                                            .setItem(ByteString.copyFrom(item))
+                                            .setBodyReference(ByteString.copyFrom(
+                                                    recovered.get().reference().encoded()))
+                                            .build())));
+        }
+
+        private CompletableFuture<Void> sendDeliveries(StreamKey stream, ArrayDeque<DeliveryRecord> records) {
+            return records.isEmpty()
+                    ? CompletableFuture.completedFuture(null)
+                    : Futures.repeatWhileTrue(environment, () -> {
+                        StreamDeliveries.Builder deliveries =
+                                StreamDeliveries.newBuilder().setStream(stream);
+                        int sizeBytes = 0;
+                        while (!records.isEmpty() && sizeBytes < MAX_REQUEST_SIZE_BYTES) {
+                            sizeBytes += records.element().getSerializedSize();
+                            deliveries.addRecords(records.remove());
+                        }
+                        return replicateOperation(PartitionOperation.newBuilder()
+                                        .setDeliveries(DeliveryBatch.newBuilder()
+                                                .setReplayId(replayId)
+                                                .addStreams(deliveries)))
+                                .thenApply(result -> {
+                                    if (PartitionLayout.parseMessage(DeliveryResult.parser(), result)
+                                            .getIsRejected()) {
+                                        throw new UnavailableException("replayId=" + replayId + " was superseded");
+                                    }
+                                    replayedCount += deliveries.getRecordsCount();
+                                    return !records.isEmpty();
+                                });
+                    });
+        }
+
+        private CompletableFuture<byte[]> replicateOperation(PartitionOperation.Builder operation) {
+            return groups.replicate(partitionId, operation.build().toByteArray(), REQUEST_TIMEOUT);
+        }
+    }
 }

@@ -23,9 +23,11 @@ class PrefixedView implements KeyedView {
     }
 
     @Override
-public long getLossGeneration() { return PartitionLayout.readNumber(partition, PartitionLayout.LOSS_GENERATION_KEY); }
+    public long getLossGeneration() {
+        return PartitionLayout.readNumber(partition, PartitionLayout.LOSS_GENERATION_KEY);
+    }
 
-@Override
+    @Override
     public byte @Nullable [] get(byte[] entryKey) {
         return partition.get(addPrefix(entryKey));
     }

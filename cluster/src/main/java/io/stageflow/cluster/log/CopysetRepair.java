@@ -1,20 +1,20 @@
 package io.stageflow.cluster.log;
 
-import java.util.Optional;
-import io.stageflow.core.scheduler.EventLoop;
-import io.stageflow.cluster.log.proto.IndexedBatch;
-import io.stageflow.cluster.log.proto.ReleaseEntry;
 import com.google.protobuf.ByteString;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.log.proto.BatchHeader;
+import io.stageflow.cluster.log.proto.IndexedBatch;
 import io.stageflow.cluster.log.proto.ListRequest;
+import io.stageflow.cluster.log.proto.ReleaseEntry;
 import io.stageflow.cluster.log.proto.StreamExchange;
 import io.stageflow.cluster.membership.Placement;
+import io.stageflow.core.scheduler.EventLoop;
 import io.stageflow.core.scheduler.Priority;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -34,7 +34,7 @@ final class CopysetRepair {
     private static final Duration RETRY_DELAY = Duration.ofMillis(200);
     private static final Duration REPAIR_INTERVAL = Duration.ofHours(6);
     private static final Duration REQUESTED_REPAIR_DELAY = Duration.ofSeconds(5);
-private static final int COPY_STEP_SIZE_BYTES = 1 << 20;
+    private static final int COPY_STEP_SIZE_BYTES = 1 << 20;
 
     /** Repair waits this many times the duration of each step, which grows with the load on both nodes. */
     private static final int REPAIR_PAUSE_FACTOR = 9;
@@ -46,9 +46,9 @@ private static final int COPY_STEP_SIZE_BYTES = 1 << 20;
     private final PeerTable.Peer self;
     private final Set<Integer> awaitedNodeIds = new TreeSet<>();
     private boolean isStopped;
-private boolean isRepairRequested;
-private boolean isIdle;
-private EventLoop.Timer repairTimer = () -> {};
+    private boolean isRepairRequested;
+    private boolean isIdle;
+    private EventLoop.Timer repairTimer = () -> {};
 
     CopysetRepair(LogContext context, Function<BatchHeader, CompletableFuture<Void>> batchCopier, int copysetId) {
         this.context = context;
@@ -79,23 +79,26 @@ private EventLoop.Timer repairTimer = () -> {};
         });
     }
 
-    /// Starts a pass soon, or soon after the running one.
-void requestRepair() {
- if (!isRepairRequested) {
-  isRepairRequested = true;
-  if (isIdle) { scheduleRepair(); }
- }
-}
+    /** Starts a pass soon, or soon after the running one. */
+    void requestRepair() {
+        if (!isRepairRequested) {
+            isRepairRequested = true;
+            if (isIdle) {
+                scheduleRepair();
+            }
+        }
+    }
 
-private void scheduleRepair() {
- isIdle = true;
- repairTimer.cancel();
- repairTimer = context.schedule((isRepairRequested ? REQUESTED_REPAIR_DELAY : REPAIR_INTERVAL).toNanos(), this::repair);
-}
+    private void scheduleRepair() {
+        isIdle = true;
+        repairTimer.cancel();
+        repairTimer = context.schedule(
+                (isRepairRequested ? REQUESTED_REPAIR_DELAY : REPAIR_INTERVAL).toNanos(), this::repair);
+    }
 
-private void repair() {
-isIdle = false;
-isRepairRequested = false;
+    private void repair() {
+        isIdle = false;
+        isRepairRequested = false;
         runForBothPairs(
                 (nodeId, excludedSlot) -> copyRange(
                         nodeId,
@@ -206,32 +209,38 @@ isRepairRequested = false;
         }
 
         private CompletableFuture<Void> listPage() {
-            return context.call(nodeId, LogMethods.LIST, request.build())
-                    .thenCompose(page -> {
-                        isListed = page.getBatchesCount() < LogReplica.LIST_PAGE_SIZE;
-                        if (!isListed) {
-                            request.setStartKey(ByteString.copyFrom(
-                                    RecordLocation.getLast(page.getBatchesList().getLast())
-                                            .addToSequence(1)
-                                            .toIndexKey()));
-                        }
-                        return context.store()
-                                .queryIndex(
-                                        Priority.CATCH_UP,
-                                        index -> page.getBatchesList().stream()
-                                                .map(batch -> Optional.ofNullable(index.getBatch(batch))).toList())
- .thenCompose(localBatches -> compareBatches(page.getBatchesList(), localBatches));
-});
-}
+            return context.call(nodeId, LogMethods.LIST, request.build()).thenCompose(page -> {
+                isListed = page.getBatchesCount() < LogReplica.LIST_PAGE_SIZE;
+                if (!isListed) {
+                    request.setStartKey(ByteString.copyFrom(
+                            RecordLocation.getLast(page.getBatchesList().getLast())
+                                    .addToSequence(1)
+                                    .toIndexKey()));
+                }
+                return context.store()
+                        .queryIndex(
+                                Priority.CATCH_UP,
+                                index -> page.getBatchesList().stream()
+                                        .map(batch -> Optional.ofNullable(index.getBatch(batch)))
+                                        .toList())
+                        .thenCompose(localBatches -> compareBatches(page.getBatchesList(), localBatches));
+            });
+        }
 
-private CompletableFuture<Void> compareBatches(List<BatchHeader> remoteBatches, List<Optional<IndexedBatch>> localBatches) {
- List<ReleaseEntry> missingReleases = new ArrayList<>();
- for (int index = 0; index < remoteBatches.size(); index++) {
-  BatchHeader remote = remoteBatches.get(index);
-  localBatches.get(index).ifPresentOrElse(local -> missingReleases.addAll(Releases.listMissingReleases(remote, local.getHeader())), () -> missingBatches.add(remote));
- }
- return context.store().appendReleases(missingReleases);
-}
+        private CompletableFuture<Void> compareBatches(
+                List<BatchHeader> remoteBatches, List<Optional<IndexedBatch>> localBatches) {
+            List<ReleaseEntry> missingReleases = new ArrayList<>();
+            for (int index = 0; index < remoteBatches.size(); index++) {
+                BatchHeader remote = remoteBatches.get(index);
+                localBatches
+                        .get(index)
+                        .ifPresentOrElse(
+                                local ->
+                                        missingReleases.addAll(Releases.listMissingReleases(remote, local.getHeader())),
+                                () -> missingBatches.add(remote));
+            }
+            return context.store().appendReleases(missingReleases);
+        }
 
         private CompletableFuture<Void> copyBatches() {
             List<CompletableFuture<Void>> copies = new ArrayList<>();

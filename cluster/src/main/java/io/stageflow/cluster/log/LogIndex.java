@@ -1,19 +1,18 @@
 package io.stageflow.cluster.log;
 
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import io.stageflow.cluster.io.KeyValueStore;
 import io.stageflow.cluster.io.KeyValueStore.Mutation;
 import io.stageflow.cluster.log.proto.BatchHeader;
 import io.stageflow.cluster.log.proto.IndexedBatch;
-import io.stageflow.cluster.log.proto.SegmentEntry;
 import io.stageflow.cluster.log.proto.StreamState;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds stored batches and stream states. It has one entry per batch, on disk, so memory does not grow with the log.
@@ -26,30 +25,45 @@ final class LogIndex {
 
     private static final byte[] LIVE_BYTES_PREFIX = {RecordLocation.INDEX_PREFIX, 3};
 
-private final KeyValueStore store;
+    private final KeyValueStore store;
 
     LogIndex(KeyValueStore store) {
         this.store = store;
     }
 
     static byte[] createStreamKey(StreamState stream) {
- return ByteBuffer.allocate(14).put(STREAMS_START_KEY).putInt(stream.getNodeId()).putLong(stream.getEpoch()).array();
-}
+        return ByteBuffer.allocate(14)
+                .put(STREAMS_START_KEY)
+                .putInt(stream.getNodeId())
+                .putLong(stream.getEpoch())
+                .array();
+    }
 
-/// Returns the bytes that compaction of the segment would write.
-long getLiveBytes(long segmentId) { return readNumber(createLiveBytesKey(segmentId)); }
+    /** Returns the bytes that compaction of the segment would write. */
+    long getLiveBytes(long segmentId) {
+        return readNumber(createLiveBytesKey(segmentId));
+    }
 
-Mutation createLiveBytesMutation(long segmentId, long changeBytes) {
- long liveBytes = getLiveBytes(segmentId) + changeBytes;
- return new Mutation(createLiveBytesKey(segmentId), liveBytes <= 0 ? null : ByteBuffer.allocate(8).putLong(liveBytes).array());
-}
+    Mutation createLiveBytesMutation(long segmentId, long changeBytes) {
+        long liveBytes = getLiveBytes(segmentId) + changeBytes;
+        return new Mutation(
+                createLiveBytesKey(segmentId),
+                liveBytes <= 0
+                        ? null
+                        : ByteBuffer.allocate(8).putLong(liveBytes).array());
+    }
 
-private static byte[] createLiveBytesKey(long segmentId) { return ByteBuffer.allocate(6).put(LIVE_BYTES_PREFIX).putInt((int) segmentId).array(); }
+    private static byte[] createLiveBytesKey(long segmentId) {
+        return ByteBuffer.allocate(6)
+                .put(LIVE_BYTES_PREFIX)
+                .putInt((int) segmentId)
+                .array();
+    }
 
-private long readNumber(byte[] key) {
- byte[] value = store.get(key);
- return value == null ? 0 : ByteBuffer.wrap(value).getLong();
-}
+    private long readNumber(byte[] key) {
+        byte[] value = store.get(key);
+        return value == null ? 0 : ByteBuffer.wrap(value).getLong();
+    }
 
     /** Returns the position up to which the segments are indexed. */
     long getPosition() {
@@ -76,41 +90,60 @@ private long readNumber(byte[] key) {
         return listBatches(start.toIndexKey(), start.toStreamEndKey(), maxCount);
     }
 
-    /// Returns the local copy of `batch`.
-@Nullable IndexedBatch getBatch(BatchHeader batch) {
- byte[] value = store.get(RecordLocation.getLast(batch).toIndexKey());
- return value == null ? null : parseValue(IndexedBatch.parser(), value);
-}
+    /** Returns the local copy of {@code batch}. */
+    @Nullable
+    IndexedBatch getBatch(BatchHeader batch) {
+        byte[] value = store.get(RecordLocation.getLast(batch).toIndexKey());
+        return value == null ? null : parseValue(IndexedBatch.parser(), value);
+    }
 
-/// Returns the batch that contains `location`.
-@Nullable IndexedBatch findBatch(RecordLocation location) {
- List<IndexedBatch> batches = listBatchesFrom(location, 1);
- return batches.isEmpty() || RecordLocation.getFirst(batches.getFirst().getHeader()).messageId().sequence() > location.messageId().sequence() ? null : batches.getFirst();
-}
+    /** Returns the batch that contains {@code location}. */
+    @Nullable
+    IndexedBatch findBatch(RecordLocation location) {
+        List<IndexedBatch> batches = listBatchesFrom(location, 1);
+        return batches.isEmpty()
+                        || RecordLocation.getFirst(batches.getFirst().getHeader())
+                                        .messageId()
+                                        .sequence()
+                                > location.messageId().sequence()
+                ? null
+                : batches.getFirst();
+    }
 
-List<RecordLocation> listFirstOfEachPair() {
- return listFirstLocations(location -> RecordLocation.createPairKey(location.copysetId(), location.excludedSlot() + 1));
-}
+    List<RecordLocation> listFirstOfEachPair() {
+        return listFirstLocations(
+                location -> RecordLocation.createPairKey(location.copysetId(), location.excludedSlot() + 1));
+    }
 
-List<StreamId> listStoredStreams() {
- return listFirstLocations(RecordLocation::toStreamEndKey).stream().map(location -> location.messageId().streamId()).distinct().toList();
-}
+    List<StreamId> listStoredStreams() {
+        return listFirstLocations(RecordLocation::toStreamEndKey).stream()
+                .map(location -> location.messageId().streamId())
+                .distinct()
+                .toList();
+    }
 
-/// Returns the first location of each group of batches; `groupEnd` gives the key at which a location's group ends.
-private List<RecordLocation> listFirstLocations(Function<RecordLocation, byte[]> groupEnd) {
- List<RecordLocation> locations = new ArrayList<>();
- byte[] endKey = RecordLocation.createPairKey(Integer.MAX_VALUE, 0);
- List<IndexedBatch> next = listBatches(RecordLocation.createPairKey(0, 0), endKey, 1);
- while (!next.isEmpty()) {
-  locations.add(RecordLocation.getFirst(next.getFirst().getHeader()));
-  next = listBatches(groupEnd.apply(locations.getLast()), endKey, 1);
- }
- return locations;
-}
+    /**
+     * Returns the first location of each group of batches; {@code groupEnd} gives the key at which a location's group
+     * ends.
+     */
+    private List<RecordLocation> listFirstLocations(Function<RecordLocation, byte[]> groupEnd) {
+        List<RecordLocation> locations = new ArrayList<>();
+        byte[] endKey = RecordLocation.createPairKey(Integer.MAX_VALUE, 0);
+        List<IndexedBatch> next = listBatches(RecordLocation.createPairKey(0, 0), endKey, 1);
+        while (!next.isEmpty()) {
+            locations.add(RecordLocation.getFirst(next.getFirst().getHeader()));
+            next = listBatches(groupEnd.apply(locations.getLast()), endKey, 1);
+        }
+        return locations;
+    }
 
-private static <M> M parseValue(Parser<M> parser, byte[] value) {
- try { return parser.parseFrom(value); } catch (InvalidProtocolBufferException exception) { throw new UncheckedIOException(exception); }
-}
+    private static <M> M parseValue(Parser<M> parser, byte[] value) {
+        try {
+            return parser.parseFrom(value);
+        } catch (InvalidProtocolBufferException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
 
     private <M> List<M> listValues(Parser<M> parser, byte[] startKey, byte[] endKey, int maxCount) {
         List<M> values = new ArrayList<>();

@@ -22,124 +22,174 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
-/// Finds the stored records of all streams, finished or not, for the replay of a partition. Owned by the event loop.
-///
-/// Every operation fails unless all nodes that it needs answer, because any of them may hold the only copy of a record.
+/**
+ * Finds the stored records of all streams, finished or not, for the replay of a partition. Owned by the event loop.
+ *
+ * <p>Every operation fails unless all nodes that it needs answer, because any of them may hold the only copy of a
+ * record.
+ */
 public final class LogInventory {
- /// A stream with stored records. Those from `endSequence` on were appended after the inventory began.
- public record StoredStream(StreamId streamId, List<Integer> holderNodeIds, long endSequence) {}
+    /** A stream with stored records. Those from {@code endSequence} on were appended after the inventory began. */
+    public record StoredStream(StreamId streamId, List<Integer> holderNodeIds, long endSequence) {}
 
- /// The records with an input in a range of sequences, in sequence order.
- public record Window(List<StoredRecord> records, boolean isLast) {}
+    /** The records with an input in a range of sequences, in sequence order. */
+    public record Window(List<StoredRecord> records, boolean isLast) {}
 
- private final LogContext context;
- private final ReplicaSelector selector;
- private final PairAppender appender;
+    private final LogContext context;
+    private final ReplicaSelector selector;
+    private final PairAppender appender;
 
- LogInventory(LogContext context, ReplicaSelector selector, PairAppender appender) {
-  this.context = context;
-  this.selector = selector;
-  this.appender = appender;
- }
-
- /// Lists the streams in ascending order. No append below a stream's `endSequence` is still in progress.
- public CompletableFuture<List<StoredStream>> listStreams() {
-  // The second round settles every stream that the first one found.
-  return requestInventories().thenCompose(found -> requestInventories().thenApply(settled -> {
-   Map<StreamId, List<Integer>> holders = new TreeMap<>();
-   found.forEach((nodeId, inventory) -> inventory.getStoredStreamsList().forEach(stream ->
-     holders.computeIfAbsent(new StreamId(stream.getNodeId(), stream.getEpoch()), _ -> new ArrayList<>()).add(nodeId)));
-   List<StoredStream> streams = new ArrayList<>();
-   holders.forEach((streamId, nodeIds) -> {
-    InventoryResponse writer = settled.getOrDefault(streamId.nodeId(), InventoryResponse.getDefaultInstance());
-    streams.add(new StoredStream(streamId, nodeIds, writer.getSettledEpoch() == streamId.epoch() ? writer.getSettledSequence() + 1 : Long.MAX_VALUE));
-   });
-   return streams;
-  }));
- }
-
- /// Lists the records among the `sequenceCount` sequences from `startSequence`, except those that all their keys released.
- public CompletableFuture<Window> listRecords(StoredStream stream, long startSequence, int sequenceCount) {
-  long endSequence = Math.min(stream.endSequence(), startSequence + sequenceCount);
-  WindowRequest request = WindowRequest.newBuilder()
-    .setStream(StreamState.newBuilder().setNodeId(stream.streamId().nodeId()).setEpoch(stream.streamId().epoch()))
-    .setStartSequence(startSequence).setEndSequence(endSequence).build();
-  return callEveryNode(stream.holderNodeIds(), LogMethods.WINDOW, request).thenApply(responses -> {
-   TreeMap<Long, StoredRecord> records = new TreeMap<>();
-   responses.values().forEach(response -> response.getBatchesList().forEach(batch -> addBatch(records, batch)));
-   return new Window(
-     records.subMap(startSequence, Math.max(startSequence, endSequence)).values().stream().filter(record -> !record.isReleased).toList(),
-     endSequence == stream.endSequence() || responses.values().stream().noneMatch(WindowResponse::getHasLaterRecords));
-  });
- }
-
- private void addBatch(Map<Long, StoredRecord> records, BatchHeader batch) {
-  RecordLocation first = RecordLocation.getFirst(batch);
-  for (int index = 0; index < batch.getRecordSizesCount(); index++) {
-   if (batch.getPredecessorDistances(index) >= 0) {
-    RecordLocation location = first.addToSequence(index);
-    StoredRecord record = records.computeIfAbsent(location.messageId().sequence(), _ -> new StoredRecord(location.messageId()));
-    RecordReleases releases = batch.getReleasesOrDefault(index, RecordReleases.getDefaultInstance());
-    record.locations.add(location);
-    record.releasedKeys.addAll(releases.getKeysList());
-    record.isReleased |= releases.getIsReleased();
-   }
-  }
- }
-
- private CompletableFuture<Map<Integer, InventoryResponse>> requestInventories() {
-  List<Integer> nodeIds = context.getMap().copysets().stream().flatMap(copyset -> copyset.nodeIds().stream())
-    .filter(nodeId -> !context.isLost(nodeId)).distinct().toList();
-  return callEveryNode(nodeIds, LogMethods.INVENTORY, InventoryRequest.getDefaultInstance());
- }
-
- private <Q extends MessageLite, R extends MessageLite> CompletableFuture<Map<Integer, R>> callEveryNode(List<Integer> nodeIds, RpcMethod<Q, R> method, Q request) {
-  return context.callAll(nodeIds, method, request, LogMethods.TIMEOUT, _ -> false).thenApply(responses -> {
-   if (responses.size() < nodeIds.size()) {
-    throw new UnavailableException("awaiting nodes " + nodeIds.stream().filter(nodeId -> !responses.containsKey(nodeId)).sorted().toList());
-   }
-   return responses;
-  });
- }
-
- /// A record with an input, and all its copies.
- public final class StoredRecord {
-  private final MessageId messageId;
-  private final Set<RecordLocation> locations = new LinkedHashSet<>();
-  private final Set<String> releasedKeys = new HashSet<>();
-  private boolean isReleased;
-
-  private StoredRecord(MessageId messageId) { this.messageId = messageId; }
-
-  public MessageId getMessageId() { return messageId; }
-
-  /// Reads the record and stores it on a live pair (I4). The original pair may have one member left, or may be one
-  /// whose copy the writer is about to discard.
-  ///
-  /// The result lists only the keys that `keyFilter` accepts and that have not released the record. It is empty if there is no
-  /// such key. Fails with [RecordLostException] if no copy is intact.
-  public CompletableFuture<Optional<StreamRecovery.RecoveredRecord>> recover(Predicate<String> keyFilter) {
-   CompletableFuture<Optional<StreamRecovery.RecoveredRecord>> result = CompletableFuture.failedFuture(new RecordLostException("messageId=" + messageId + " has no copy"));
-   for (RecordLocation location : locations) {
-    result = result.exceptionallyCompose(failure -> RecordLostException.isPermanent(failure) ? recoverFrom(location, keyFilter) : CompletableFuture.failedFuture(failure));
-   }
-   return result;
-  }
-
-  private CompletableFuture<Optional<StreamRecovery.RecoveredRecord>> recoverFrom(RecordLocation location, Predicate<String> keyFilter) {
-   return selector.readRecord(location, Priority.CATCH_UP).thenCompose(record -> {
-    RecordContent stored = RecordCodec.decodeRecord(record);
-    List<String> keys = stored.keys().stream().filter(key -> keyFilter.test(key) && !releasedKeys.contains(key)).toList();
-    if (keys.isEmpty()) {
-     return CompletableFuture.completedFuture(Optional.empty());
+    LogInventory(LogContext context, ReplicaSelector selector, PairAppender appender) {
+        this.context = context;
+        this.selector = selector;
+        this.appender = appender;
     }
-    RecordContent content = new RecordContent(stored.predecessorSequence(), keys, stored.input(), stored.chunks(), stored.tail());
-    boolean hasPartner = context.getMap().listPartners(context.getNodeId()).stream().anyMatch(nodeId -> !context.isLost(nodeId));
-    CompletableFuture<RecordLocation> copied = hasPartner
-      ? appender.appendBatch(new PairAppender.Batch(messageId, List.of(record), List.of(0L)), null)
-      : CompletableFuture.completedFuture(location);
-    return copied.thenApply(copy -> Optional.of(new StreamRecovery.RecoveredRecord(content, copy.toReference())));
-   });
-  }
- }
+
+    /** Lists the streams in ascending order. No append below a stream's {@code endSequence} is still in progress. */
+    public CompletableFuture<List<StoredStream>> listStreams() {
+        // The second round settles every stream that the first one found.
+        return requestInventories()
+                .thenCompose(found -> requestInventories().thenApply(settled -> {
+                    Map<StreamId, List<Integer>> holders = new TreeMap<>();
+                    found.forEach((nodeId, inventory) -> inventory
+                            .getStoredStreamsList()
+                            .forEach(stream -> holders.computeIfAbsent(
+                                            new StreamId(stream.getNodeId(), stream.getEpoch()), _ -> new ArrayList<>())
+                                    .add(nodeId)));
+                    List<StoredStream> streams = new ArrayList<>();
+                    holders.forEach((streamId, nodeIds) -> {
+                        InventoryResponse writer =
+                                settled.getOrDefault(streamId.nodeId(), InventoryResponse.getDefaultInstance());
+                        streams.add(new StoredStream(
+                                streamId,
+                                nodeIds,
+                                writer.getSettledEpoch() == streamId.epoch()
+                                        ? writer.getSettledSequence() + 1
+                                        : Long.MAX_VALUE));
+                    });
+                    return streams;
+                }));
+    }
+
+    /**
+     * Lists the records among the {@code sequenceCount} sequences from {@code startSequence}, except those that all
+     * their keys released.
+     */
+    public CompletableFuture<Window> listRecords(StoredStream stream, long startSequence, int sequenceCount) {
+        long endSequence = Math.min(stream.endSequence(), startSequence + sequenceCount);
+        WindowRequest request = WindowRequest.newBuilder()
+                .setStream(StreamState.newBuilder()
+                        .setNodeId(stream.streamId().nodeId())
+                        .setEpoch(stream.streamId().epoch()))
+                .setStartSequence(startSequence)
+                .setEndSequence(endSequence)
+                .build();
+        return callEveryNode(stream.holderNodeIds(), LogMethods.WINDOW, request).thenApply(responses -> {
+            TreeMap<Long, StoredRecord> records = new TreeMap<>();
+            responses
+                    .values()
+                    .forEach(response -> response.getBatchesList().forEach(batch -> addBatch(records, batch)));
+            return new Window(
+                    records.subMap(startSequence, Math.max(startSequence, endSequence)).values().stream()
+                            .filter(record -> !record.isReleased)
+                            .toList(),
+                    endSequence == stream.endSequence()
+                            || responses.values().stream().noneMatch(WindowResponse::getHasLaterRecords));
+        });
+    }
+
+    private void addBatch(Map<Long, StoredRecord> records, BatchHeader batch) {
+        RecordLocation first = RecordLocation.getFirst(batch);
+        for (int index = 0; index < batch.getRecordSizesCount(); index++) {
+            if (batch.getPredecessorDistances(index) >= 0) {
+                RecordLocation location = first.addToSequence(index);
+                StoredRecord record = records.computeIfAbsent(
+                        location.messageId().sequence(), _ -> new StoredRecord(location.messageId()));
+                RecordReleases releases = batch.getReleasesOrDefault(index, RecordReleases.getDefaultInstance());
+                record.locations.add(location);
+                record.releasedKeys.addAll(releases.getKeysList());
+                record.isReleased |= releases.getIsReleased();
+            }
+        }
+    }
+
+    private CompletableFuture<Map<Integer, InventoryResponse>> requestInventories() {
+        List<Integer> nodeIds = context.getMap().copysets().stream()
+                .flatMap(copyset -> copyset.nodeIds().stream())
+                .filter(nodeId -> !context.isLost(nodeId))
+                .distinct()
+                .toList();
+        return callEveryNode(nodeIds, LogMethods.INVENTORY, InventoryRequest.getDefaultInstance());
+    }
+
+    private <Q extends MessageLite, R extends MessageLite> CompletableFuture<Map<Integer, R>> callEveryNode(
+            List<Integer> nodeIds, RpcMethod<Q, R> method, Q request) {
+        return context.callAll(nodeIds, method, request, LogMethods.TIMEOUT, _ -> false)
+                .thenApply(responses -> {
+                    if (responses.size() < nodeIds.size()) {
+                        throw new UnavailableException("awaiting nodes "
+                                + nodeIds.stream()
+                                        .filter(nodeId -> !responses.containsKey(nodeId))
+                                        .sorted()
+                                        .toList());
+                    }
+                    return responses;
+                });
+    }
+
+    /** A record with an input, and all its copies. */
+    public final class StoredRecord {
+        private final MessageId messageId;
+        private final Set<RecordLocation> locations = new LinkedHashSet<>();
+        private final Set<String> releasedKeys = new HashSet<>();
+        private boolean isReleased;
+
+        private StoredRecord(MessageId messageId) {
+            this.messageId = messageId;
+        }
+
+        public MessageId getMessageId() {
+            return messageId;
+        }
+
+        /**
+         * Reads the record and stores it on a live pair (I4). The original pair may have one member left, or may be one
+         * whose copy the writer is about to discard.
+         *
+         * <p>The result lists only the keys that {@code keyFilter} accepts and that have not released the record. It is
+         * empty if there is no such key. Fails with {@link RecordLostException} if no copy is intact.
+         */
+        public CompletableFuture<Optional<StreamRecovery.RecoveredRecord>> recover(Predicate<String> keyFilter) {
+            CompletableFuture<Optional<StreamRecovery.RecoveredRecord>> result =
+                    CompletableFuture.failedFuture(new RecordLostException("messageId=" + messageId + " has no copy"));
+            for (RecordLocation location : locations) {
+                result = result.exceptionallyCompose(failure -> RecordLostException.isPermanent(failure)
+                        ? recoverFrom(location, keyFilter)
+                        : CompletableFuture.failedFuture(failure));
+            }
+            return result;
+        }
+
+        private CompletableFuture<Optional<StreamRecovery.RecoveredRecord>> recoverFrom(
+                RecordLocation location, Predicate<String> keyFilter) {
+            return selector.readRecord(location, Priority.CATCH_UP).thenCompose(record -> {
+                RecordContent stored = RecordCodec.decodeRecord(record);
+                List<String> keys = stored.keys().stream()
+                        .filter(key -> keyFilter.test(key) && !releasedKeys.contains(key))
+                        .toList();
+                if (keys.isEmpty()) {
+                    return CompletableFuture.completedFuture(Optional.empty());
+                }
+                RecordContent content = new RecordContent(
+                        stored.predecessorSequence(), keys, stored.input(), stored.chunks(), stored.tail());
+                boolean hasPartner = context.getMap().listPartners(context.getNodeId()).stream()
+                        .anyMatch(nodeId -> !context.isLost(nodeId));
+                CompletableFuture<RecordLocation> copied = hasPartner
+                        ? appender.appendBatch(new PairAppender.Batch(messageId, List.of(record), List.of(0L)), null)
+                        : CompletableFuture.completedFuture(location);
+                return copied.thenApply(
+                        copy -> Optional.of(new StreamRecovery.RecoveredRecord(content, copy.toReference())));
+            });
+        }
+    }
 }

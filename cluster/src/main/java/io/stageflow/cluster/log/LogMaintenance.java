@@ -1,11 +1,11 @@
 package io.stageflow.cluster.log;
 
-import io.stageflow.core.graph.BodyReclaimedException;
 import com.google.protobuf.ByteString;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.log.proto.BatchHeader;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.Copyset;
+import io.stageflow.core.graph.BodyReclaimedException;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.scheduler.Priority;
 import java.time.Duration;
@@ -40,7 +40,7 @@ final class LogMaintenance {
         this.context = context;
         this.selector = selector;
         context.store().setCorruptionListener(this::replaceCorruptBatch);
-context.store().setWriteFailureListener(this::requestRepair);
+        context.store().setWriteFailureListener(this::requestRepair);
         Metrics metrics = context.environment().getMetrics();
         metrics.registerCounter("log_repaired_bytes", "Record bytes that catch-up and repair copied to this node", () ->
                 (double) repairedBytes);
@@ -58,7 +58,7 @@ context.store().setWriteFailureListener(this::requestRepair);
 
     void start() {
         updateCopysets(context.getMap());
-new LogCompactor(context, this::copyBatch, this::requestRepair).start();
+        new LogCompactor(context, this::copyBatch, this::requestRepair).start();
         context.membership().addMapListener(this::updateCopysets);
         context.schedule(FIRST_SCRUB_DELAY.toNanos(), () -> scrubFrom(RecordLocation.createPairKey(0, 0)));
     }
@@ -71,13 +71,15 @@ new LogCompactor(context, this::copyBatch, this::requestRepair).start();
                 .toList();
     }
 
-    private void requestRepair() { repairs.values().forEach(CopysetRepair::requestRepair); }
+    private void requestRepair() {
+        repairs.values().forEach(CopysetRepair::requestRepair);
+    }
 
-private CompletableFuture<Void> repairBatch(BatchHeader batch) {
- return copyBatch(batch).thenRun(() -> repairedBytes += Releases.computeLiveBytes(batch));
-}
+    private CompletableFuture<Void> repairBatch(BatchHeader batch) {
+        return copyBatch(batch).thenRun(() -> repairedBytes += Releases.computeLiveBytes(batch));
+    }
 
-private void updateCopysets(ClusterMap map) {
+    private void updateCopysets(ClusterMap map) {
         repairs.values().removeIf(CopysetRepair::stopIfReplaced);
         for (Copyset copyset : map.listCopysets(context.getNodeId())) {
             if (!repairs.containsKey(copyset.copysetId())) {
@@ -92,23 +94,31 @@ private void updateCopysets(ClusterMap map) {
     private CompletableFuture<Void> copyBatch(BatchHeader batch) {
         RecordLocation first = RecordLocation.getFirst(batch);
         BatchHeader.Builder header = batch.toBuilder().clearRecordSizes();
-List<CompletableFuture<byte[]>> reads = IntStream.range(0, batch.getRecordSizesCount())
- .mapToObj(index -> Releases.isDead(batch, index) ? CompletableFuture.completedFuture(LogStore.NO_RECORD)
-  : selector.readRecord(first.addToSequence(index), Priority.REPAIR).exceptionallyCompose(failure -> {
-   if (!(Futures.unwrapFailure(failure) instanceof BodyReclaimedException)) { return CompletableFuture.failedFuture(failure); }
-   header.putReleases(index, Releases.mergeReleases(Releases.getReleases(batch, index), Releases.DISCARDED));
-   return CompletableFuture.completedFuture(LogStore.NO_RECORD);
-  })).toList();
-return Futures.collectResults(reads).thenCompose(records -> {
- records.forEach(record -> header.addRecordSizes(record.length));
- return context.store().appendBatch(header.build(), records);
-});
+        List<CompletableFuture<byte[]>> reads = IntStream.range(0, batch.getRecordSizesCount())
+                .mapToObj(index -> Releases.isDead(batch, index)
+                        ? CompletableFuture.completedFuture(LogStore.NO_RECORD)
+                        : selector.readRecord(first.addToSequence(index), Priority.REPAIR)
+                                .exceptionallyCompose(failure -> {
+                                    if (!(Futures.unwrapFailure(failure) instanceof BodyReclaimedException)) {
+                                        return CompletableFuture.failedFuture(failure);
+                                    }
+                                    header.putReleases(
+                                            index,
+                                            Releases.mergeReleases(
+                                                    Releases.getReleases(batch, index), Releases.DISCARDED));
+                                    return CompletableFuture.completedFuture(LogStore.NO_RECORD);
+                                }))
+                .toList();
+        return Futures.collectResults(reads).thenCompose(records -> {
+            records.forEach(record -> header.addRecordSizes(record.length));
+            return context.store().appendBatch(header.build(), records);
+        });
     }
 
     private void replaceCorruptBatch(BatchHeader batch) {
         if (corruptLocations.size() < SCRUB_STEP_BATCH_COUNT && corruptLocations.add(batch.getFirstLocation())) {
             if (Long.bitCount(++corruptBatchCount) == 1) {
-requestRepair(); // The same fault may have damaged entries that the index never received.
+                requestRepair(); // The same fault may have damaged entries that the index never received.
                 LOGGER.warn(
                         "Replacing the corrupt batch at {} (corruptBatchCount={})",
                         RecordLocation.getFirst(batch),

@@ -1,20 +1,20 @@
 package io.stageflow.cluster.log;
 
-import io.stageflow.cluster.log.proto.ReleaseResponse;
-import io.stageflow.cluster.log.proto.ReleaseList;
-import io.stageflow.cluster.log.proto.WindowResponse;
-import io.stageflow.cluster.log.proto.WindowRequest;
-import io.stageflow.cluster.log.proto.InventoryResponse;
-import io.stageflow.cluster.log.proto.InventoryRequest;
 import io.stageflow.cluster.log.proto.AppendRequest;
 import io.stageflow.cluster.log.proto.AppendResponse;
+import io.stageflow.cluster.log.proto.InventoryRequest;
+import io.stageflow.cluster.log.proto.InventoryResponse;
 import io.stageflow.cluster.log.proto.ListRequest;
 import io.stageflow.cluster.log.proto.ListResponse;
 import io.stageflow.cluster.log.proto.ReadRequest;
 import io.stageflow.cluster.log.proto.ReadResponse;
+import io.stageflow.cluster.log.proto.ReleaseList;
+import io.stageflow.cluster.log.proto.ReleaseResponse;
 import io.stageflow.cluster.log.proto.ScanResponse;
 import io.stageflow.cluster.log.proto.StreamExchange;
 import io.stageflow.cluster.log.proto.StreamState;
+import io.stageflow.cluster.log.proto.WindowRequest;
+import io.stageflow.cluster.log.proto.WindowResponse;
 import io.stageflow.cluster.rpc.RpcMethod;
 import java.time.Duration;
 
@@ -31,11 +31,14 @@ final class LogMethods {
     static final RpcMethod<ListRequest, ListResponse> LIST =
             new RpcMethod<>(24, "log-list", ListRequest.parser(), ListResponse.parser());
 
-    static final RpcMethod<InventoryRequest, InventoryResponse> INVENTORY = new RpcMethod<>(30, "log-inventory", InventoryRequest.parser(), InventoryResponse.parser());
-static final RpcMethod<WindowRequest, WindowResponse> WINDOW = new RpcMethod<>(31, "log-window", WindowRequest.parser(), WindowResponse.parser());
-static final RpcMethod<ReleaseList, ReleaseResponse> RELEASE = new RpcMethod<>(32, "log-release", ReleaseList.parser(), ReleaseResponse.parser());
+    static final RpcMethod<InventoryRequest, InventoryResponse> INVENTORY =
+            new RpcMethod<>(30, "log-inventory", InventoryRequest.parser(), InventoryResponse.parser());
+    static final RpcMethod<WindowRequest, WindowResponse> WINDOW =
+            new RpcMethod<>(31, "log-window", WindowRequest.parser(), WindowResponse.parser());
+    static final RpcMethod<ReleaseList, ReleaseResponse> RELEASE =
+            new RpcMethod<>(32, "log-release", ReleaseList.parser(), ReleaseResponse.parser());
 
-static final Duration TIMEOUT = Duration.ofSeconds(5);
+    static final Duration TIMEOUT = Duration.ofSeconds(5);
 
     private LogMethods() {}
 }

@@ -1,7 +1,5 @@
 package io.stageflow.cluster.log;
 
-import io.stageflow.cluster.log.proto.WindowResponse;
-import io.stageflow.cluster.log.proto.WindowRequest;
 import io.stageflow.cluster.log.StreamTable.KnownStream;
 import io.stageflow.cluster.log.proto.AppendRequest;
 import io.stageflow.cluster.log.proto.AppendResponse;
@@ -13,6 +11,8 @@ import io.stageflow.cluster.log.proto.ReadResponse;
 import io.stageflow.cluster.log.proto.ScanResponse;
 import io.stageflow.cluster.log.proto.StreamExchange;
 import io.stageflow.cluster.log.proto.StreamState;
+import io.stageflow.cluster.log.proto.WindowRequest;
+import io.stageflow.cluster.log.proto.WindowResponse;
 import io.stageflow.cluster.membership.Placement;
 import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.cluster.rpc.Rpc;
@@ -36,7 +36,10 @@ final class LogReplica {
 
     void registerHandlers() {
         Rpc rpc = context.rpc();
-rpc.registerHandler(LogMethods.WINDOW, (_, request) -> context.store().queryIndex(Priority.CATCH_UP, index -> Packet.of(listWindow(index, request.message()))));
+        rpc.registerHandler(
+                LogMethods.WINDOW,
+                (_, request) -> context.store()
+                        .queryIndex(Priority.CATCH_UP, index -> Packet.of(listWindow(index, request.message()))));
         rpc.registerHandler(
                 LogMethods.APPEND,
                 (_, request) ->
@@ -144,22 +147,31 @@ rpc.registerHandler(LogMethods.WINDOW, (_, request) -> context.store().queryInde
     }
 
     private static WindowResponse listWindow(LogIndex index, WindowRequest request) {
- WindowResponse.Builder response = WindowResponse.newBuilder();
- MessageId start = new MessageId(new StreamId(request.getStream().getNodeId(), request.getStream().getEpoch()), request.getStartSequence());
- for (RecordLocation pair : index.listFirstOfEachPair()) {
-  for (boolean isCopy : List.of(false, true)) {
-   List<IndexedBatch> next = index.listBatchesFrom(new RecordLocation(pair.copysetId(), pair.excludedSlot(), isCopy, start), 1);
-   while (!next.isEmpty() && RecordLocation.getFirst(next.getFirst().getHeader()).messageId().sequence() < request.getEndSequence()) {
-    response.addBatches(next.getFirst().getHeader());
-    next = index.listBatchesFrom(RecordLocation.getLast(next.getFirst().getHeader()).addToSequence(1), 1);
-   }
-   response.setHasLaterRecords(response.getHasLaterRecords() || !next.isEmpty());
-  }
- }
- return response.build();
-}
+        WindowResponse.Builder response = WindowResponse.newBuilder();
+        MessageId start = new MessageId(
+                new StreamId(
+                        request.getStream().getNodeId(), request.getStream().getEpoch()),
+                request.getStartSequence());
+        for (RecordLocation pair : index.listFirstOfEachPair()) {
+            for (boolean isCopy : List.of(false, true)) {
+                List<IndexedBatch> next = index.listBatchesFrom(
+                        new RecordLocation(pair.copysetId(), pair.excludedSlot(), isCopy, start), 1);
+                while (!next.isEmpty()
+                        && RecordLocation.getFirst(next.getFirst().getHeader())
+                                        .messageId()
+                                        .sequence()
+                                < request.getEndSequence()) {
+                    response.addBatches(next.getFirst().getHeader());
+                    next = index.listBatchesFrom(
+                            RecordLocation.getLast(next.getFirst().getHeader()).addToSequence(1), 1);
+                }
+                response.setHasLaterRecords(response.getHasLaterRecords() || !next.isEmpty());
+            }
+        }
+        return response.build();
+    }
 
-private CompletableFuture<ListResponse> listBatches(ListRequest request) {
+    private CompletableFuture<ListResponse> listBatches(ListRequest request) {
         return context.store().queryIndex(Priority.CATCH_UP, index -> {
             List<IndexedBatch> batches = index.listBatches(
                     request.getStartKey().toByteArray(), request.getEndKey().toByteArray(), LIST_PAGE_SIZE);

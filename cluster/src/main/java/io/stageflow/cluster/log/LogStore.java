@@ -1,20 +1,13 @@
 package io.stageflow.cluster.log;
 
-import io.stageflow.cluster.log.proto.ReleaseList;
-import io.stageflow.cluster.log.proto.ReleaseEntry;
-import java.util.concurrent.Callable;
-import java.util.concurrent.locks.ReentrantReadWriteLock;
-import java.util.concurrent.locks.ReadWriteLock;
-import java.util.Map;
-import java.util.TreeSet;
-import java.util.Set;
 import io.stageflow.cluster.io.DiskFile;
 import io.stageflow.cluster.io.Futures;
-import io.stageflow.cluster.io.KeyValueStore.Mutation;
 import io.stageflow.cluster.io.MemoryShare;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.log.proto.BatchHeader;
 import io.stageflow.cluster.log.proto.IndexedBatch;
+import io.stageflow.cluster.log.proto.ReleaseEntry;
+import io.stageflow.cluster.log.proto.ReleaseList;
 import io.stageflow.cluster.log.proto.SegmentEntry;
 import io.stageflow.cluster.log.proto.StreamState;
 import io.stageflow.core.graph.UnavailableException;
@@ -27,7 +20,13 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -41,10 +40,10 @@ final class LogStore {
     /** The result of reading a record that is missing or corrupt. */
     static final byte[] NO_RECORD = {};
 
-/// The result of reading a dead record.
-static final byte[] RECLAIMED_RECORD = {0};
+    /** The result of reading a dead record. */
+    static final byte[] RECLAIMED_RECORD = {0};
 
-private static final int MIN_RECLAIMED_BYTES = 256 << 10;
+    private static final int MIN_RECLAIMED_BYTES = 256 << 10;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(LogStore.class);
     private static final int MAX_COMMIT_SIZE_BYTES = 2 << 20;
@@ -61,11 +60,12 @@ private static final int MIN_RECLAIMED_BYTES = 256 << 10;
     private final TaskExecutor readExecutor;
     private final ArrayDeque<PendingEntry> pendingEntries = new ArrayDeque<>();
     private Consumer<BatchHeader> corruptionListener = _ -> {};
-    /// Keeps a segment from being deleted between an index lookup and the read that follows it.
-private final ReadWriteLock deletionLock = new ReentrantReadWriteLock();
-private Runnable writeFailureListener = () -> {};
-private CompletableFuture<Void> lastEntryDurable = CompletableFuture.completedFuture(null);
-private long pendingBytes;
+    /** Keeps a segment from being deleted between an index lookup and the read that follows it. */
+    private final ReadWriteLock deletionLock = new ReentrantReadWriteLock();
+
+    private Runnable writeFailureListener = () -> {};
+    private CompletableFuture<Void> lastEntryDurable = CompletableFuture.completedFuture(null);
+    private long pendingBytes;
     private long writtenBytes;
     private long syncCount;
     private boolean isCommitting;
@@ -88,13 +88,11 @@ private long pendingBytes;
     List<StreamState> open() {
         long position = index.getPosition();
         try {
-            segments.replayEntries(
-                    position,
-                    (entry, entryPosition) -> {
-IndexUpdate update = new IndexUpdate(index);
-update.addEntry(entry, entryPosition);
-update.commit(position);
-});
+            segments.replayEntries(position, (entry, entryPosition) -> {
+                IndexUpdate update = new IndexUpdate(index);
+                update.addEntry(entry, entryPosition);
+                update.commit(position);
+            });
         } catch (IOException exception) {
             throw new UncheckedIOException("cannot replay the message log", exception);
         }
@@ -102,9 +100,11 @@ update.commit(position);
         return index.listStreams();
     }
 
-    void setWriteFailureListener(Runnable writeFailureListener) { this.writeFailureListener = writeFailureListener; }
+    void setWriteFailureListener(Runnable writeFailureListener) {
+        this.writeFailureListener = writeFailureListener;
+    }
 
-void setCorruptionListener(Consumer<BatchHeader> corruptionListener) {
+    void setCorruptionListener(Consumer<BatchHeader> corruptionListener) {
         this.corruptionListener = corruptionListener;
     }
 
@@ -130,67 +130,92 @@ void setCorruptionListener(Consumer<BatchHeader> corruptionListener) {
     }
 
     CompletableFuture<Void> appendReleases(List<ReleaseEntry> releases) {
- return releases.isEmpty() ? CompletableFuture.completedFuture(null) : appendEntry(new SegmentFiles.Entry(SegmentEntry.newBuilder().setReleases(ReleaseList.newBuilder().addAllEntries(releases)).build(), List.of()));
-}
+        return releases.isEmpty()
+                ? CompletableFuture.completedFuture(null)
+                : appendEntry(new SegmentFiles.Entry(
+                        SegmentEntry.newBuilder()
+                                .setReleases(ReleaseList.newBuilder().addAllEntries(releases))
+                                .build(),
+                        List.of()));
+    }
 
-CompletableFuture<Void> awaitPendingEntries() { return lastEntryDurable; }
+    CompletableFuture<Void> awaitPendingEntries() {
+        return lastEntryDurable;
+    }
 
-/// Removes batches from the index, which leaves their bytes to compaction.
-CompletableFuture<Integer> removeBatches(List<BatchHeader> batches) {
- return writeExecutor.submit(Priority.ACCEPTED, () -> {
-  IndexUpdate update = new IndexUpdate(index);
-  batches.forEach(update::removeBatch);
-  update.commit(index.getPosition());
-  return batches.size();
- });
-}
+    /** Removes batches from the index, which leaves their bytes to compaction. */
+    CompletableFuture<Integer> removeBatches(List<BatchHeader> batches) {
+        return writeExecutor.submit(Priority.ACCEPTED, () -> {
+            IndexUpdate update = new IndexUpdate(index);
+            batches.forEach(update::removeBatch);
+            update.commit(index.getPosition());
+            return batches.size();
+        });
+    }
 
-/// Closes and returns segments that are at least half dead, and whose live bytes fit in a quarter of the free space.
-CompletableFuture<Set<Long>> selectSparseSegments() {
- return readExecutor.submit(Priority.REPAIR, () -> {
-  Set<Long> segmentIds = new TreeSet<>();
-  long remainingBytes = environment.getDisk().getFreeBytes() / 4;
-  for (Map.Entry<Long, Long> segment : segments.getSegmentSizes().entrySet()) {
-   long liveBytes = index.getLiveBytes(segment.getKey());
-   if (segment.getValue() - liveBytes >= Math.max(liveBytes, MIN_RECLAIMED_BYTES) && liveBytes <= remainingBytes) {
-    remainingBytes -= liveBytes;
-    segmentIds.add(segment.getKey());
-   }
-  }
-  return segmentIds;
- }).thenCompose(segmentIds -> writeExecutor.submit(Priority.ACCEPTED, () -> {
-  for (long segmentId : segmentIds) { segments.closeSegment(segmentId); }
-  return segmentIds;
- }));
-}
+    /**
+     * Closes and returns segments that are at least half dead, and whose live bytes fit in a quarter of the free space.
+     */
+    CompletableFuture<Set<Long>> selectSparseSegments() {
+        return readExecutor
+                .submit(Priority.REPAIR, () -> {
+                    Set<Long> segmentIds = new TreeSet<>();
+                    long remainingBytes = environment.getDisk().getFreeBytes() / 4;
+                    for (Map.Entry<Long, Long> segment :
+                            segments.getSegmentSizes().entrySet()) {
+                        long liveBytes = index.getLiveBytes(segment.getKey());
+                        if (segment.getValue() - liveBytes >= Math.max(liveBytes, MIN_RECLAIMED_BYTES)
+                                && liveBytes <= remainingBytes) {
+                            remainingBytes -= liveBytes;
+                            segmentIds.add(segment.getKey());
+                        }
+                    }
+                    return segmentIds;
+                })
+                .thenCompose(segmentIds -> writeExecutor.submit(Priority.ACCEPTED, () -> {
+                    for (long segmentId : segmentIds) {
+                        segments.closeSegment(segmentId);
+                    }
+                    return segmentIds;
+                }));
+    }
 
-/// Makes the index durable, deletes segments to which it does not refer, and returns their size in bytes.
-CompletableFuture<Long> deleteSegments(Set<Long> segmentIds) {
- return readExecutor.submit(Priority.REPAIR, () -> {
-  environment.getKeyValueStore().flush();
-  // Only the reads that began before this point can have found a position in these segments.
-  deletionLock.writeLock().lock();
-  deletionLock.writeLock().unlock();
-  long sizeBytes = 0;
-  for (long segmentId : segmentIds) { sizeBytes += segments.deleteSegment(segmentId); }
-  return sizeBytes;
- });
-}
+    /** Makes the index durable, deletes segments to which it does not refer, and returns their size in bytes. */
+    CompletableFuture<Long> deleteSegments(Set<Long> segmentIds) {
+        return readExecutor.submit(Priority.REPAIR, () -> {
+            environment.getKeyValueStore().flush();
+            long sizeBytes = 0;
+            for (long segmentId : segmentIds) {
+                deletionLock.writeLock().lock();
+                try {
+                    sizeBytes += segments.deleteSegment(segmentId);
+                } finally {
+                    deletionLock.writeLock().unlock();
+                }
+            }
+            return sizeBytes;
+        });
+    }
 
-private <T> CompletableFuture<T> submitRead(Priority priority, Callable<T> read) {
- return readExecutor.submit(priority, () -> {
-  deletionLock.readLock().lock();
-  try { return read.call(); } finally { deletionLock.readLock().unlock(); }
- });
-}
+    private <T> CompletableFuture<T> submitRead(Priority priority, Callable<T> read) {
+        return readExecutor.submit(priority, () -> {
+            deletionLock.readLock().lock();
+            try {
+                return read.call();
+            } finally {
+                deletionLock.readLock().unlock();
+            }
+        });
+    }
 
-<T> CompletableFuture<T> queryIndex(Priority priority, Function<LogIndex, T> query) {
+    <T> CompletableFuture<T> queryIndex(Priority priority, Function<LogIndex, T> query) {
         return readExecutor.submit(priority, () -> query.apply(index));
     }
 
     /** Returns the record at each location, {@link #RECLAIMED_RECORD} or {@link #NO_RECORD}. */
     CompletableFuture<List<byte[]>> readRecords(List<RecordLocation> locations, Priority priority) {
-        return submitRead(priority, () -> { try (RecordCursor cursor = new RecordCursor()) {
+        return submitRead(priority, () -> {
+            try (RecordCursor cursor = new RecordCursor()) {
                 List<byte[]> records = new ArrayList<>(locations.size());
                 for (RecordLocation location : locations) {
                     records.add(cursor.readRecord(location));
@@ -205,7 +230,8 @@ private <T> CompletableFuture<T> submitRead(Priority priority, Callable<T> read)
      * listener.
      */
     CompletableFuture<List<IndexedBatch>> verifyBatches(byte[] startKey, int maxCount) {
-        return submitRead(Priority.REPAIR, () -> { List<IndexedBatch> batches =
+        return submitRead(Priority.REPAIR, () -> {
+            List<IndexedBatch> batches =
                     index.listBatches(startKey, RecordLocation.createPairKey(Integer.MAX_VALUE, 0), maxCount);
             for (IndexedBatch batch : batches) {
                 try (DiskFile file = segments.openSegment(batch.getPosition())) {
@@ -258,19 +284,18 @@ private <T> CompletableFuture<T> submitRead(Priority priority, Callable<T> read)
                                 "A write to the message log failed; bodies go to other nodes: {}", failure.toString());
                     }
                     remainingFailureChecks = FAILURE_CHECK_COUNT;
-writeFailureListener.run();
+                    writeFailureListener.run();
                     commitEntries();
                     group.forEach(pending -> pending.durable().completeExceptionally(failure));
                 });
     }
 
     private long writeGroup(List<PendingEntry> group) throws IOException {
-        
-IndexUpdate update = new IndexUpdate(index);
-        long endPosition = segments.appendEntries(
-                group.stream().map(PendingEntry::entry).toList(),
-                update::addEntry);
-update.commit(endPosition);
+
+        IndexUpdate update = new IndexUpdate(index);
+        long endPosition =
+                segments.appendEntries(group.stream().map(PendingEntry::entry).toList(), update::addEntry);
+        update.commit(endPosition);
         return endPosition;
     }
 
@@ -292,11 +317,15 @@ update.commit(endPosition);
 
         byte[] readRecord(RecordLocation location) throws IOException {
             IndexedBatch batch = index.findBatch(location);
-if (batch == null) { return NO_RECORD; }
-BatchHeader header = batch.getHeader();
-int recordIndex = location.getIndexIn(header);
-if (Releases.isDead(header, recordIndex)) { return RECLAIMED_RECORD; }
-long position = batch.getPosition();
+            if (batch == null) {
+                return NO_RECORD;
+            }
+            BatchHeader header = batch.getHeader();
+            int recordIndex = location.getIndexIn(header);
+            if (Releases.isDead(header, recordIndex)) {
+                return RECLAIMED_RECORD;
+            }
+            long position = batch.getPosition();
             for (int earlierIndex = 0; earlierIndex < recordIndex; earlierIndex++) {
                 position += header.getRecordSizes(earlierIndex);
             }

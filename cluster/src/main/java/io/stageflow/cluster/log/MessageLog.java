@@ -49,12 +49,15 @@ public interface MessageLog extends BodyReader {
      */
     void markFinished(MessageId messageId);
 
-/// Reports that all partitions have applied this node's delivery of a record with the reference `delivered`. Unless it
-/// `mayBeDuplicate`, nothing can come to refer to the record's other copies, and the log discards those that it knows.
-void markApplied(MessageId messageId, BodyReference delivered, boolean mayBeDuplicate);
+    /**
+     * Reports that all partitions have applied this node's delivery of a record with the reference {@code delivered}.
+     * Unless it {@code mayBeDuplicate}, nothing can come to refer to the record's other copies, and the log discards
+     * those that it knows.
+     */
+    void markApplied(MessageId messageId, BodyReference delivered, boolean mayBeDuplicate);
 
-/// Whether a chunk of `content` is lost or reclaimed, so that no stage can read the body.
-CompletableFuture<Boolean> hasUnreadableChunk(RecordContent content);
+    /** Whether a chunk of {@code content} is lost or reclaimed, so that no stage can read the body. */
+    CompletableFuture<Boolean> hasUnreadableChunk(RecordContent content);
 
     /**
      * Records that {@code key} no longer refers to {@code reference} (I5). Idempotent; the caller retries until it

@@ -1,6 +1,5 @@
 package io.stageflow.cluster.log;
 
-import java.util.ArrayList;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.Mechanism;
 import io.stageflow.cluster.log.StreamTable.KnownStream;
@@ -14,6 +13,7 @@ import io.stageflow.core.graph.OverloadReason;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.EventLoop;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -40,12 +40,12 @@ final class PairAppender {
     record Batch(MessageId firstMessageId, List<byte[]> records, List<Long> predecessorDistances) {}
 
     private final LogContext context;
-private final ReleaseSender releases;
+    private final ReleaseSender releases;
     private List<Copyset> ownCopysets;
     private long hedgedCount;
 
     PairAppender(LogContext context, ReleaseSender releases) {
-this.releases = releases;
+        this.releases = releases;
         this.context = context;
         ownCopysets = context.getMap().listCopysets(context.getNodeId());
         context.membership().addMapListener(map -> ownCopysets = map.listCopysets(context.getNodeId()));
@@ -111,7 +111,7 @@ this.releases = releases;
 
         private EventLoop.Timer nextAttemptTimer = () -> {};
         private int attemptCount;
-private final List<RecordLocation> attemptedLocations = new ArrayList<>(1);
+        private final List<RecordLocation> attemptedLocations = new ArrayList<>(1);
 
         Append(Batch batch, @Nullable KnownStream stream) {
             this.pendingBatch = batch;
@@ -149,12 +149,14 @@ private final List<RecordLocation> attemptedLocations = new ArrayList<>(1);
                             startAttempt();
                         });
             }
-            if (!attemptedLocations.contains(location)) { attemptedLocations.add(location); }
-Packet<AppendRequest> request = createRequest(batch, location);
+            if (!attemptedLocations.contains(location)) {
+                attemptedLocations.add(location);
+            }
+            Packet<AppendRequest> request = createRequest(batch, location);
             CompletableFuture<AppendResponse> first = sendRequest(nodeIds.get(0), request, attempt);
             CompletableFuture<AppendResponse> second = sendRequest(nodeIds.get(1), request, attempt);
             List<Long> predecessorDistances = batch.predecessorDistances();
-first.thenAcceptBoth(second, (one, other) -> {
+            first.thenAcceptBoth(second, (one, other) -> {
                 // I11: a member that restarted after its response may have lost the batch, and has not copied it.
                 if (one.getIncarnation() != other.getPeerIncarnation()
                         || other.getIncarnation() != one.getPeerIncarnation()) {
@@ -164,9 +166,9 @@ first.thenAcceptBoth(second, (one, other) -> {
                 pendingBatch = null;
                 nextAttemptTimer.cancel();
                 if (stream != null && !durable.isDone() && attemptedLocations.size() > 1) {
- releases.addHedgedBatch(predecessorDistances, location, attemptedLocations);
-}
-durable.complete(location);
+                    releases.addHedgedBatch(predecessorDistances, location, attemptedLocations);
+                }
+                durable.complete(location);
             });
         }
 

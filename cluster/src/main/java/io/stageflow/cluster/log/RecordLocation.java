@@ -56,10 +56,13 @@ record RecordLocation(int copysetId, int excludedSlot, boolean isCopy, MessageId
                 copysetId, excludedSlot, isCopy, new MessageId(messageId.streamId(), messageId.sequence() + offset));
     }
 
-    /// Returns the index of this record in `batch`, which contains it.
-int getIndexIn(BatchHeader batch) { return Math.toIntExact(messageId.sequence() - getFirst(batch).messageId().sequence()); }
+    /** Returns the index of this record in {@code batch}, which contains it. */
+    int getIndexIn(BatchHeader batch) {
+        return Math.toIntExact(
+                messageId.sequence() - getFirst(batch).messageId().sequence());
+    }
 
-List<Integer> listNodeIds(ClusterMap map) {
+    List<Integer> listNodeIds(ClusterMap map) {
         List<Integer> nodeIds = map.copysets().get(copysetId).nodeIds();
         return List.of(nodeIds.get((excludedSlot + 1) % 3), nodeIds.get((excludedSlot + 2) % 3));
     }

@@ -1,7 +1,7 @@
 package io.stageflow.cluster.log;
 
-import io.stageflow.core.graph.BodyReclaimedException;
 import io.stageflow.cluster.io.Futures;
+import io.stageflow.core.graph.BodyReclaimedException;
 import io.stageflow.core.graph.UnavailableException;
 
 /** Each member of a record's pair lacks an intact copy or has been declared lost. */
@@ -10,9 +10,9 @@ public final class RecordLostException extends UnavailableException {
         super(message);
     }
 
-/// Whether a read that failed with `failure` can never succeed, because the record is lost or reclaimed.
-public static boolean isPermanent(Throwable failure) {
- Throwable cause = Futures.unwrapFailure(failure);
- return cause instanceof RecordLostException || cause instanceof BodyReclaimedException;
-}
+    /** Whether a read that failed with {@code failure} can never succeed, because the record is lost or reclaimed. */
+    public static boolean isPermanent(Throwable failure) {
+        Throwable cause = Futures.unwrapFailure(failure);
+        return cause instanceof RecordLostException || cause instanceof BodyReclaimedException;
+    }
 }

@@ -1,130 +1,153 @@
 package io.stageflow.cluster.log;
 
-import io.stageflow.core.graph.BodyReference;
-import java.util.LinkedHashMap;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.log.proto.RecordReleases;
 import io.stageflow.cluster.log.proto.ReleaseEntry;
 import io.stageflow.cluster.log.proto.ReleaseList;
+import io.stageflow.core.graph.BodyReference;
 import io.stageflow.core.graph.UnavailableException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
-/// Sends releases and discards to both members of their pairs, in batches. Owned by the event loop.
+/** Sends releases and discards to both members of their pairs, in batches. Owned by the event loop. */
 final class ReleaseSender {
- private static final int MAX_BATCH_SIZE = 64;
- private static final int MAX_PENDING_DISCARD_COUNT = 32_768;
- /// Longer than a heartbeat interval, so that the holders normally have the checkpoint at the first attempt.
- private static final Duration DISCARD_INTERVAL = Duration.ofSeconds(1);
+    private static final int MAX_BATCH_SIZE = 64;
+    private static final int MAX_PENDING_DISCARD_COUNT = 32_768;
+    /** Longer than a heartbeat interval, so that the holders normally have the checkpoint at the first attempt. */
+    private static final Duration DISCARD_INTERVAL = Duration.ofSeconds(1);
 
- private record PendingRelease(ReleaseEntry entry, CompletableFuture<Boolean> isStored) {}
+    private record PendingRelease(ReleaseEntry entry, CompletableFuture<Boolean> isStored) {}
 
- private final LogContext context;
- private Map<Integer, List<PendingRelease>> pendingByNode = new TreeMap<>();
- private List<RecordLocation> waitingDiscards = new ArrayList<>();
- private final LinkedHashMap<MessageId, List<RecordLocation>> undecidedCopies = new LinkedHashMap<>();
-private int pendingDiscardCount;
- private long droppedDiscardCount;
+    private final LogContext context;
+    private Map<Integer, List<PendingRelease>> pendingByNode = new TreeMap<>();
+    private List<RecordLocation> waitingDiscards = new ArrayList<>();
+    private final LinkedHashMap<MessageId, List<RecordLocation>> undecidedCopies = new LinkedHashMap<>();
+    private int pendingDiscardCount;
+    private long droppedDiscardCount;
 
- ReleaseSender(LogContext context) {
-  this.context = context;
-  context.environment().getMetrics().registerCounter("log_dropped_discards", "Unreferenced copies that stay because the discard queue was full", () -> (double) droppedDiscardCount);
- }
-
- /// Makes one attempt, and returns whether each member that is not lost has stored the release.
- CompletableFuture<Boolean> sendRelease(RecordLocation location, RecordReleases releases) {
-  CompletableFuture<Boolean> isStored = CompletableFuture.completedFuture(true);
-  for (int nodeId : location.listNodeIds(context.getMap())) {
-   if (!context.isLost(nodeId)) {
-    if (pendingByNode.isEmpty()) {
-     context.environment().getEventLoop().execute(this::sendBatches);
+    ReleaseSender(LogContext context) {
+        this.context = context;
+        context.environment()
+                .getMetrics()
+                .registerCounter(
+                        "log_dropped_discards",
+                        "Unreferenced copies that stay because the discard queue was full",
+                        () -> (double) droppedDiscardCount);
     }
-    PendingRelease pending = new PendingRelease(Releases.createEntry(location, releases), new CompletableFuture<>());
-    pendingByNode.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(pending);
-    isStored = isStored.thenCombine(pending.isStored(), Boolean::logicalAnd);
-   }
-  }
-  return isStored;
- }
 
- /// Discards a copy to which nothing can come to refer. Retries for as long as this process lives.
- void discardCopy(RecordLocation location) {
-  if (pendingDiscardCount == MAX_PENDING_DISCARD_COUNT) {
-   droppedDiscardCount++;
-   return;
-  }
-  if (waitingDiscards.isEmpty()) {
-   context.schedule(DISCARD_INTERVAL.toNanos(), this::sendDiscards);
-  }
-  pendingDiscardCount++;
-  waitingDiscards.add(location);
- }
-
- /// Takes the locations of a batch that was sent to several pairs, of which the writer uses `winner`.
-void addHedgedBatch(List<Long> predecessorDistances, RecordLocation winner, List<RecordLocation> attempts) {
- for (int index = 0; index < predecessorDistances.size(); index++) {
-  int offset = index;
-  RecordLocation used = winner.addToSequence(offset);
-  registerCopies(used.messageId(), attempts.stream().map(first -> first.addToSequence(offset)).toList());
-  if (predecessorDistances.get(index) < 0) {
-   resolveCopies(used.messageId(), used.toReference(), false); // No takeover refers to a record without an input.
-  }
- }
-}
-
-/// Remembers the original copies of a record until this node's delivery shows which one is referenced.
-void registerCopies(MessageId messageId, List<RecordLocation> locations) {
- undecidedCopies.put(messageId, locations);
- if (undecidedCopies.size() > MAX_PENDING_DISCARD_COUNT) {
-  undecidedCopies.pollFirstEntry();
-  droppedDiscardCount++;
- }
-}
-
-/// See [MessageLog#markApplied].
-void resolveCopies(MessageId messageId, BodyReference delivered, boolean mayBeDuplicate) {
- List<RecordLocation> locations = undecidedCopies.remove(messageId);
- if (locations != null && !mayBeDuplicate) {
-  RecordLocation referenced = RecordLocation.decode(delivered.encoded());
-  locations.stream().filter(location -> !location.equals(referenced)).forEach(this::discardCopy);
- }
-}
-
-private void sendDiscards() {
-  List<RecordLocation> locations = waitingDiscards;
-  waitingDiscards = new ArrayList<>();
-  for (RecordLocation location : locations) {
-   Futures.handleResult(context.environment(), sendRelease(location, Releases.DISCARDED), isStored -> {
-    pendingDiscardCount--;
-    if (!isStored) {
-     discardCopy(location);
+    /** Makes one attempt, and returns whether each member that is not lost has stored the release. */
+    CompletableFuture<Boolean> sendRelease(RecordLocation location, RecordReleases releases) {
+        CompletableFuture<Boolean> isStored = CompletableFuture.completedFuture(true);
+        for (int nodeId : location.listNodeIds(context.getMap())) {
+            if (!context.isLost(nodeId)) {
+                if (pendingByNode.isEmpty()) {
+                    context.environment().getEventLoop().execute(this::sendBatches);
+                }
+                PendingRelease pending =
+                        new PendingRelease(Releases.createEntry(location, releases), new CompletableFuture<>());
+                pendingByNode.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(pending);
+                isStored = isStored.thenCombine(pending.isStored(), Boolean::logicalAnd);
+            }
+        }
+        return isStored;
     }
-   }, context.environment()::halt);
-  }
- }
 
- private void sendBatches() {
-  Map<Integer, List<PendingRelease>> releasesByNode = pendingByNode;
-  pendingByNode = new TreeMap<>();
-  releasesByNode.forEach((nodeId, releases) -> Futures.handleResult(context.environment(),
-    Futures.runSequentially(context.environment(), releases.stream().gather(java.util.stream.Gatherers.windowFixed(MAX_BATCH_SIZE)).toList(), batch -> sendBatch(nodeId, batch)),
-    _ -> {},
-    _ -> releases.forEach(release -> release.isStored().complete(false))));
- }
+    /** Discards a copy to which nothing can come to refer. Retries for as long as this process lives. */
+    void discardCopy(RecordLocation location) {
+        if (pendingDiscardCount == MAX_PENDING_DISCARD_COUNT) {
+            droppedDiscardCount++;
+            return;
+        }
+        if (waitingDiscards.isEmpty()) {
+            context.schedule(DISCARD_INTERVAL.toNanos(), this::sendDiscards);
+        }
+        pendingDiscardCount++;
+        waitingDiscards.add(location);
+    }
 
- private CompletableFuture<Void> sendBatch(int nodeId, List<PendingRelease> batch) {
-  if (context.membership().isSuspected(nodeId)) {
-   throw new UnavailableException("nodeId=" + nodeId + " is suspected");
-  }
-  ReleaseList request = ReleaseList.newBuilder().addAllEntries(batch.stream().map(PendingRelease::entry).toList()).build();
-  return context.call(nodeId, LogMethods.RELEASE, request).thenAccept(response -> {
-   for (int index = 0; index < batch.size(); index++) {
-    batch.get(index).isStored().complete(response.getIsStored(index));
-   }
-  });
- }
+    /** Takes the locations of a batch that was sent to several pairs, of which the writer uses {@code winner}. */
+    void addHedgedBatch(List<Long> predecessorDistances, RecordLocation winner, List<RecordLocation> attempts) {
+        for (int index = 0; index < predecessorDistances.size(); index++) {
+            int offset = index;
+            RecordLocation used = winner.addToSequence(offset);
+            registerCopies(
+                    used.messageId(),
+                    attempts.stream().map(first -> first.addToSequence(offset)).toList());
+            if (predecessorDistances.get(index) < 0) {
+                resolveCopies(
+                        used.messageId(),
+                        used.toReference(),
+                        false); // No takeover refers to a record without an input.
+            }
+        }
+    }
+
+    /** Remembers the original copies of a record until this node's delivery shows which one is referenced. */
+    void registerCopies(MessageId messageId, List<RecordLocation> locations) {
+        undecidedCopies.put(messageId, locations);
+        if (undecidedCopies.size() > MAX_PENDING_DISCARD_COUNT) {
+            undecidedCopies.pollFirstEntry();
+            droppedDiscardCount++;
+        }
+    }
+
+    /** See {@link MessageLog#markApplied}. */
+    void resolveCopies(MessageId messageId, BodyReference delivered, boolean mayBeDuplicate) {
+        List<RecordLocation> locations = undecidedCopies.remove(messageId);
+        if (locations != null && !mayBeDuplicate) {
+            RecordLocation referenced = RecordLocation.decode(delivered.encoded());
+            locations.stream().filter(location -> !location.equals(referenced)).forEach(this::discardCopy);
+        }
+    }
+
+    private void sendDiscards() {
+        List<RecordLocation> locations = waitingDiscards;
+        waitingDiscards = new ArrayList<>();
+        for (RecordLocation location : locations) {
+            Futures.handleResult(
+                    context.environment(),
+                    sendRelease(location, Releases.DISCARDED),
+                    isStored -> {
+                        pendingDiscardCount--;
+                        if (!isStored) {
+                            discardCopy(location);
+                        }
+                    },
+                    context.environment()::halt);
+        }
+    }
+
+    private void sendBatches() {
+        Map<Integer, List<PendingRelease>> releasesByNode = pendingByNode;
+        pendingByNode = new TreeMap<>();
+        releasesByNode.forEach((nodeId, releases) -> Futures.handleResult(
+                context.environment(),
+                Futures.runSequentially(
+                        context.environment(),
+                        releases.stream()
+                                .gather(java.util.stream.Gatherers.windowFixed(MAX_BATCH_SIZE))
+                                .toList(),
+                        batch -> sendBatch(nodeId, batch)),
+                _ -> {},
+                _ -> releases.forEach(release -> release.isStored().complete(false))));
+    }
+
+    private CompletableFuture<Void> sendBatch(int nodeId, List<PendingRelease> batch) {
+        if (context.membership().isSuspected(nodeId)) {
+            throw new UnavailableException("nodeId=" + nodeId + " is suspected");
+        }
+        ReleaseList request = ReleaseList.newBuilder()
+                .addAllEntries(batch.stream().map(PendingRelease::entry).toList())
+                .build();
+        return context.call(nodeId, LogMethods.RELEASE, request).thenAccept(response -> {
+            for (int index = 0; index < batch.size(); index++) {
+                batch.get(index).isStored().complete(response.getIsStored(index));
+            }
+        });
+    }
 }

@@ -9,56 +9,62 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 
-/// Operations on the releases that a batch header carries (I5).
+/** Operations on the releases that a batch header carries (I5). */
 final class Releases {
- static final RecordReleases DISCARDED = RecordReleases.newBuilder().setIsDiscarded(true).build();
- static final RecordReleases RELEASED = RecordReleases.newBuilder().setIsReleased(true).build();
+    static final RecordReleases DISCARDED =
+            RecordReleases.newBuilder().setIsDiscarded(true).build();
+    static final RecordReleases RELEASED =
+            RecordReleases.newBuilder().setIsReleased(true).build();
 
- private Releases() {}
+    private Releases() {}
 
- static RecordReleases getReleases(BatchHeader batch, int recordIndex) {
-  return batch.getReleasesOrDefault(recordIndex, RecordReleases.getDefaultInstance());
- }
+    static RecordReleases getReleases(BatchHeader batch, int recordIndex) {
+        return batch.getReleasesOrDefault(recordIndex, RecordReleases.getDefaultInstance());
+    }
 
- static boolean isDead(BatchHeader batch, int recordIndex) {
-  RecordReleases releases = getReleases(batch, recordIndex);
-  return releases.getIsDiscarded() || releases.getIsReleased();
- }
+    static boolean isDead(BatchHeader batch, int recordIndex) {
+        RecordReleases releases = getReleases(batch, recordIndex);
+        return releases.getIsDiscarded() || releases.getIsReleased();
+    }
 
- static RecordReleases mergeReleases(RecordReleases first, RecordReleases second) {
-  RecordReleases.Builder merged = first.toBuilder().mergeFrom(second);
-  Set<String> keys = new TreeSet<>(merged.getIsReleased() ? List.of() : merged.getKeysList());
-  return merged.clearKeys().addAllKeys(keys).build();
- }
+    static RecordReleases mergeReleases(RecordReleases first, RecordReleases second) {
+        RecordReleases.Builder merged = first.toBuilder().mergeFrom(second);
+        Set<String> keys = new TreeSet<>(merged.getIsReleased() ? List.of() : merged.getKeysList());
+        return merged.clearKeys().addAllKeys(keys).build();
+    }
 
- static BatchHeader addReleases(BatchHeader batch, Map<Integer, RecordReleases> releasesByIndex) {
-  BatchHeader.Builder merged = batch.toBuilder();
-  releasesByIndex.forEach((index, releases) -> merged.putReleases(index, mergeReleases(getReleases(batch, index), releases)));
-  return merged.build();
- }
+    static BatchHeader addReleases(BatchHeader batch, Map<Integer, RecordReleases> releasesByIndex) {
+        BatchHeader.Builder merged = batch.toBuilder();
+        releasesByIndex.forEach(
+                (index, releases) -> merged.putReleases(index, mergeReleases(getReleases(batch, index), releases)));
+        return merged.build();
+    }
 
- /// Returns the releases that `source` has and `target`, another copy of the same batch, lacks.
- static List<ReleaseEntry> listMissingReleases(BatchHeader source, BatchHeader target) {
-  List<ReleaseEntry> entries = new ArrayList<>();
-  source.getReleasesMap().forEach((index, releases) -> {
-   RecordReleases known = getReleases(target, index);
-   if (!mergeReleases(known, releases).equals(known)) {
-    entries.add(createEntry(RecordLocation.getFirst(source).addToSequence(index), releases));
-   }
-  });
-  return entries;
- }
+    /** Returns the releases that {@code source} has and {@code target}, another copy of the same batch, lacks. */
+    static List<ReleaseEntry> listMissingReleases(BatchHeader source, BatchHeader target) {
+        List<ReleaseEntry> entries = new ArrayList<>();
+        source.getReleasesMap().forEach((index, releases) -> {
+            RecordReleases known = getReleases(target, index);
+            if (!mergeReleases(known, releases).equals(known)) {
+                entries.add(createEntry(RecordLocation.getFirst(source).addToSequence(index), releases));
+            }
+        });
+        return entries;
+    }
 
- static ReleaseEntry createEntry(RecordLocation location, RecordReleases releases) {
-  return ReleaseEntry.newBuilder().setLocation(location.toByteString()).setReleases(releases).build();
- }
+    static ReleaseEntry createEntry(RecordLocation location, RecordReleases releases) {
+        return ReleaseEntry.newBuilder()
+                .setLocation(location.toByteString())
+                .setReleases(releases)
+                .build();
+    }
 
- /// Returns the bytes that compaction would write for `batch`.
- static long computeLiveBytes(BatchHeader batch) {
-  long liveBytes = SegmentFiles.PREFIX_SIZE_BYTES + (long) batch.getSerializedSize();
-  for (int index = 0; index < batch.getRecordSizesCount(); index++) {
-   liveBytes += isDead(batch, index) ? 0 : batch.getRecordSizes(index);
-  }
-  return liveBytes;
- }
+    /** Returns the bytes that compaction would write for {@code batch}. */
+    static long computeLiveBytes(BatchHeader batch) {
+        long liveBytes = SegmentFiles.PREFIX_SIZE_BYTES + (long) batch.getSerializedSize();
+        for (int index = 0; index < batch.getRecordSizesCount(); index++) {
+            liveBytes += isDead(batch, index) ? 0 : batch.getRecordSizes(index);
+        }
+        return liveBytes;
+    }
 }

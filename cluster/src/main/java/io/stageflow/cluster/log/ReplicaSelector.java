@@ -1,10 +1,10 @@
 package io.stageflow.cluster.log;
 
-import io.stageflow.core.graph.BodyReclaimedException;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.Mechanism;
 import io.stageflow.cluster.log.proto.ReadRequest;
 import io.stageflow.cluster.rpc.Packet;
+import io.stageflow.core.graph.BodyReclaimedException;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.scheduler.EventLoop;
@@ -36,7 +36,7 @@ final class ReplicaSelector {
         final CompletableFuture<byte[]> record = new CompletableFuture<>();
         int outstandingCount;
         boolean hasUnansweredCopy;
-boolean isReclaimed;
+        boolean isReclaimed;
 
         Read(RecordLocation location, Priority priority, List<Integer> nodeIds) {
             this.location = location;
@@ -82,7 +82,11 @@ boolean isReclaimed;
                 String message = "messageId=" + read.location.messageId() + " is not available on nodeIds="
                         + read.location.listNodeIds(context.getMap());
                 read.record.completeExceptionally(
-                        read.isReclaimed ? new BodyReclaimedException(message) : read.hasUnansweredCopy ? new UnavailableException(message) : new RecordLostException(message));
+                        read.isReclaimed
+                                ? new BodyReclaimedException(message)
+                                : read.hasUnansweredCopy
+                                        ? new UnavailableException(message)
+                                        : new RecordLostException(message));
             }
             return;
         }
@@ -141,7 +145,7 @@ boolean isReclaimed;
             for (int index = 0; index < reads.size(); index++) {
                 Read read = reads.get(index);
                 read.outstandingCount--;
-read.isReclaimed |= records.get(index).length == LogStore.RECLAIMED_RECORD.length;
+                read.isReclaimed |= records.get(index).length == LogStore.RECLAIMED_RECORD.length;
                 if (RecordCodec.isIntact(read.location.messageId(), records.get(index))) {
                     read.record.complete(records.get(index));
                 }

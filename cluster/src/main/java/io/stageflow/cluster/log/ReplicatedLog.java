@@ -1,16 +1,15 @@
 package io.stageflow.cluster.log;
 
-import io.stageflow.cluster.log.proto.RecordReleases;
-import io.stageflow.cluster.log.proto.InventoryResponse;
-import io.stageflow.core.graph.BodyReclaimedException;
-import io.stageflow.cluster.rpc.Packet;
-import io.stageflow.cluster.io.Futures;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.log.StreamTable.KnownStream;
+import io.stageflow.cluster.log.proto.InventoryResponse;
 import io.stageflow.cluster.log.proto.LogHeartbeat;
+import io.stageflow.cluster.log.proto.RecordReleases;
 import io.stageflow.cluster.membership.Membership;
+import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.cluster.rpc.Rpc;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.BodyReference;
@@ -36,7 +35,7 @@ public final class ReplicatedLog implements MessageLog {
     private final StreamOpener opener;
     private final StreamScanner scanner;
     private final LogMaintenance maintenance;
-private final ReleaseSender releases;
+    private final ReleaseSender releases;
     private @Nullable StreamWriter writer;
 
     public ReplicatedLog(NodeEnvironment environment, Rpc rpc, Membership membership) {
@@ -46,7 +45,7 @@ private final ReleaseSender releases;
         self.incarnation = environment.getRandom().nextLong() | 1;
         selector = new ReplicaSelector(context);
         releases = new ReleaseSender(context);
-appender = new PairAppender(context, releases);
+        appender = new PairAppender(context, releases);
         opener = new StreamOpener(context);
         scanner = new StreamScanner(context, selector, appender, opener, releases);
         maintenance = new LogMaintenance(context, selector);
@@ -55,8 +54,10 @@ appender = new PairAppender(context, releases);
     public void start() {
         context.streams().restoreStreams(context.store().open());
         new LogReplica(context).registerHandlers();
-new ReleaseReceiver(context, releases).registerHandler();
-context.rpc().registerHandler(LogMethods.INVENTORY, (_, _) -> createInventory().thenApply(Packet::of));
+        new ReleaseReceiver(context, releases).registerHandler();
+        context.rpc()
+                .registerHandler(
+                        LogMethods.INVENTORY, (_, _) -> createInventory().thenApply(Packet::of));
         context.membership().registerHeartbeatExtension(Membership.HeartbeatTopic.MESSAGE_LOG, new Heartbeats());
         maintenance.start();
         EventLoop eventLoop = context.environment().getEventLoop();
@@ -64,21 +65,31 @@ context.rpc().registerHandler(LogMethods.INVENTORY, (_, _) -> createInventory().
         eventLoop.schedule(CHECKPOINT_INTERVAL.toNanos(), this::persistCheckpoints);
     }
 
-    public LogInventory getInventory() { return new LogInventory(context, selector, appender); }
+    public LogInventory getInventory() {
+        return new LogInventory(context, selector, appender);
+    }
 
-/// Reads a body, and returns whether a part of it has no copy left although it was not reclaimed.
-public CompletableFuture<Boolean> isBodyLost(BodyReference reference) {
- return readContent(reference, Priority.CATCH_UP).thenCompose(this::readChunks).thenApply(_ -> false)
-  .exceptionallyCompose(failure -> RecordLostException.isPermanent(failure) ? CompletableFuture.completedFuture(Futures.unwrapFailure(failure) instanceof RecordLostException) : CompletableFuture.failedFuture(failure));
-}
+    /** Reads a body, and returns whether a part of it has no copy left although it was not reclaimed. */
+    public CompletableFuture<Boolean> isBodyLost(BodyReference reference) {
+        return readContent(reference, Priority.CATCH_UP)
+                .thenCompose(this::readChunks)
+                .thenApply(_ -> false)
+                .exceptionallyCompose(failure -> RecordLostException.isPermanent(failure)
+                        ? CompletableFuture.completedFuture(
+                                Futures.unwrapFailure(failure) instanceof RecordLostException)
+                        : CompletableFuture.failedFuture(failure));
+    }
 
-@Override
-public CompletableFuture<Boolean> hasUnreadableChunk(RecordContent content) {
- return readChunks(content).thenApply(_ -> false)
-  .exceptionallyCompose(failure -> RecordLostException.isPermanent(failure) ? CompletableFuture.completedFuture(true) : CompletableFuture.failedFuture(failure));
-}
+    @Override
+    public CompletableFuture<Boolean> hasUnreadableChunk(RecordContent content) {
+        return readChunks(content)
+                .thenApply(_ -> false)
+                .exceptionallyCompose(failure -> RecordLostException.isPermanent(failure)
+                        ? CompletableFuture.completedFuture(true)
+                        : CompletableFuture.failedFuture(failure));
+    }
 
-public StreamRecovery getRecovery() {
+    public StreamRecovery getRecovery() {
         return scanner;
     }
 
@@ -129,13 +140,21 @@ public StreamRecovery getRecovery() {
 
     @Override
     public CompletableFuture<Void> releaseBody(BodyReference reference, String key) {
-        return releases.sendRelease(RecordLocation.decode(reference.encoded()), RecordReleases.newBuilder().addKeys(key).build()).thenAccept(isStored -> {
- if (!isStored) { throw new UnavailableException("a replica has not stored the release of reference=" + reference); }
-});
-}
+        return releases.sendRelease(
+                        RecordLocation.decode(reference.encoded()),
+                        RecordReleases.newBuilder().addKeys(key).build())
+                .thenAccept(isStored -> {
+                    if (!isStored) {
+                        throw new UnavailableException(
+                                "a replica has not stored the release of reference=" + reference);
+                    }
+                });
+    }
 
-@Override
-public void markApplied(MessageId messageId, BodyReference delivered, boolean mayBeDuplicate) { releases.resolveCopies(messageId, delivered, mayBeDuplicate); }
+    @Override
+    public void markApplied(MessageId messageId, BodyReference delivered, boolean mayBeDuplicate) {
+        releases.resolveCopies(messageId, delivered, mayBeDuplicate);
+    }
 
     @Override
     public void markFinished(MessageId messageId) {
@@ -163,19 +182,27 @@ public void markApplied(MessageId messageId, BodyReference delivered, boolean ma
     }
 
     private CompletableFuture<Void> readChunks(RecordContent content) {
- return Futures.runSequentially(context.environment(), content.chunks(), chunk -> readContent(chunk, Priority.CATCH_UP));
-}
+        return Futures.runSequentially(
+                context.environment(), content.chunks(), chunk -> readContent(chunk, Priority.CATCH_UP));
+    }
 
-private CompletableFuture<InventoryResponse> createInventory() {
- CompletableFuture<MessageId> settled = writer == null ? CompletableFuture.completedFuture(new MessageId(new StreamId(context.getNodeId(), 0), 0)) : writer.awaitSettled();
- return settled.thenCombine(context.store().queryIndex(Priority.CATCH_UP, LogIndex::listStoredStreams), (last, streamIds) -> {
-  InventoryResponse.Builder response = InventoryResponse.newBuilder().setSettledEpoch(last.streamId().epoch()).setSettledSequence(last.sequence());
-  streamIds.forEach(streamId -> response.addStoredStreamsBuilder().setNodeId(streamId.nodeId()).setEpoch(streamId.epoch()));
-  return response.build();
- });
-}
+    private CompletableFuture<InventoryResponse> createInventory() {
+        CompletableFuture<MessageId> settled = writer == null
+                ? CompletableFuture.completedFuture(new MessageId(new StreamId(context.getNodeId(), 0), 0))
+                : writer.awaitSettled();
+        return settled.thenCombine(
+                context.store().queryIndex(Priority.CATCH_UP, LogIndex::listStoredStreams), (last, streamIds) -> {
+                    InventoryResponse.Builder response = InventoryResponse.newBuilder()
+                            .setSettledEpoch(last.streamId().epoch())
+                            .setSettledSequence(last.sequence());
+                    streamIds.forEach(streamId -> response.addStoredStreamsBuilder()
+                            .setNodeId(streamId.nodeId())
+                            .setEpoch(streamId.epoch()));
+                    return response.build();
+                });
+    }
 
-private void persistCheckpoints() {
+    private void persistCheckpoints() {
         context.streams()
                 .persistStreams()
                 .whenComplete((_, _) -> context.schedule(CHECKPOINT_INTERVAL.toNanos(), this::persistCheckpoints));

@@ -1,7 +1,5 @@
 package io.stageflow.cluster.log;
 
-import java.util.TreeMap;
-import java.util.Map;
 import io.stageflow.cluster.io.Disk;
 import io.stageflow.cluster.io.DiskFile;
 import io.stageflow.cluster.log.proto.BatchHeader;
@@ -9,6 +7,8 @@ import io.stageflow.cluster.log.proto.SegmentEntry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +35,7 @@ final class SegmentFiles {
     private static final int SEGMENT_SIZE_BYTES = 128 << 20;
 
     private final Disk disk;
-private final Map<Long, Long> finalSizes = new TreeMap<>();
+    private final Map<Long, Long> finalSizes = new TreeMap<>();
     private ByteBuffer buffer = ByteBuffer.allocate(0);
     private @Nullable DiskFile activeFile;
     private long activeSegmentId;
@@ -102,45 +102,57 @@ private final Map<Long, Long> finalSizes = new TreeMap<>();
 
     DiskFile openSegment(long position) throws IOException {
         return disk.openFile(formatPath(position >>> 32));
-}
+    }
 
-/// Returns the size in bytes of each segment, by segment id. Only compaction calls this.
-Map<Long, Long> getSegmentSizes() throws IOException {
- Map<Long, Long> sizes = new TreeMap<>();
- List<Long> segmentIds = listSegmentIds();
-for (long segmentId : segmentIds) { Long sizeBytes = finalSizes.get(segmentId);
-  if (sizeBytes == null) {
-   try (DiskFile file = openSegment(segmentId << 32)) { sizeBytes = file.getSizeBytes(); }
-  }
-  sizes.put(segmentId, sizeBytes);
-  if (segmentId != segmentIds.getLast()) { finalSizes.put(segmentId, sizeBytes); }
- }
- return sizes;
-}
+    /** Returns the size in bytes of each segment, by segment id. Only compaction calls this. */
+    Map<Long, Long> getSegmentSizes() throws IOException {
+        Map<Long, Long> sizes = new TreeMap<>();
+        List<Long> segmentIds = listSegmentIds();
+        for (long segmentId : segmentIds) {
+            Long sizeBytes = finalSizes.get(segmentId);
+            if (sizeBytes == null) {
+                try (DiskFile file = openSegment(segmentId << 32)) {
+                    sizeBytes = file.getSizeBytes();
+                }
+            }
+            sizes.put(segmentId, sizeBytes);
+            if (segmentId != segmentIds.getLast()) {
+                finalSizes.put(segmentId, sizeBytes);
+            }
+        }
+        return sizes;
+    }
 
-/// Ensures that nothing more is appended to the segment. For the write thread.
-void closeSegment(long segmentId) throws IOException {
- DiskFile file = activeFile;
- if (file != null && segmentId == activeSegmentId) {
-  activeFile = null;
-  file.close();
- }
-}
+    /** Ensures that nothing more is appended to the segment. For the write thread. */
+    void closeSegment(long segmentId) throws IOException {
+        DiskFile file = activeFile;
+        if (file != null && segmentId == activeSegmentId) {
+            activeFile = null;
+            file.close();
+        }
+    }
 
-/// Deletes a closed segment and returns its size in bytes. Only compaction calls this.
-long deleteSegment(long segmentId) throws IOException {
- long sizeBytes;
- try (DiskFile file = openSegment(segmentId << 32)) { sizeBytes = file.getSizeBytes(); }
- finalSizes.remove(segmentId);
- disk.deleteFile(formatPath(segmentId));
- return sizeBytes;
-}
+    /** Deletes a closed segment and returns its size in bytes. Only compaction calls this. */
+    long deleteSegment(long segmentId) throws IOException {
+        long sizeBytes;
+        try (DiskFile file = openSegment(segmentId << 32)) {
+            sizeBytes = file.getSizeBytes();
+        }
+        finalSizes.remove(segmentId);
+        disk.deleteFile(formatPath(segmentId));
+        return sizeBytes;
+    }
 
-private List<Long> listSegmentIds() throws IOException {
- return disk.listFiles(DIRECTORY).stream().filter(name -> name.matches("[0-9a-f]{8}\\.segment")).map(name -> Long.parseLong(name.substring(0, 8), 16)).toList();
-}
+    private List<Long> listSegmentIds() throws IOException {
+        return disk.listFiles(DIRECTORY).stream()
+                .filter(name -> name.matches("[0-9a-f]{8}\\.segment"))
+                .map(name -> Long.parseLong(name.substring(0, 8), 16))
+                .toList();
+    }
 
-private static String formatPath(long segmentId) { return DIRECTORY + "/" + java.util.HexFormat.of().toHexDigits((int) segmentId) + ".segment"; }
+    private static String formatPath(long segmentId) {
+        return DIRECTORY + "/" + java.util.HexFormat.of().toHexDigits((int) segmentId) + ".segment";
+    }
 
     /**
      * Reads {@code sizeBytes} at {@code position}; bytes beyond the end of the file are zero, which no checksum
@@ -185,9 +197,10 @@ private static String formatPath(long segmentId) { return DIRECTORY + "/" + java
         RecordLocation first = RecordLocation.getFirst(batch);
         long recordPosition = position;
         for (int index = 0; index < batch.getRecordSizesCount(); index++) {
-            if (!Releases.isDead(batch, index) && !RecordCodec.isIntact(
-                    first.addToSequence(index).messageId(),
-                    readBytes(file, recordPosition, batch.getRecordSizes(index)))) {
+            if (!Releases.isDead(batch, index)
+                    && !RecordCodec.isIntact(
+                            first.addToSequence(index).messageId(),
+                            readBytes(file, recordPosition, batch.getRecordSizes(index)))) {
                 return false;
             }
             recordPosition += batch.getRecordSizes(index);

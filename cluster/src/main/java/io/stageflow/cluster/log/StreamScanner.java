@@ -1,6 +1,5 @@
 package io.stageflow.cluster.log;
 
-import java.util.LinkedHashSet;
 import io.stageflow.cluster.log.StreamTable.KnownStream;
 import io.stageflow.cluster.log.proto.BatchHeader;
 import io.stageflow.cluster.log.proto.ScanResponse;
@@ -8,7 +7,7 @@ import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.Priority;
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,18 +23,24 @@ final class StreamScanner implements StreamRecovery {
     private final ReplicaSelector selector;
     private final PairAppender appender;
     private final StreamOpener opener;
-private final ReleaseSender releases;
+    private final ReleaseSender releases;
     private List<Integer> partnerIds;
 
-    StreamScanner(LogContext context, ReplicaSelector selector, PairAppender appender, StreamOpener opener, ReleaseSender releases) {
-this.releases = releases;
+    StreamScanner(
+            LogContext context,
+            ReplicaSelector selector,
+            PairAppender appender,
+            StreamOpener opener,
+            ReleaseSender releases) {
+        this.releases = releases;
         this.context = context;
         this.selector = selector;
         this.appender = appender;
         this.opener = opener;
         partnerIds = context.getMap().listPartners(context.getNodeId());
         context.membership().addMapListener(map -> partnerIds = map.listPartners(context.getNodeId()));
-context.membership().addMapListener(_ -> context.streams().listOpenStreams().forEach(this::detectLostPair));
+        context.membership()
+                .addMapListener(_ -> context.streams().listOpenStreams().forEach(this::detectLostPair));
     }
 
     @Override
@@ -140,12 +145,14 @@ context.membership().addMapListener(_ -> context.streams().listOpenStreams().for
     }
 
     private void detectLostPair(KnownStream stream) {
- stream.hasLostPair |= stream.copysetIds.stream().anyMatch(copysetId -> copysetId < context.getMap().copysets().size() && listMembers(copysetId).size() < 2);
-}
+        stream.hasLostPair |= stream.copysetIds.stream()
+                .anyMatch(copysetId -> copysetId < context.getMap().copysets().size()
+                        && listMembers(copysetId).size() < 2);
+    }
 
-private StreamScan mergeResponses(KnownStream stream, Map<Integer, ScanResponse> responses) {
+    private StreamScan mergeResponses(KnownStream stream, Map<Integer, ScanResponse> responses) {
         responses.values().forEach(response -> context.streams().mergeState(response.getStream()));
-detectLostPair(stream);
+        detectLostPair(stream);
         Map<Long, ScannedRecord> records = new TreeMap<>();
         responses.forEach((nodeId, response) -> {
             for (BatchHeader batch : response.getBatchesList()) {
@@ -157,9 +164,9 @@ detectLostPair(stream);
                     RecordLocation location = first.addToSequence(index);
                     long sequence = location.messageId().sequence();
                     long distance = batch.getPredecessorDistances(index);
-if (Releases.isDead(batch, index)) {
- stream.checkpoint.add(sequence); // Only a finished record dies.
-}
+                    if (Releases.isDead(batch, index)) {
+                        stream.checkpoint.add(sequence); // Only a finished record dies.
+                    }
                     if (distance >= 0 && !stream.isClosed && !stream.checkpoint.contains(sequence)) {
                         records.computeIfAbsent(
                                         sequence,
@@ -170,15 +177,16 @@ if (Releases.isDead(batch, index)) {
             }
         });
         records.keySet().removeIf(stream.checkpoint::contains);
-if (stream.hasLostPair && context.isLost(stream.streamId.nodeId()) && isSealed(stream, responses)) {
- // A missing predecessor may have been acknowledged and then lost, so its successors are delivered, in sequence order.
- long previousSequence = 0;
- for (ScannedRecord record : records.values()) {
-  record.predecessorSequence = previousSequence;
-  previousSequence = record.getMessageId().sequence();
- }
-}
-return new StreamScan(stream.checkpoint.copy(), List.copyOf(records.values()));
+        if (stream.hasLostPair && context.isLost(stream.streamId.nodeId()) && isSealed(stream, responses)) {
+            // A missing predecessor may have been acknowledged and then lost, so its successors are delivered, in
+            // sequence order.
+            long previousSequence = 0;
+            for (ScannedRecord record : records.values()) {
+                record.predecessorSequence = previousSequence;
+                previousSequence = record.getMessageId().sequence();
+            }
+        }
+        return new StreamScan(stream.checkpoint.copy(), List.copyOf(records.values()));
     }
 
     private final class ScannedRecord implements FoundRecord {
@@ -211,7 +219,7 @@ return new StreamScan(stream.checkpoint.copy(), List.copyOf(records.values()));
 
         @Override
         public CompletableFuture<RecoveredRecord> recover() {
-releases.registerCopies(getMessageId(), List.copyOf(foundLocations));
+            releases.registerCopies(getMessageId(), List.copyOf(foundLocations));
             return selector.readRecord(bestLocation, Priority.ACCEPTED).thenCompose(record -> {
                 CompletableFuture<RecordLocation> durable = hasTwoCopies
                         ? CompletableFuture.completedFuture(bestLocation)

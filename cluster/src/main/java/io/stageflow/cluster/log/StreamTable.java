@@ -22,7 +22,7 @@ final class StreamTable {
         final SequenceSet checkpoint = new SequenceSet();
         boolean isFenced;
         boolean isClosed;
-boolean hasLostPair;
+        boolean hasLostPair;
         private StreamState durableState = StreamState.getDefaultInstance();
 
         private KnownStream(StreamId streamId, List<Integer> copysetIds) {
@@ -42,7 +42,8 @@ boolean hasLostPair;
             return encodeIdentity()
                     .addAllCheckpointDeltas(deltas.subList(0, Math.min(deltas.size(), MAX_CHECKPOINT_DELTA_COUNT)))
                     .setIsFenced(isFenced)
-                    .setIsClosed(isClosed).setHasLostPair(hasLostPair)
+                    .setIsClosed(isClosed)
+                    .setHasLostPair(hasLostPair)
                     .build();
         }
     }
@@ -69,7 +70,7 @@ boolean hasLostPair;
         });
         stream.checkpoint.addAll(SequenceSet.fromDeltas(state.getCheckpointDeltasList()));
         stream.isClosed |= state.getIsClosed();
-stream.hasLostPair |= state.getHasLostPair();
+        stream.hasLostPair |= state.getHasLostPair();
         stream.isFenced |= state.getIsFenced() || stream.isClosed;
         return stream;
     }
@@ -113,12 +114,14 @@ stream.hasLostPair |= state.getHasLostPair();
                 activeStreams.values().stream().map(this::persistStream).toArray(CompletableFuture<?>[]::new));
     }
 
-    /// Stores every stream again, so that an index that is rebuilt after compaction still has them.
-CompletableFuture<Void> rewriteStreams() {
- return CompletableFuture.allOf(streams.values().stream().map(stream -> store.appendStream(stream.encodeState())).toArray(CompletableFuture<?>[]::new));
-}
+    /** Stores every stream again, so that an index that is rebuilt after compaction still has them. */
+    CompletableFuture<Void> rewriteStreams() {
+        return CompletableFuture.allOf(streams.values().stream()
+                .map(stream -> store.appendStream(stream.encodeState()))
+                .toArray(CompletableFuture<?>[]::new));
+    }
 
-private void markDurable(KnownStream stream, StreamState state) {
+    private void markDurable(KnownStream stream, StreamState state) {
         stream.durableState = state;
         if (state.getIsClosed()) {
             activeStreams.remove(stream.streamId);

@@ -27,7 +27,7 @@ final class StreamWriter {
     private final List<MessageLog.Append> appends = new ArrayList<>();
     private EventLoop.Timer flushTimer = () -> {};
     private CompletableFuture<Void> flushedBatches = CompletableFuture.completedFuture(null);
-private int batchSizeBytes;
+    private int batchSizeBytes;
     private long lastSequence;
     private long lastFlushNanos;
 
@@ -38,13 +38,17 @@ private int batchSizeBytes;
         this.lastFlushNanos = context.getNanoTime();
     }
 
-    /// Returns the last message id so far, once every append up to it is durable or has failed.
-CompletableFuture<MessageId> awaitSettled() {
- MessageId last = new MessageId(stream.streamId, lastSequence);
- return (appends.isEmpty() ? flushedBatches : CompletableFuture.allOf(flushedBatches, appends.getLast().durable())).handle((_, _) -> last);
-}
+    /** Returns the last message id so far, once every append up to it is durable or has failed. */
+    CompletableFuture<MessageId> awaitSettled() {
+        MessageId last = new MessageId(stream.streamId, lastSequence);
+        return (appends.isEmpty()
+                        ? flushedBatches
+                        : CompletableFuture.allOf(
+                                flushedBatches, appends.getLast().durable()))
+                .handle((_, _) -> last);
+    }
 
-StreamId getStreamId() {
+    StreamId getStreamId() {
         return stream.streamId;
     }
 
@@ -75,8 +79,9 @@ StreamId getStreamId() {
         List<MessageLog.Append> flushed = List.copyOf(appends);
         PairAppender.Batch batch = new PairAppender.Batch(
                 flushed.getFirst().messageId(), List.copyOf(records), List.copyOf(predecessorDistances));
-        flushedBatches = CompletableFuture.allOf(flushedBatches, flushed.getLast().durable());
-appends.clear();
+        flushedBatches =
+                CompletableFuture.allOf(flushedBatches, flushed.getLast().durable());
+        appends.clear();
         records.clear();
         predecessorDistances.clear();
         batchSizeBytes = 0;

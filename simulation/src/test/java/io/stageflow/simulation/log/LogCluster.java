@@ -1,5 +1,7 @@
 package io.stageflow.simulation.log;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.stageflow.cluster.ClusterNode;
 import io.stageflow.cluster.io.DiskFile;
 import io.stageflow.cluster.io.Futures;
@@ -23,131 +25,174 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import static org.assertj.core.api.Assertions.assertThat;
 
-/// Simulated production nodes that run a [ReferenceStage], with blocking client calls.
+/** Simulated production nodes that run a {@link ReferenceStage}, with blocking client calls. */
 final class LogCluster {
- static final Duration TIMEOUT = Duration.ofSeconds(90);
+    static final Duration TIMEOUT = Duration.ofSeconds(90);
 
- final ClusterMap initialMap;
- final SimulatedCluster<ClusterNode<Integer>> machines;
- final Simulation simulation;
- /// The node that takes queries, commands and reads.
- int clientNodeId;
- private final List<byte[]> bodies = new ArrayList<>();
+    final ClusterMap initialMap;
+    final SimulatedCluster<ClusterNode<Integer>> machines;
+    final Simulation simulation;
+    /** The node that takes queries, commands and reads. */
+    int clientNodeId;
 
- LogCluster(long seed, int nodeCount) {
-  ClusterMap map = SimulatedCluster.createMap(nodeCount);
-  initialMap = map;
-  machines = new SimulatedCluster<>(seed, nodeCount, environment -> {
-   ClusterNode<Integer> node = new ClusterNode<>(environment, map, ReferenceStage.createGraph());
-   node.start();
-   return node;
-  });
-  simulation = machines.getSimulation();
-  machines.startNodes();
-  awaitReady();
- }
+    private final List<byte[]> bodies = new ArrayList<>();
 
- void waitUntil(java.util.function.BooleanSupplier condition) {
-  long deadlineNanos = simulation.getNanoTime() + TIMEOUT.toNanos();
-  while (!condition.getAsBoolean()) {
-   assertThat(simulation.getNanoTime()).as(() -> "timeout; problems=" + machines.listRunningNodes().stream().map(ClusterNode::listProblems).toList()).isLessThan(deadlineNanos);
-   simulation.advanceTime(Duration.ofMillis(100));
-  }
- }
+    LogCluster(long seed, int nodeCount) {
+        ClusterMap map = SimulatedCluster.createMap(nodeCount);
+        initialMap = map;
+        machines = new SimulatedCluster<>(seed, nodeCount, environment -> {
+            ClusterNode<Integer> node = new ClusterNode<>(environment, map, ReferenceStage.createGraph());
+            node.start();
+            return node;
+        });
+        simulation = machines.getSimulation();
+        machines.startNodes();
+        awaitReady();
+    }
 
- void awaitReady() { waitUntil(() -> machines.listRunningNodes().stream().allMatch(node -> node.listProblems().isEmpty()) && sumMetric("log_unrepaired_copysets") == 0); }
+    void waitUntil(java.util.function.BooleanSupplier condition) {
+        long deadlineNanos = simulation.getNanoTime() + TIMEOUT.toNanos();
+        while (!condition.getAsBoolean()) {
+            assertThat(simulation.getNanoTime())
+                    .as(() -> "timeout; problems="
+                            + machines.listRunningNodes().stream()
+                                    .map(ClusterNode::listProblems)
+                                    .toList())
+                    .isLessThan(deadlineNanos);
+            simulation.advanceTime(Duration.ofMillis(100));
+        }
+    }
 
- <T> CompletableFuture<T> startCall(int nodeId, Function<ClusterNode<Integer>, CompletableFuture<T>> call) {
-  return CompletableFuture.supplyAsync(() -> call.apply(machines.getNode(nodeId)), machines.getMachine(nodeId).getProcess().getEventLoop()).thenCompose(Function.identity());
- }
+    void awaitReady() {
+        waitUntil(() -> machines.listRunningNodes().stream()
+                        .allMatch(node -> node.listProblems().isEmpty())
+                && sumMetric("log_unrepaired_copysets") == 0);
+    }
 
- <T> T runCall(Function<ClusterNode<Integer>, CompletableFuture<T>> call) { return simulation.awaitResult(startCall(clientNodeId, call)); }
+    <T> CompletableFuture<T> startCall(int nodeId, Function<ClusterNode<Integer>, CompletableFuture<T>> call) {
+        return CompletableFuture.supplyAsync(
+                        () -> call.apply(machines.getNode(nodeId)),
+                        machines.getMachine(nodeId).getProcess().getEventLoop())
+                .thenCompose(Function.identity());
+    }
 
- /// Returns the failure of `call`, or empty if it succeeds.
- <T> Optional<Throwable> findFailure(Function<ClusterNode<Integer>, CompletableFuture<T>> call) {
-  return runCall(node -> call.apply(node).handle((_, failure) -> Optional.ofNullable(failure).map(Futures::unwrapFailure)));
- }
+    <T> T runCall(Function<ClusterNode<Integer>, CompletableFuture<T>> call) {
+        return simulation.awaitResult(startCall(clientNodeId, call));
+    }
 
- /// Sends requests in one session, and returns their ids once all are acknowledged.
- List<Integer> sendRequests(int nodeId, List<String> keys, int requestCount, int sizeBytes) {
-  SourceSession<Integer> session = machines.getNode(nodeId).getSource().openSession();
-  List<Integer> requestIds = new ArrayList<>();
-  while (requestIds.size() < requestCount) {
-   int requestId = bodies.size();
-   Upload<Integer> upload = uploadBody(nodeId, session, sizeBytes);
-   simulation.awaitResult(startCall(nodeId, _ -> upload.commit(keys, requestId)));
-   requestIds.add(requestId);
-  }
-  return requestIds;
- }
+    /** Returns the failure of {@code call}, or empty if it succeeds. */
+    <T> Optional<Throwable> findFailure(Function<ClusterNode<Integer>, CompletableFuture<T>> call) {
+        return runCall(node -> call.apply(node)
+                .handle((_, failure) -> Optional.ofNullable(failure).map(Futures::unwrapFailure)));
+    }
 
- Upload<Integer> uploadBody(int nodeId, SourceSession<Integer> session, int sizeBytes) {
-  byte[] body = new byte[sizeBytes];
-  simulation.getRandom().nextBytes(body);
-  bodies.add(body);
-  List<Upload<Integer>> uploads = new ArrayList<>();
-  waitUntil(() -> session.admitRequest(0, 1) instanceof Admission.Admitted<Integer>(Upload<Integer> upload) && uploads.add(upload));
-  simulation.awaitResult(startCall(nodeId, _ -> uploads.getFirst().writeBody(ByteBuffer.wrap(body))));
-  return uploads.getFirst();
- }
+    /** Sends requests in one session, and returns their ids once all are acknowledged. */
+    List<Integer> sendRequests(int nodeId, List<String> keys, int requestCount, int sizeBytes) {
+        SourceSession<Integer> session = machines.getNode(nodeId).getSource().openSession();
+        List<Integer> requestIds = new ArrayList<>();
+        while (requestIds.size() < requestCount) {
+            int requestId = bodies.size();
+            Upload<Integer> upload = uploadBody(nodeId, session, sizeBytes);
+            simulation.awaitResult(startCall(nodeId, _ -> upload.commit(keys, requestId)));
+            requestIds.add(requestId);
+        }
+        return requestIds;
+    }
 
- ReferenceStage.Listing queryKey(String key) {
-  List<byte[]> results = new ArrayList<>();
-  waitUntil(() -> findFailure(node -> node.getKeyedClient().runQuery(key, new byte[0]).thenAccept(results::add)).isEmpty());
-  return ReferenceStage.decodeListing(results.getFirst());
- }
+    Upload<Integer> uploadBody(int nodeId, SourceSession<Integer> session, int sizeBytes) {
+        byte[] body = new byte[sizeBytes];
+        simulation.getRandom().nextBytes(body);
+        bodies.add(body);
+        List<Upload<Integer>> uploads = new ArrayList<>();
+        waitUntil(() -> session.admitRequest(0, 1) instanceof Admission.Admitted<Integer>(Upload<Integer> upload)
+                && uploads.add(upload));
+        simulation.awaitResult(startCall(nodeId, _ -> uploads.getFirst().writeBody(ByteBuffer.wrap(body))));
+        return uploads.getFirst();
+    }
 
- List<Element> awaitElements(String key, int elementCount) {
-  waitUntil(() -> queryKey(key).elements().size() >= elementCount);
-  return queryKey(key).elements();
- }
+    ReferenceStage.Listing queryKey(String key) {
+        List<byte[]> results = new ArrayList<>();
+        waitUntil(() -> findFailure(
+                        node -> node.getKeyedClient().runQuery(key, new byte[0]).thenAccept(results::add))
+                .isEmpty());
+        return ReferenceStage.decodeListing(results.getFirst());
+    }
 
- void releaseElements(String key, List<Element> elements) {
-  elements.forEach(element -> runCall(node -> node.getKeyedClient().executeCommand(key, element.reference().encoded())));
- }
+    List<Element> awaitElements(String key, int elementCount) {
+        waitUntil(() -> queryKey(key).elements().size() >= elementCount);
+        return queryKey(key).elements();
+    }
 
- static CompletableFuture<byte[]> readBody(ClusterNode<Integer> node, Element element) {
-  return node.getLog().openBody(element.reference(), Priority.ACCEPTED).thenCompose(body -> body.readRange(0, (int) body.getSizeBytes()));
- }
+    void releaseElements(String key, List<Element> elements) {
+        elements.forEach(element -> runCall(node ->
+                node.getKeyedClient().executeCommand(key, element.reference().encoded())));
+    }
 
- void assertReadable(List<Element> elements) {
-  for (Element element : elements) {
-   assertThat(Arrays.mismatch(this.<byte[]>runCall(node -> readBody(node, element)), bodies.get(element.requestId()))).as("%s", element).isEqualTo(-1);
-  }
- }
+    static CompletableFuture<byte[]> readBody(ClusterNode<Integer> node, Element element) {
+        return node.getLog()
+                .openBody(element.reference(), Priority.ACCEPTED)
+                .thenCompose(body -> body.readRange(0, (int) body.getSizeBytes()));
+    }
 
- /// Reads the bodies with each node down in turn, which requires two intact copies.
- void assertTwoCopies(List<Element> elements) {
-  for (SimulatedMachine<ClusterNode<Integer>> machine : machines.listMachines()) {
-   machine.cutPower();
-   clientNodeId = (machine.getNodeId() + 1) % machines.listMachines().size();
-   assertReadable(elements);
-   machine.start();
-   awaitReady();
-  }
- }
+    void assertReadable(List<Element> elements) {
+        for (Element element : elements) {
+            assertThat(Arrays.mismatch(
+                            this.<byte[]>runCall(node -> readBody(node, element)), bodies.get(element.requestId())))
+                    .as("%s", element)
+                    .isEqualTo(-1);
+        }
+    }
 
- void declareLost(int nodeId) { waitUntil(() -> findFailure(node -> node.getAdministration().declareLost(nodeId)).isEmpty()); }
+    /** Reads the bodies with each node down in turn, which requires two intact copies. */
+    void assertTwoCopies(List<Element> elements) {
+        for (SimulatedMachine<ClusterNode<Integer>> machine : machines.listMachines()) {
+            machine.cutPower();
+            clientNodeId = (machine.getNodeId() + 1) % machines.listMachines().size();
+            assertReadable(elements);
+            machine.start();
+            awaitReady();
+        }
+    }
 
- String findKey(int partitionId) {
-  return java.util.stream.IntStream.range(0, 10_000).mapToObj(index -> "key" + index).filter(key -> initialMap.findPartitionId(key) == partitionId).findFirst().orElseThrow();
- }
+    void declareLost(int nodeId) {
+        waitUntil(() -> findFailure(node -> node.getAdministration().declareLost(nodeId))
+                .isEmpty());
+    }
 
- double sumMetric(String name) {
-  return machines.listMachines().stream().filter(SimulatedMachine::isRunning).flatMap(machine -> machine.getProcess().getMetrics().listMetrics().stream())
-    .filter(metric -> metric.name().equals(name)).mapToDouble(metric -> metric.supplier().getAsDouble()).sum();
- }
+    String findKey(int partitionId) {
+        return java.util.stream.IntStream.range(0, 10_000)
+                .mapToObj(index -> "key" + index)
+                .filter(key -> initialMap.findPartitionId(key) == partitionId)
+                .findFirst()
+                .orElseThrow();
+    }
 
- long getLogSizeBytes(int nodeId) {
-  SimulatedDisk disk = machines.getMachine(nodeId).getDisk();
-  long sizeBytes = 0;
-  for (String name : disk.listFiles("log")) {
-   try (DiskFile file = disk.openFile("log/" + name)) { sizeBytes += file.getSizeBytes(); } catch (IOException exception) { throw new UncheckedIOException(exception); }
-  }
-  return sizeBytes;
- }
+    double sumMetric(String name) {
+        return machines.listMachines().stream()
+                .filter(SimulatedMachine::isRunning)
+                .flatMap(machine -> machine.getProcess().getMetrics().listMetrics().stream())
+                .filter(metric -> metric.name().equals(name))
+                .mapToDouble(metric -> metric.supplier().getAsDouble())
+                .sum();
+    }
 
- long getTotalLogSizeBytes() { return machines.listMachines().stream().mapToLong(machine -> getLogSizeBytes(machine.getNodeId())).sum(); }
+    long getLogSizeBytes(int nodeId) {
+        SimulatedDisk disk = machines.getMachine(nodeId).getDisk();
+        long sizeBytes = 0;
+        for (String name : disk.listFiles("log")) {
+            try (DiskFile file = disk.openFile("log/" + name)) {
+                sizeBytes += file.getSizeBytes();
+            } catch (IOException exception) {
+                throw new UncheckedIOException(exception);
+            }
+        }
+        return sizeBytes;
+    }
+
+    long getTotalLogSizeBytes() {
+        return machines.listMachines().stream()
+                .mapToLong(machine -> getLogSizeBytes(machine.getNodeId()))
+                .sum();
+    }
 }

@@ -11,48 +11,67 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 
-/// A keyed stage that keeps, per key, the ids of its requests and their body references. A command releases a reference.
+/**
+ * A keyed stage that keeps, per key, the ids of its requests and their body references. A command releases a reference.
+ */
 final class ReferenceStage implements KeyedStage<Integer> {
- record Element(int requestId, BodyReference reference) {}
+    record Element(int requestId, BodyReference reference) {}
 
- record Listing(long lossGeneration, List<Element> elements) {}
+    record Listing(long lossGeneration, List<Element> elements) {}
 
- private static final byte[] LIST_KEY = {0};
+    private static final byte[] LIST_KEY = {0};
 
- static Graph<Integer> createGraph() {
-  return Graph.fromSource("submit", Codec.<Integer>of(id -> ByteBuffer.allocate(4).putInt(id).array(), bytes -> ByteBuffer.wrap(bytes).getInt())).addKeyedStage("references", new ReferenceStage());
- }
+    static Graph<Integer> createGraph() {
+        return Graph.fromSource(
+                        "submit",
+                        Codec.<Integer>of(
+                                id -> ByteBuffer.allocate(4).putInt(id).array(),
+                                bytes -> ByteBuffer.wrap(bytes).getInt()))
+                .addKeyedStage("references", new ReferenceStage());
+    }
 
- static Listing decodeListing(byte[] result) {
-  ByteBuffer buffer = ByteBuffer.wrap(result);
-  Listing listing = new Listing(buffer.getLong(), new ArrayList<>());
-  while (buffer.hasRemaining()) {
-   int requestId = buffer.getInt();
-   byte[] reference = new byte[buffer.getInt()];
-   buffer.get(reference);
-   listing.elements().add(new Element(requestId, new BodyReference(reference)));
-  }
-  return listing;
- }
+    static Listing decodeListing(byte[] result) {
+        ByteBuffer buffer = ByteBuffer.wrap(result);
+        Listing listing = new Listing(buffer.getLong(), new ArrayList<>());
+        while (buffer.hasRemaining()) {
+            int requestId = buffer.getInt();
+            byte[] reference = new byte[buffer.getInt()];
+            buffer.get(reference);
+            listing.elements().add(new Element(requestId, new BodyReference(reference)));
+        }
+        return listing;
+    }
 
- @Override
- public void applyItem(KeyedState state, Integer requestId, BodyReference body) {
-  byte[] list = readList(state);
-  state.put(LIST_KEY, ByteBuffer.allocate(list.length + 8 + body.encoded().length).put(list).putInt(requestId).putInt(body.encoded().length).put(body.encoded()).array());
-  state.emitOutput(new byte[0], body);
- }
+    @Override
+    public void applyItem(KeyedState state, Integer requestId, BodyReference body) {
+        byte[] list = readList(state);
+        state.put(
+                LIST_KEY,
+                ByteBuffer.allocate(list.length + 8 + body.encoded().length)
+                        .put(list)
+                        .putInt(requestId)
+                        .putInt(body.encoded().length)
+                        .put(body.encoded())
+                        .array());
+        state.emitOutput(new byte[0], body);
+    }
 
- @Override
- public byte[] applyCommand(KeyedState state, byte[] command) {
-  state.releaseBody(new BodyReference(command));
-  return new byte[0];
- }
+    @Override
+    public byte[] applyCommand(KeyedState state, byte[] command) {
+        state.releaseBody(new BodyReference(command));
+        return new byte[0];
+    }
 
- @Override
- public byte[] runQuery(KeyedView state, byte[] query) {
-  byte[] list = readList(state);
-  return ByteBuffer.allocate(8 + list.length).putLong(state.getLossGeneration()).put(list).array();
- }
+    @Override
+    public byte[] runQuery(KeyedView state, byte[] query) {
+        byte[] list = readList(state);
+        return ByteBuffer.allocate(8 + list.length)
+                .putLong(state.getLossGeneration())
+                .put(list)
+                .array();
+    }
 
- private static byte[] readList(KeyedView state) { return Objects.requireNonNullElse(state.get(LIST_KEY), new byte[0]); }
+    private static byte[] readList(KeyedView state) {
+        return Objects.requireNonNullElse(state.get(LIST_KEY), new byte[0]);
+    }
 }

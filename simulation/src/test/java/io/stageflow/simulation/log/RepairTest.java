@@ -1,59 +1,60 @@
 package io.stageflow.simulation.log;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.stageflow.cluster.ClusterNode;
 import io.stageflow.simulation.SimulatedMachine;
 import io.stageflow.simulation.log.ReferenceStage.Element;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class RepairTest {
- private final LogCluster cluster = new LogCluster(1, 3);
- private final SimulatedMachine<ClusterNode<Integer>> machine = cluster.machines.getMachine(2);
+    private final LogCluster cluster = new LogCluster(1, 3);
+    private final SimulatedMachine<ClusterNode<Integer>> machine = cluster.machines.getMachine(2);
 
- private List<Element> storeBodies() {
-  cluster.sendRequests(2, List.of("a"), 40, 20_000);
-  return cluster.awaitElements("a", 40);
- }
+    private List<Element> storeBodies() {
+        cluster.sendRequests(2, List.of("a"), 40, 20_000);
+        return cluster.awaitElements("a", 40);
+    }
 
- @Test
- void restoresAnEmptyDisk() {
-  List<Element> elements = storeBodies();
-  machine.kill();
-  machine.wipeStorage();
-  machine.start();
-  cluster.awaitReady();
-  cluster.assertTwoCopies(elements);
- }
+    @Test
+    void restoresAnEmptyDisk() {
+        List<Element> elements = storeBodies();
+        machine.kill();
+        machine.wipeStorage();
+        machine.start();
+        cluster.awaitReady();
+        cluster.assertTwoCopies(elements);
+    }
 
- @Test
- void copiesNothingAfterARestartWithACurrentDisk() {
-  storeBodies();
-  machine.cutPower();
-  machine.start();
-  cluster.awaitReady();
-  assertThat(cluster.sumMetric("log_repaired_bytes")).isZero();
- }
+    @Test
+    void copiesNothingAfterARestartWithACurrentDisk() {
+        storeBodies();
+        machine.cutPower();
+        machine.start();
+        cluster.awaitReady();
+        assertThat(cluster.sumMetric("log_repaired_bytes")).isZero();
+    }
 
- @Test
- void scrubbingReplacesCorruptRecordsThatNobodyReads() {
-  List<Element> elements = storeBodies();
-  for (int index = 0; index < 5; index++) {
-   machine.getDisk().flipBit("log/00000001.segment", 10_000 + 60_000L * index);
-  }
-  cluster.waitUntil(() -> cluster.sumMetric("log_repaired_bytes") >= 5 * 20_000);
-  cluster.assertTwoCopies(elements);
- }
+    @Test
+    void scrubbingReplacesCorruptRecordsThatNobodyReads() {
+        List<Element> elements = storeBodies();
+        for (int index = 0; index < 5; index++) {
+            machine.getDisk().flipBit("log/00000001.segment", 10_000 + 60_000L * index);
+        }
+        cluster.waitUntil(() -> cluster.sumMetric("log_repaired_bytes") >= 5 * 20_000);
+        cluster.assertTwoCopies(elements);
+    }
 
- @Test
- void scrubbingRestoresADeletedSegment() {
-  List<Element> elements = storeBodies();
-  machine.kill();
-  machine.start();
-  cluster.awaitReady();
-  machine.getDisk().deleteFile("log/00000001.segment");
-  cluster.simulation.advanceTime(Duration.ofSeconds(30));
-  cluster.assertTwoCopies(elements);
- }
+    @Test
+    void scrubbingRestoresADeletedSegment() {
+        List<Element> elements = storeBodies();
+        machine.kill();
+        machine.start();
+        cluster.awaitReady();
+        machine.getDisk().deleteFile("log/00000001.segment");
+        cluster.simulation.advanceTime(Duration.ofSeconds(30));
+        cluster.assertTwoCopies(elements);
+    }
 }

@@ -1,5 +1,7 @@
 package io.stageflow.simulation.log;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.stageflow.cluster.ClusterNode;
 import io.stageflow.cluster.keyed.proto.LostItem;
 import io.stageflow.cluster.log.MessageId;
@@ -11,57 +13,87 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class ReplayTest {
- @ParameterizedTest
- @ValueSource(longs = {1, 2, 3, 4, 5, 6})
- void replaysEveryRequestThatHasACopyAndListsTheOthers(long seed) {
-  LogCluster cluster = new LogCluster(seed, 7);
-  ClusterMap map = cluster.initialMap;
-  List<Integer> mapNodeIds = map.getGroupCopyset(ClusterMap.MAP_GROUP_ID).nodeIds();
-  int partitionId = java.util.stream.IntStream.range(0, map.getPartitionCount()).filter(id -> !mapNodeIds.containsAll(map.getGroupCopyset(id).nodeIds().subList(1, 3))).skip(seed).findFirst().orElseThrow();
-  List<Integer> memberIds = map.getGroupCopyset(partitionId).nodeIds();
-  List<Integer> lostIds = memberIds.subList(1, 3);
-  SimulatedMachine<ClusterNode<Integer>> survivor = cluster.machines.getMachine(memberIds.getFirst());
-  int writerId = map.nodes().keySet().stream().filter(nodeId -> !memberIds.contains(nodeId)).findFirst().orElseThrow();
-  cluster.clientNodeId = writerId;
-  String key = cluster.findKey(partitionId);
-  cluster.sendRequests(lostIds.getFirst(), List.of(key), 50, 100);
-  List<Element> prefix = cluster.awaitElements(key, 50);
-  cluster.simulation.advanceTime(Duration.ofSeconds(2));
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+    void replaysEveryRequestThatHasACopyAndListsTheOthers(long seed) {
+        LogCluster cluster = new LogCluster(seed, 7);
+        ClusterMap map = cluster.initialMap;
+        List<Integer> mapNodeIds = map.getGroupCopyset(ClusterMap.MAP_GROUP_ID).nodeIds();
+        int partitionId = java.util.stream.IntStream.range(0, map.getPartitionCount())
+                .filter(id -> !mapNodeIds.containsAll(
+                        map.getGroupCopyset(id).nodeIds().subList(1, 3)))
+                .skip(seed)
+                .findFirst()
+                .orElseThrow();
+        List<Integer> memberIds = map.getGroupCopyset(partitionId).nodeIds();
+        List<Integer> lostIds = memberIds.subList(1, 3);
+        SimulatedMachine<ClusterNode<Integer>> survivor = cluster.machines.getMachine(memberIds.getFirst());
+        int writerId = map.nodes().keySet().stream()
+                .filter(nodeId -> !memberIds.contains(nodeId))
+                .findFirst()
+                .orElseThrow();
+        cluster.clientNodeId = writerId;
+        String key = cluster.findKey(partitionId);
+        cluster.sendRequests(lostIds.getFirst(), List.of(key), 50, 100);
+        List<Element> prefix = cluster.awaitElements(key, 50);
+        cluster.simulation.advanceTime(Duration.ofSeconds(2));
 
-  survivor.kill();
-  cluster.sendRequests(lostIds.getFirst(), List.of(key), 50, 100);
-  cluster.sendRequests(writerId, List.of(key), 50, 100);
-  List<Element> applied = cluster.awaitElements(key, 150);
-  assertThat(cluster.queryKey(key).lossGeneration()).isZero();
-  lostIds.forEach(nodeId -> cluster.machines.getMachine(nodeId).kill());
-  survivor.start();
-  List<Integer> queuedIds = cluster.sendRequests(writerId, List.of(key), 3, 100);
-  lostIds.forEach(cluster::declareLost);
-  if (seed % 2 == 0) {
-   cluster.simulation.runUntil(() -> cluster.simulation.getEventCount() % 16 == 0 && cluster.sumMetric("keyed_replayed_records") > 0, LogCluster.TIMEOUT);
-   survivor.cutPower();
-   survivor.start();
-  }
+        survivor.kill();
+        cluster.sendRequests(lostIds.getFirst(), List.of(key), 50, 100);
+        cluster.sendRequests(writerId, List.of(key), 50, 100);
+        List<Element> applied = cluster.awaitElements(key, 150);
+        assertThat(cluster.queryKey(key).lossGeneration()).isZero();
+        lostIds.forEach(nodeId -> cluster.machines.getMachine(nodeId).kill());
+        survivor.start();
+        List<Integer> queuedIds = cluster.sendRequests(writerId, List.of(key), 3, 100);
+        lostIds.forEach(cluster::declareLost);
+        if (seed % 2 == 0) {
+            cluster.simulation.runUntil(
+                    () -> cluster.simulation.getEventCount() % 16 == 0
+                            && cluster.sumMetric("keyed_replayed_records") > 0,
+                    LogCluster.TIMEOUT);
+            survivor.cutPower();
+            survivor.start();
+        }
 
-  ReferenceStage.Listing firstAnswer = cluster.queryKey(key);
-  cluster.awaitReady();
-  List<Element> unreadable = applied.stream().filter(element -> cluster.findFailure(node -> LogCluster.readBody(node, element)).isPresent()).toList();
-  List<Element> lostInPrefix = prefix.stream().filter(unreadable::contains).toList();
-  List<Integer> expectedIds = new ArrayList<>(applied.stream().filter(element -> prefix.contains(element) || !unreadable.contains(element)).map(Element::requestId).toList());
-  expectedIds.addAll(queuedIds);
-  List<Integer> actualIds = firstAnswer.elements().stream().map(Element::requestId).toList();
-  assertThat(actualIds).containsAll(expectedIds).doesNotHaveDuplicates();
-  assertThat(actualIds.stream().filter(id -> id < 100).toList()).isSorted();
-  assertThat(actualIds.stream().filter(id -> id >= 100).toList()).isSorted();
-  assertThat(firstAnswer.lossGeneration()).isPositive();
-  cluster.assertReadable(firstAnswer.elements().stream().filter(element -> !lostInPrefix.contains(element)).toList());
-  assertThat(cluster.<List<LostItem>>runCall(node -> node.listLostItems(partitionId))).isNotEmpty().isEqualTo(
-    lostInPrefix.stream().map(element -> LostItem.newBuilder().setKey(key).setMessageId(MessageId.fromReference(element.reference()).toString()).build()).toList());
+        ReferenceStage.Listing firstAnswer = cluster.queryKey(key);
+        cluster.awaitReady();
+        List<Element> unreadable = applied.stream()
+                .filter(element -> cluster.findFailure(node -> LogCluster.readBody(node, element))
+                        .isPresent())
+                .toList();
+        List<Element> lostInPrefix =
+                prefix.stream().filter(unreadable::contains).toList();
+        List<Integer> expectedIds = new ArrayList<>(applied.stream()
+                .filter(element -> prefix.contains(element) || !unreadable.contains(element))
+                .map(Element::requestId)
+                .toList());
+        expectedIds.addAll(queuedIds);
+        List<Integer> actualIds =
+                firstAnswer.elements().stream().map(Element::requestId).toList();
+        assertThat(actualIds).containsAll(expectedIds).doesNotHaveDuplicates();
+        assertThat(actualIds.stream().filter(id -> id < 100).toList()).isSorted();
+        assertThat(actualIds.stream().filter(id -> id >= 100).toList()).isSorted();
+        assertThat(firstAnswer.lossGeneration()).isPositive();
+        cluster.assertReadable(firstAnswer.elements().stream()
+                .filter(element -> !lostInPrefix.contains(element))
+                .toList());
+        assertThat(cluster.<List<LostItem>>runCall(node -> node.listLostItems(partitionId)))
+                .isNotEmpty()
+                .isEqualTo(lostInPrefix.stream()
+                        .map(element -> LostItem.newBuilder()
+                                .setKey(key)
+                                .setMessageId(MessageId.fromReference(element.reference())
+                                        .toString())
+                                .build())
+                        .toList());
 
-  int nextId = cluster.sendRequests(writerId, List.of(key), 1, 100).getFirst();
-  assertThat(cluster.awaitElements(key, actualIds.size() + 1).get(actualIds.size()).requestId()).isEqualTo(nextId);
- }
+        int nextId = cluster.sendRequests(writerId, List.of(key), 1, 100).getFirst();
+        assertThat(cluster.awaitElements(key, actualIds.size() + 1)
+                        .get(actualIds.size())
+                        .requestId())
+                .isEqualTo(nextId);
+    }
 }

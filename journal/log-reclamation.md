@@ -1,0 +1,44 @@
+# Reclaiming space in the message log
+
+## Problem
+
+The first log never freed a byte: releases stayed in their outboxes, and hedged appends and aborted uploads left copies.
+Reclaiming a referenced copy loses mail, so every doubtful case keeps the copy. The alternatives below were rejected by
+counterexample, not by measurement.
+
+## Where releases are stored
+
+Releases are sets of keys inside the batch header. They merge by union, so retries are harmless, and repair, which
+already exchanges headers, carries them to a member whose disk was rolled back. A separate table would have needed a
+repair protocol of its own. The cost on the append path is one point read per batch, and one counter update per commit.
+
+## When the checkpoint is checked
+
+The first plan checked the checkpoint during compaction. Then one member can drop a record, repair can pass the empty
+slot to a member with an older checkpoint, and a takeover there waits for the record for ever. A member now defers a
+release until its checkpoint covers the record. "Dead" then implies "finished" on every node, and scans use that.
+
+## Finding the live batches of a segment
+
+- Parsing the segment: one corrupt entry header hides all later entries, which would be deleted while referenced.
+- A reverse index: one more write per batch on the critical path.
+- Scanning the index once per round, for all selected segments together: chosen. A round costs time in proportion to the
+  index, so the pause between rounds is four times their duration. Live-byte counters only select segments; a wrong
+  counter costs space or work, never data.
+
+## Discarding a takeover's copy
+
+The plan was to discard it when its delivery was a duplicate on all partitions. That is unsafe: two takeovers can choose
+the same pair and therefore the same location, and the other one's delivery may have been the first. The reverse is
+safe, and is the common case: when the takeover's delivery was the first everywhere, it discards the originals.
+
+## Leaving a pair
+
+Heartbeats say whether a partner has repaired, but a former member is often no partner of its successor. It lists the
+batches of both current members instead, and drops those that both have.
+
+## A wrong guess in the test
+
+The power-loss test first cut the power 1, 4, 9, 16, 25 and 36 disk operations after compaction began. The last three
+timed out without any power loss, because the node was idle by then. The test now sends other requests until the fault
+occurs, and also covers every count from 1 to 16.

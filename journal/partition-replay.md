@@ -1,0 +1,32 @@
+# Replay after a partition has lost two members
+
+## Problem
+
+A partition commits on two of three members. When those two are lost, the survivor lacks deliveries that writers have
+already marked finished, so no takeover repeats them. Most of their bodies are on other pairs. `ReplayTest` builds this
+case: the survivor misses 100 of 150 deliveries.
+
+## Options
+
+The alternatives were rejected by counterexample, not by measurement.
+
+- **Replay while the partition serves.** A writer's next batch raises its watermark over the missing sequences, which
+  then look applied. So a replicated marker rejects everything but replay batches. The marker has an id, so that a
+  delayed end of an earlier replay cannot clear it.
+- **Read every stored record.** The survivor's applied ranges are exact, so only sequences outside them are listed, in
+  windows of 4,096 per stream. Memory does not depend on the size of the log.
+- **List once, after a delay.** A listing is no snapshot: sequence 6 can be on disk while 5 is still being retried, and
+  would be delivered first. Each live writer therefore names a sequence up to which all its appends have ended, and the
+  replay stops there. The delay of 2 s remains for the last packets of dead writers.
+- **Stop at a missing predecessor, as a takeover does.** With two nodes lost, the predecessor may have been acknowledged
+  and lost, and stopping would drop accepted mail. The replay delivers past the gap. Sealing does the same for a lost
+  writer's stream with a lost pair.
+- **Copy only records with one copy left.** The copy that the replay finds may be a hedge loser whose discard is under
+  way. Copies are never discarded, so every replayed record is copied. The originals leak.
+- **A counter as the loss generation.** The counter is part of the state that can be lost, so a value could be used
+  twice. The end of a replay raises it to the leader's clock in minutes.
+
+## Cost
+
+One point read per Raft operation and per query, for the marker. One silent node anywhere delays a replay until it
+returns, is replaced or is declared lost. The replay rate has not been measured.
