@@ -45,7 +45,8 @@ final class FetchCommand {
         this.folder = folder;
     }
 
-    void fetchMessages(CommandReader reader, boolean usesUids) throws IOException {
+    /** Returns the response code, which may be empty. */
+    String fetchMessages(CommandReader reader, boolean usesUids) throws IOException {
         SequenceSet uids = folder.view.resolveSet(reader.readToken(""), usesUids, true);
         if (usesUids) {
             itemNames.add("UID");
@@ -59,9 +60,7 @@ final class FetchCommand {
         for (var batches = MailboxClient.splitBatches(uids).iterator(); batches.hasNext(); ) {
             writtenCount += fetchBatch(batches.next());
         }
-        if (!usesUids && writtenCount < SequenceSets.countSequences(uids)) {
-            throw ImapException.createNo("[EXPUNGEISSUED] Another session expunged some of the messages");
-        }
+        return writtenCount < SequenceSets.countSequences(uids) ? "EXPUNGEISSUED" : "";
     }
 
     private String readItem(CommandReader reader) throws IOException {

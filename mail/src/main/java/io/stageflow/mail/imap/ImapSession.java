@@ -26,7 +26,7 @@ final class ImapSession implements Runnable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ImapSession.class);
     private static final String CAPABILITIES =
             "IMAP4rev1 LITERAL+ SASL-IR ID IDLE NAMESPACE CHILDREN SPECIAL-USE UIDPLUS MOVE UNSELECT UNAUTHENTICATE QUOTA STATUS=SIZE";
-    private static final int MAX_LOGIN_COMMAND_BYTES = 8 * 1024;
+
     private static final int MAX_COMMAND_BYTES = 64 * 1024;
     private static final Duration LOGIN_TIMEOUT = Duration.ofMinutes(2);
     /** RFC 3501 5.4 requires at least 30 minutes. */
@@ -68,8 +68,7 @@ final class ImapSession implements Runnable {
         try {
             while (!isLoggedOut) {
                 extendDeadline();
-                CommandReader reader =
-                        new CommandReader(connection, account == null ? MAX_LOGIN_COMMAND_BYTES : MAX_COMMAND_BYTES);
+                CommandReader reader = new CommandReader(connection, MAX_COMMAND_BYTES);
                 extendDeadline();
                 runCommand(reader);
             }
@@ -179,8 +178,10 @@ final class ImapSession implements Runnable {
         }
         switch (name) {
             case "SEARCH" -> new SearchCommand(context.search(), folder, reader).writeResult(connection, usesUids);
-            case "FETCH" ->
-                new FetchCommand(context.runtime().getBodyReader(), connection, folder).fetchMessages(reader, usesUids);
+            case "FETCH" -> {
+                return new FetchCommand(context.runtime().getBodyReader(), connection, folder)
+                        .fetchMessages(reader, usesUids);
+            }
             default -> {
                 String responseCode =
                         new MessageCommands(connection, folder, requireAccount(), usesUids).runCommand(name, reader);
@@ -188,7 +189,7 @@ final class ImapSession implements Runnable {
                 return responseCode;
             }
         }
-        return "";
+        return folder.unreportedExpunges.isEmpty() ? "" : "EXPUNGEISSUED";
     }
 
     private void runIdle() throws IOException {

@@ -62,9 +62,12 @@ final class SearchCommand {
                 throw ImapException.createNo("[BADCHARSET (UTF-8 US-ASCII)] The charset is unknown");
             }
         }
-        SequenceSet matches = readConjunction('\n')
-                .filter()
-                .apply(SequenceSets.computeDifference(folder.view.copyUids(), folder.unreportedExpunges));
+        Key key = readConjunction('\n');
+        SequenceSet matches = key.filter().apply(folder.view.copyUids());
+        if (key.cost() != Cost.NOTHING) {
+            // Of an expunged message, only its numbers are still known.
+            matches = SequenceSets.computeDifference(matches, folder.unreportedExpunges);
+        }
         StringBuilder response = new StringBuilder("* SEARCH");
         for (SequenceSet.Range range : matches.listRanges()) {
             long offset = usesUids ? 0 : folder.view.findNumber(range.start()) - range.start();

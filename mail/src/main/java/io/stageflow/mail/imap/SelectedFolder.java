@@ -41,6 +41,10 @@ final class SelectedFolder {
         announceKeywords(snapshot.getState());
         addMessages(snapshot.getState(), MailboxClient.collectExpungedUids(snapshot));
         state = snapshot.getState();
+        if (snapshot.getFirstUnseenUid() != 0) {
+            connection.writeLine(
+                    "* OK [UNSEEN " + view.findNumber(snapshot.getFirstUnseenUid()) + "] First unseen message");
+        }
         connection.writeLine("* OK [UIDVALIDITY " + folderId + "] UIDs are valid");
         connection.writeLine("* OK [UIDNEXT " + (state.getLastUid() + 1) + "] Next UID");
     }
@@ -84,11 +88,7 @@ final class SelectedFolder {
             reportFlagChanges(reply);
             unreportedExpunges.addAll(SequenceSets.computeIntersection(expungedUids, view.copyUids()));
         }
-        if (reply.getState().getLastUid() > state.getLastUid()) {
-            addMessages(reply.getState(), expungedUids);
-        }
-        state = reply.getState();
-        ownChangeNumbers.removeRange(1, state.getChangeNumber() + 1);
+
         if (mayExpunge && !unreportedExpunges.isEmpty()) {
             for (SequenceSet.Range range : unreportedExpunges.listRanges().reversed()) {
                 for (long uid = range.end() - 1; uid >= range.start(); uid--) {
@@ -99,6 +99,11 @@ final class SelectedFolder {
             view = new UidView(SequenceSets.computeDifference(view.copyUids(), unreportedExpunges));
             unreportedExpunges = new SequenceSet();
         }
+        if (reply.getState().getLastUid() > state.getLastUid()) {
+            addMessages(reply.getState(), expungedUids);
+        }
+        state = reply.getState();
+        ownChangeNumbers.removeRange(1, state.getChangeNumber() + 1);
     }
 
     void writeFlags(MailboxReply reply, boolean includesUid) throws IOException {

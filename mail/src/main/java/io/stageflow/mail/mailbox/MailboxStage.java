@@ -101,7 +101,7 @@ public final class MailboxStage implements KeyedStage<Delivery> {
         reply.setState(reader.folder);
         switch (query.getSubjectCase()) {
             case STATE -> {}
-            case SNAPSHOT -> reader.readSnapshot(reply);
+            case SNAPSHOT -> reader.readSnapshot(reply.setFirstUnseenUid(reader.findFirstUnseenUid()));
             case CHANGES_AFTER -> reader.readChanges(query.getChangesAfter(), reply);
             case MESSAGES ->
                 reply.addAllMessages(reader.readMessages(

@@ -16,6 +16,7 @@ import java.util.Set;
  */
 abstract class MessageTokenizer extends WordTokenizer implements MimeHandler {
     private static final Set<String> DISPLAYED_FIELDS = Set.of("from", "to", "cc", "subject");
+    private static final Set<String> ADDRESS_FIELDS = Set.of("from", "to", "cc", "bcc");
 
     /** Whether the current word belongs to the body. */
     boolean isInBody;
@@ -38,6 +39,12 @@ abstract class MessageTokenizer extends WordTokenizer implements MimeHandler {
         endSection();
         if (field.isTopLevel()) {
             onMessageField(field.getName(), value);
+            if (ADDRESS_FIELDS.contains(field.getName())
+                    && value.endsWith(">")
+                    && value.lastIndexOf('(') > value.lastIndexOf('<')) {
+                // IMAP searches the addresses of the envelope, which have no comments.
+                onMessageField(field.getName(), value.replaceAll(" ?\\([^()]*+\\) ?", ""));
+            }
         }
     }
 

@@ -1,0 +1,163 @@
+package io.stageflow.mail.imap;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.ssl.SslContext;
+import io.stageflow.core.graph.Admission;
+import io.stageflow.core.graph.Body;
+import io.stageflow.core.graph.StatelessStage;
+import io.stageflow.core.graph.Upload;
+import io.stageflow.core.metrics.Metrics;
+import io.stageflow.core.testing.InMemoryRuntime;
+import io.stageflow.mail.MailGraph;
+import io.stageflow.mail.directory.UserDirectory;
+import io.stageflow.mail.mailbox.MailboxStage;
+import io.stageflow.mail.proto.Delivery;
+import io.stageflow.mail.proto.Envelope;
+import io.stageflow.mail.search.IndexStage;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** An IMAP server on the real mailbox and index stages, in one process. */
+final class ImapFixture implements AutoCloseable {
+    static final String USER = "user1@example.test";
+    static final String PASSWORD = "secret";
+
+    final InMemoryRuntime<Envelope> runtime;
+    volatile SslContext tlsContext;
+    volatile long quotaBytes;
+    private final EventLoopGroup eventLoops =
+            new io.netty.channel.MultiThreadIoEventLoopGroup(1, io.netty.channel.epoll.EpollIoHandler.newFactory());
+    private final ImapServer server;
+    private final List<Client> clients = new ArrayList<>();
+
+    ImapFixture(Path indexDirectory) throws IOException {
+        runtime = new InMemoryRuntime<>(MailGraph.createGraph(
+                new StatelessStage<>() {
+                    @Override
+                    public Delivery processItem(Envelope envelope, Body body) {
+                        return createFallback(envelope);
+                    }
+
+                    @Override
+                    public Delivery createFallback(Envelope envelope) {
+                        return Delivery.newBuilder()
+                                .setHeaderPrefix(ByteString.copyFromUtf8("X-A: 1\r\n"))
+                                .setBodySizeBytes(envelope.getBodySizeBytes())
+                                .build();
+                    }
+                },
+                new MailboxStage(),
+                new IndexStage(indexDirectory, 8 << 20)));
+        UserDirectory directory = new UserDirectory() {
+            @Override
+            public CompletableFuture<List<UserDirectory.Account>> resolveRecipient(String address) {
+                throw new UnsupportedOperationException();
+            }
+
+            @Override
+            public CompletableFuture<Optional<UserDirectory.Account>> authenticate(String userName, String password) {
+                return CompletableFuture.completedFuture(Optional.of(new UserDirectory.Account(userName, quotaBytes))
+                        .filter(_ -> password.equals(PASSWORD)));
+            }
+        };
+        server = new ImapServer(
+                ImapSettings.createDefault(new java.net.InetSocketAddress(InetAddress.getLoopbackAddress(), 0)),
+                eventLoops,
+                runtime,
+                directory,
+                () -> tlsContext,
+                new Metrics());
+        server.start();
+    }
+
+    int getPort() {
+        return server.getLocalAddress().getPort();
+    }
+
+    void deliverMessage(String message) {
+        byte[] bytes = message.replace("\n", "\r\n").getBytes(ISO_8859_1);
+        Upload<Envelope> upload = ((Admission.Admitted<Envelope>)
+                        runtime.getSource().openSession().admitRequest(bytes.length, 1))
+                .upload();
+        upload.writeBody(ByteBuffer.wrap(bytes)).join();
+        upload.commit(
+                        List.of(USER),
+                        Envelope.newBuilder().setBodySizeBytes(bytes.length).build())
+                .join();
+    }
+
+    Client connectClient() throws IOException {
+        clients.add(new Client(new Socket(InetAddress.getLoopbackAddress(), getPort())));
+        clients.getLast().readUntil("* OK");
+        return clients.getLast();
+    }
+
+    Client selectInbox() throws IOException {
+        Client client = connectClient();
+        client.runCommand("LOGIN " + USER + " " + PASSWORD);
+        client.runCommand("SELECT inbox");
+        return client;
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (Client client : clients) {
+            client.socket.close();
+        }
+        server.close();
+        eventLoops.shutdownGracefully(0, 1, java.util.concurrent.TimeUnit.SECONDS);
+        runtime.getDeferredClient(MailGraph.INDEX_STAGE).close();
+    }
+
+    /** A raw client. In its commands and responses, LF stands for CRLF. */
+    static final class Client {
+        private final Socket socket;
+        private final java.io.BufferedReader reader;
+
+        Client(Socket socket) throws IOException {
+            this.socket = socket;
+            socket.setSoTimeout(30_000);
+            this.reader =
+                    new java.io.BufferedReader(new java.io.InputStreamReader(socket.getInputStream(), ISO_8859_1));
+        }
+
+        void sendLine(String line) throws IOException {
+            socket.getOutputStream().write((line + "\n").replace("\n", "\r\n").getBytes(ISO_8859_1));
+        }
+
+        /** Returns the lines up to and including the first one that starts with {@code prefix}. */
+        String readUntil(String prefix) throws IOException {
+            StringBuilder text = new StringBuilder();
+            String line;
+            do {
+                line = reader.readLine();
+                assertThat(line).as("line after %s", text).isNotNull();
+                text.append(line).append('\n');
+            } while (!line.startsWith(prefix));
+            return text.toString();
+        }
+
+        String tryCommand(String command) throws IOException {
+            sendLine("tag " + command);
+            return readUntil("tag ");
+        }
+
+        /** Returns the untagged responses of a command that must succeed. */
+        String runCommand(String command) throws IOException {
+            String response = tryCommand(command);
+            assertThat(response).as(command).contains("tag OK");
+            return response.substring(0, response.lastIndexOf("tag OK"));
+        }
+    }
+}
