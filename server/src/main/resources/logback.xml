@@ -1,12 +1,26 @@
 <configuration>
-  <appender name="stderr" class="ch.qos.logback.core.ConsoleAppender">
+  <!-- Logback would otherwise warn about the appender that STAGEFLOW_LOG_FORMAT does not select. -->
+  <statusListener class="ch.qos.logback.core.status.NopStatusListener"/>
+  <appender name="text" class="ch.qos.logback.core.ConsoleAppender">
     <target>System.err</target>
+    <filter class="io.stageflow.server.logging.RateLimitFilter"/>
     <encoder>
-      <pattern>%d{yyyy-MM-dd'T'HH:mm:ss.SSSX,UTC} %level %logger{0} %replace(%msg){'\p{Cntrl}',' '}%n</pattern>
+      <pattern>%d{yyyy-MM-dd'T'HH:mm:ss.SSSX,UTC} %level %logger{0} %replace(%msg){'\p{Cntrl}',' '} %kvp%n</pattern>
+    </encoder>
+  </appender>
+  <appender name="json" class="ch.qos.logback.core.ConsoleAppender">
+    <target>System.err</target>
+    <filter class="io.stageflow.server.logging.RateLimitFilter"/>
+    <encoder class="ch.qos.logback.classic.encoder.JsonEncoder">
+      <withFormattedMessage>true</withFormattedMessage>
+      <withContext>false</withContext>
+      <withMDC>false</withMDC>
+      <withNanoseconds>false</withNanoseconds>
+      <withSequenceNumber>false</withSequenceNumber>
     </encoder>
   </appender>
   <logger name="io.microraft" level="ERROR"/>
   <root level="${STAGEFLOW_LOG_LEVEL:-INFO}">
-    <appender-ref ref="stderr"/>
+    <appender-ref ref="${STAGEFLOW_LOG_FORMAT:-text}"/>
   </root>
 </configuration>

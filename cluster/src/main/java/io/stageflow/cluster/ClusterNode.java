@@ -3,6 +3,7 @@ package io.stageflow.cluster;
 import io.stageflow.cluster.deferred.DeferredRunner;
 import io.stageflow.cluster.execution.GraphExecutor;
 import io.stageflow.cluster.execution.SharedState;
+import io.stageflow.cluster.execution.UndeliveredRequest;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.keyed.KeyWatchers;
 import io.stageflow.cluster.keyed.KeyedStateMachine;
@@ -35,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -134,6 +136,19 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
 
     public ClusterAdministration getAdministration() {
         return administration;
+    }
+
+    /** Whether the node admits requests when it has capacity. Thread-safe. */
+    public boolean isAccepting() {
+        return executor.getClosedReason() == null;
+    }
+
+    /** Returns the oldest matching requests that this process acknowledged and has not delivered. */
+    public List<UndeliveredRequest> listUndeliveredRequests(Predicate<UndeliveredRequest> filter, int maxCount) {
+        return executor.streamUndeliveredRequests()
+                .filter(filter)
+                .limit(maxCount)
+                .toList();
     }
 
     public Rpc getRpc() {

@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.DoubleSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which requests a node admits. Thread-safe: the event loop publishes its state once per update interval. */
@@ -78,6 +79,10 @@ final class DurableSource<I> implements Source<I> {
     @Nullable
     OverloadReason getClosedReason() {
         return closedReason;
+    }
+
+    Stream<UndeliveredRequest> streamUndeliveredRequests() {
+        return writer.streamUndeliveredRequests();
     }
 
     @Override

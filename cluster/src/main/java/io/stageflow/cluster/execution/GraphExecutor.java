@@ -17,6 +17,7 @@ import io.stageflow.core.graph.Source;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.DoubleSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Connects the source, the stateless stages, delivery and takeover of one node. Owned by the event loop. */
@@ -71,6 +72,10 @@ public final class GraphExecutor<I> {
      */
     public CompletableFuture<byte[]> processStoredRecord(RecordContent content) {
         return context.processStoredRecord(content, false);
+    }
+
+    public Stream<UndeliveredRequest> streamUndeliveredRequests() {
+        return source.streamUndeliveredRequests();
     }
 
     public Source<I> getSource() {

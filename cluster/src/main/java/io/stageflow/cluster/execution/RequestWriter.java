@@ -16,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** Takes admitted requests from the end of their body to the keyed stage. Owned by the event loop. */
 final class RequestWriter<I> {
@@ -61,8 +62,7 @@ final class RequestWriter<I> {
                 "source_oldest_undelivered_seconds",
                 "Age of the oldest such request",
                 () -> undeliveredRequests.stream()
-                        .mapToDouble(request ->
-                                (double) (environment.getEventLoop().getNanoTime() - request.acknowledgedNanos) / 1e9)
+                        .mapToDouble(OwnRequest::getAgeSeconds)
                         .findFirst()
                         .orElse(0));
     }
@@ -78,6 +78,10 @@ final class RequestWriter<I> {
                 : log.append(new RecordContent(0, List.of(key), null, body.chunks(), body.tail()))
                         .durable();
         return durable.whenComplete((_, _) -> memory.addBytes(-body.tail().length));
+    }
+
+    Stream<UndeliveredRequest> streamUndeliveredRequests() {
+        return undeliveredRequests.stream().map(OwnRequest::describeRequest);
     }
 
     private static UnavailableException createNoStreamException() {
@@ -159,16 +163,29 @@ final class RequestWriter<I> {
     /** The window slot and the memory of one request of this node's stream. */
     private final class OwnRequest extends Resequencer.Request {
         private final AdmissionWindow.Slot slot;
-        private final int keyCount;
+        private final List<String> keys;
+        private boolean isProcessed;
         private long heldBytes;
         private long acknowledgedNanos;
 
         OwnRequest(MessageId messageId, List<String> keys, int tailSizeBytes) {
             super(messageId);
             slot = window.acquireSlot(keys);
-            keyCount = keys.size();
+            this.keys = keys;
             heldBytes = tailSizeBytes; // The BodyBuffer has counted these bytes.
             setHeldBytes(getOverheadBytes() + tailSizeBytes);
+        }
+
+        double getAgeSeconds() {
+            return (double) (environment.getEventLoop().getNanoTime() - acknowledgedNanos) / 1e9;
+        }
+
+        UndeliveredRequest describeRequest() {
+            return new UndeliveredRequest(
+                    messageId.toString(),
+                    keys,
+                    getAgeSeconds(),
+                    isProcessed ? context.router().describeWait(keys) : "in a stateless stage");
         }
 
         void markAcknowledged() {
@@ -178,6 +195,7 @@ final class RequestWriter<I> {
         }
 
         void markProcessed() {
+            isProcessed = true;
             slot.markProcessed();
             setHeldBytes(getOverheadBytes());
         }
@@ -201,7 +219,7 @@ final class RequestWriter<I> {
         }
 
         private long getOverheadBytes() {
-            return REQUEST_OVERHEAD_BYTES + (long) keyCount * KEY_OVERHEAD_BYTES;
+            return REQUEST_OVERHEAD_BYTES + (long) keys.size() * KEY_OVERHEAD_BYTES;
         }
 
         private void setHeldBytes(long sizeBytes) {

@@ -1,5 +1,6 @@
 package io.stageflow.cluster.io;
 
+import io.stageflow.core.metrics.Metrics;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -11,14 +12,23 @@ import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 
 /** The production {@link Disk}: files below one directory, readable by their owner only. */
 public final class FileDisk implements Disk {
     private final Path root;
 
+    private final LongAdder syncCount = new LongAdder();
+    private final LongAdder syncNanos = new LongAdder();
+
     public FileDisk(Path root) {
         this.root = root;
+    }
+
+    public void registerMetrics(Metrics metrics) {
+        metrics.registerCounter("disk_syncs", "Completed fsyncs of files", syncCount::doubleValue);
+        metrics.registerCounter("disk_sync_seconds", "Time spent in them", () -> syncNanos.doubleValue() / 1e9);
     }
 
     @Override
@@ -28,10 +38,12 @@ public final class FileDisk implements Disk {
             Files.createDirectories(file.getParent(), createPermissions("rwx------"));
             syncDirectory("");
         }
-        return new ChannelFile(FileChannel.open(
-                file,
-                Set.of(StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE),
-                createPermissions("rw-------")));
+        return new ChannelFile(
+                this,
+                FileChannel.open(
+                        file,
+                        Set.of(StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE),
+                        createPermissions("rw-------")));
     }
 
     @Override
@@ -72,7 +84,7 @@ public final class FileDisk implements Disk {
         return PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(permissions));
     }
 
-    private record ChannelFile(FileChannel channel) implements DiskFile {
+    private record ChannelFile(FileDisk disk, FileChannel channel) implements DiskFile {
         @Override
         public void write(long offset, ByteBuffer source) throws IOException {
             int startPosition = source.position();
@@ -103,7 +115,10 @@ public final class FileDisk implements Disk {
 
         @Override
         public void sync() throws IOException {
+            long startNanos = System.nanoTime();
             channel.force(false);
+            disk.syncNanos.add(System.nanoTime() - startNanos);
+            disk.syncCount.increment();
         }
 
         @Override

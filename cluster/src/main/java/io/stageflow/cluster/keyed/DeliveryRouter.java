@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * Sends delivery records to partitions until they are applied. Owned by the event loop.
@@ -242,5 +243,19 @@ public final class DeliveryRouter {
                     scheduleFlush(queue);
                 },
                 _ -> scheduleFlush(queue));
+    }
+
+    /** Names the partitions of {@code keys} that are behind, or else all of them, with their nodes. */
+    public String describeWait(List<String> keys) {
+        ClusterMap map = membership.getMap();
+        List<Integer> partitionIds =
+                keys.stream().map(map::findPartitionId).distinct().toList();
+        boolean isBehind = partitionIds.stream().anyMatch(behindPartitionIds::contains);
+        return partitionIds.stream()
+                .filter(partitionId -> !isBehind || behindPartitionIds.contains(partitionId))
+                .map(partitionId -> "partition " + partitionId + " on nodes "
+                        + map.getGroupCopyset(partitionId).nodeIds())
+                .collect(Collectors.joining(
+                        ", ", "waiting for ", isBehind ? " (behind)" : ", or for an earlier request of its session"));
     }
 }

@@ -133,7 +133,7 @@ public final class NettyTransport implements Transport {
                         configureSocket(channel);
                         if (config.tls() != null) {
                             channel.pipeline()
-                                    .addLast(config.tls().serverContext().newHandler(channel.alloc()));
+                                    .addLast(config.tls().get().serverContext().newHandler(channel.alloc()));
                         }
                         channel.pipeline().addLast(new PeerConnection(NettyTransport.this, channel, null));
                     }
@@ -256,6 +256,7 @@ public final class NettyTransport implements Transport {
         if (config.tls() != null) {
             channel.pipeline()
                     .addLast(config.tls()
+                            .get()
                             .clientContext()
                             .newHandler(channel.alloc(), address.getHostString(), address.getPort()));
         }

@@ -1,6 +1,7 @@
 package io.stageflow.cluster.transport;
 
 import io.netty.handler.ssl.SslContext;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,7 +12,7 @@ public record TransportConfig(
         String clusterId,
         int nodeId,
         long maxBacklogBytes,
-        @Nullable Tls tls) {
+        @Nullable Supplier<Tls> tls) {
     /** For mutual TLS, {@code serverContext} must require a client certificate. */
     public record Tls(SslContext serverContext, SslContext clientContext) {}
 }

@@ -44,7 +44,9 @@ class NettyTransportTest {
 
         TestNode(String clusterId, int nodeId, TransportConfig.@Nullable Tls tls) throws IOException {
             transport = new NettyTransport(
-                    eventLoop, new TransportConfig(clusterId, nodeId, MAX_BACKLOG_BYTES, tls), new Metrics());
+                    eventLoop,
+                    new TransportConfig(clusterId, nodeId, MAX_BACKLOG_BYTES, tls == null ? null : () -> tls),
+                    new Metrics());
             transport.setReceiver(this);
             port = transport
                     .listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))

@@ -18,8 +18,7 @@ final class FeatureExtractor implements MimeHandler {
 
     private final FeatureSet features = new FeatureSet();
     private final WordHasher words = new WordHasher(features);
-    private final Consumer<Rule> ruleMatches =
-            rule -> features.addFeature(rule.name().hashCode());
+    private final Consumer<Rule> ruleMatches = this::addRule;
     private int remainingTextLength;
     private boolean hasPlainText;
 
@@ -77,5 +76,9 @@ final class FeatureExtractor implements MimeHandler {
     @Override
     public void endPart() {
         words.endText(TEXT_NAMESPACE);
+    }
+
+    private void addRule(Rule rule) {
+        features.addFeature(rule.name().hashCode());
     }
 }

@@ -10,22 +10,22 @@ import io.stageflow.mail.mime.MimePart;
 import io.stageflow.mail.proto.Delivery;
 import io.stageflow.mail.proto.Envelope;
 import java.io.IOException;
+import java.util.function.Supplier;
 
 /** Scores a message with the classifier and the signatures. Spam and viruses go to Junk; nothing is dropped. */
 public final class ScoreStage implements StatelessStage<Envelope, Delivery> {
     private static final ThreadLocal<FeatureExtractor> FEATURE_EXTRACTOR =
             ThreadLocal.withInitial(FeatureExtractor::new);
 
-    private volatile SpamModel model;
-    private volatile SignatureSet signatures;
+    private final Supplier<SpamModel> model;
+    private final Supplier<SignatureSet> signatures;
 
     public ScoreStage(SpamModel model, SignatureSet signatures) {
-        this.model = model;
-        this.signatures = signatures;
+        this(() -> model, () -> signatures);
     }
 
-    /** Uses {@code model} and {@code signatures} for subsequent messages. Thread-safe. */
-    public void replaceFilters(SpamModel model, SignatureSet signatures) {
+    /** Calls both suppliers for each message, so that their values can be reloaded. */
+    public ScoreStage(Supplier<SpamModel> model, Supplier<SignatureSet> signatures) {
         this.model = model;
         this.signatures = signatures;
     }
@@ -34,10 +34,10 @@ public final class ScoreStage implements StatelessStage<Envelope, Delivery> {
     public Delivery processItem(Envelope envelope, Body body) throws IOException {
         FeatureExtractor extractor = FEATURE_EXTRACTOR.get();
         FeatureSet features = extractor.startMessage();
-        SignatureScanner scanner = new SignatureScanner(signatures);
+        SignatureScanner scanner = new SignatureScanner(signatures.get());
         MimeExtractor.extractMessage(body, new ScoringHandler(extractor, scanner));
         // Rounded down, so that the header shows the threshold only for spam.
-        double score = Math.floor(model.computeScore(features) * 10) / 10;
+        double score = Math.floor(model.get().computeScore(features) * 10) / 10;
         Signature signature = scanner.getMatch();
         boolean isJunk = signature != null || score >= SpamModel.SPAM_THRESHOLD;
         return createDelivery(

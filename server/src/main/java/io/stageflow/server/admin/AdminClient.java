@@ -1,39 +1,118 @@
 package io.stageflow.server.admin;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.stageflow.server.config.Json;
+import io.stageflow.server.config.UserError;
 import io.stageflow.server.node.NodeStatus;
+import io.stageflow.server.tls.NodeCredentials;
+import java.io.IOException;
 import java.net.URI;
+import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** The commands' client for the admin API. */
-public final class AdminClient {
-    private static final Duration TIMEOUT = Duration.ofSeconds(5);
+/** A client for the admin API. It tries its nodes in turn; all routes are idempotent. */
+public final class AdminClient implements AutoCloseable {
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(2);
 
-    private final HttpClient client = HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .connectTimeout(TIMEOUT)
-            .build();
+    private final List<URI> urls;
+    private final @Nullable String token;
+    private final HttpClient client;
+    private volatile @Nullable URI lastAnsweredUrl;
 
-    /** Returns the status of each {@code host:port}, or empty for a node that does not answer. */
-    public List<Optional<NodeStatus>> fetchStatuses(List<String> addresses) {
-        return addresses.stream().map(this::fetchStatus).toList().stream()
-                .map(CompletableFuture::join)
-                .toList();
+    /** {@code credentialsDirectory} holds the authority and the token for {@code https} URLs. */
+    public AdminClient(List<URI> urls, @Nullable Path credentialsDirectory) throws IOException {
+        this.urls = urls;
+        token = credentialsDirectory == null ? null : NodeCredentials.readToken(credentialsDirectory);
+        HttpClient.Builder builder =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(PROBE_TIMEOUT);
+        if (credentialsDirectory != null) {
+            builder.sslContext(NodeCredentials.createClientContext(credentialsDirectory));
+        }
+        client = builder.build();
     }
 
-    private CompletableFuture<Optional<NodeStatus>> fetchStatus(String address) {
-        HttpRequest request = HttpRequest.newBuilder(URI.create("http://" + address + "/status"))
-                .timeout(TIMEOUT)
-                .build();
-        return client.sendAsync(request, HttpResponse.BodyHandlers.ofString())
-                .handle((response, failure) -> failure == null && response.statusCode() == 200
-                        ? Optional.of(Json.MAPPER.readValue(response.body(), NodeStatus.class))
-                        : Optional.empty());
+    public static URI parseUrl(String value) {
+        URI url = URI.create(value);
+        if (url.getHost() == null || !value.matches("https?://.*")) {
+            throw new IllegalArgumentException("expected http://host:port or https://host:port");
+        }
+        return url;
+    }
+
+    /**
+     * Returns the JSON response of the first node that answers, or throws {@link UserError} with the node's error
+     * message.
+     */
+    public <T> T sendRequest(String method, String path, Map<String, ?> parameters, Class<T> responseType)
+            throws InterruptedException {
+        String target = parameters.isEmpty()
+                ? path
+                : parameters.entrySet().stream()
+                        .map(entry -> entry.getKey() + "=" + URLEncoder.encode(String.valueOf(entry.getValue()), UTF_8))
+                        .collect(Collectors.joining("&", path + "?", ""));
+        String lastFailure = "";
+        URI preferredUrl = lastAnsweredUrl;
+        for (URI url : Stream.concat(Stream.ofNullable(preferredUrl), urls.stream())
+                .distinct()
+                .toList()) {
+            try {
+                if (!url.equals(preferredUrl)) {
+                    // A paused node accepts connections, and would use up the whole request timeout.
+                    sendHttpRequest("GET", url.resolve("/ready"), PROBE_TIMEOUT);
+                }
+                HttpResponse<String> response = sendHttpRequest(method, url.resolve(target), REQUEST_TIMEOUT);
+                lastAnsweredUrl = url;
+                if (response.statusCode() != 200) {
+                    throw new UserError(
+                            Json.MAPPER.readTree(response.body()).path("error").asString());
+                }
+                return Json.MAPPER.readValue(response.body(), responseType);
+            } catch (IOException failure) {
+                lastFailure = url + ": " + failure;
+            }
+        }
+        throw new UserError("no node answered; " + lastFailure);
+    }
+
+    /** Returns the status of the node at {@code url}, or empty if it does not answer. */
+    public Optional<NodeStatus> fetchStatus(URI url) throws InterruptedException {
+        try {
+            return Optional.of(sendHttpRequest("GET", url.resolve("/status"), PROBE_TIMEOUT))
+                    .filter(response -> response.statusCode() == 200)
+                    .map(response -> Json.MAPPER.readValue(response.body(), NodeStatus.class));
+        } catch (IOException _) {
+            return Optional.empty();
+        }
+    }
+
+    @Override
+    public void close() {
+        client.close();
+    }
+
+    private HttpResponse<String> sendHttpRequest(String method, URI url, Duration timeout)
+            throws IOException, InterruptedException {
+        HttpRequest.Builder request =
+                HttpRequest.newBuilder(url).timeout(timeout).method(method, HttpRequest.BodyPublishers.noBody());
+        if (token != null && url.getScheme().equals("https")) {
+            request.header("Authorization", "Bearer " + token);
+        }
+        HttpResponse<String> response = client.send(request.build(), HttpResponse.BodyHandlers.ofString());
+        if (!response.headers().allValues("Content-Type").contains("application/json")) {
+            throw new IOException("the response is not from a Stageflow admin API");
+        }
+        return response;
     }
 }

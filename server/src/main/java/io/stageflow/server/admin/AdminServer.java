@@ -1,16 +1,29 @@
 package io.stageflow.server.admin;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.server.config.Json;
+import io.stageflow.server.config.Settings;
 import io.stageflow.server.config.UserError;
+import io.stageflow.server.tls.NodeCredentials;
+import io.stageflow.server.tls.ReloadingKeyManager;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.URLDecoder;
+import java.security.MessageDigest;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executors;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,40 +46,108 @@ public final class AdminServer {
     }
 
     private static final Logger LOGGER = LoggerFactory.getLogger(AdminServer.class);
+    private static final int MAX_CONNECTION_COUNT = 256;
 
+    private final InetSocketAddress address;
+    private final @Nullable Supplier<NodeCredentials> credentials;
     private final Map<String, Handler> handlers = new ConcurrentHashMap<>();
 
-    public void addRoute(String method, String path, Handler handler) {
-        handlers.put(method + " " + path, handler);
+    /** With {@code credentials}, a listener that is not on loopback uses HTTPS and requires the admin token. */
+    public AdminServer(InetSocketAddress address, @Nullable Supplier<NodeCredentials> credentials) {
+        this.address = address;
+        this.credentials = address.getAddress().isLoopbackAddress() ? null : credentials;
     }
 
-    public void start(InetSocketAddress address) throws IOException {
-        HttpServer server = HttpServer.create(address, 0, "/", this::serveExchange);
-        server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
+    public void addRoute(String method, String path, Handler handler) {
+        handlers.put(method + " " + path, exchange -> {
+            Response refusal = checkAccess(exchange);
+            return refusal == null ? handler.handleRequest(exchange) : refusal;
+        });
+    }
+
+    /** Adds a GET route that needs no token. */
+    public void addPublicRoute(String path, Handler handler) {
+        handlers.put("GET " + path, handler);
+    }
+
+    /** Returns a required query parameter. */
+    public static String getParameter(HttpExchange exchange, String name) {
+        return getParameter(exchange, name, value -> value);
+    }
+
+    public static <T> T getParameter(HttpExchange exchange, String name, Settings.ValueParser<T> parser) {
+        String query = Objects.requireNonNullElse(exchange.getRequestURI().getRawQuery(), "");
+        String pair = Stream.of(query.split("&"))
+                .filter(candidate -> candidate.startsWith(name + "="))
+                .findFirst()
+                .orElseThrow(() -> new UserError("the parameter " + name + " is required"));
+        try {
+            return parser.parseValue(URLDecoder.decode(pair.substring(name.length() + 1), UTF_8));
+        } catch (Exception failure) {
+            throw new UserError(pair + ": " + failure.getMessage(), failure);
+        }
+    }
+
+    public void start() throws IOException {
+        System.setProperty("jdk.httpserver.maxConnections", String.valueOf(MAX_CONNECTION_COUNT));
+        HttpServer server = credentials == null ? HttpServer.create() : createHttpsServer(credentials);
+        server.createContext("/", this::serveExchange);
+        server.setExecutor(Thread::startVirtualThread);
+        server.bind(address, 0);
         server.start();
+    }
+
+    private static HttpsServer createHttpsServer(Supplier<NodeCredentials> credentials) throws IOException {
+        HttpsServer server = HttpsServer.create();
+        server.setHttpsConfigurator(new HttpsConfigurator(ReloadingKeyManager.createServerContext(credentials)));
+        return server;
+    }
+
+    private @Nullable Response checkAccess(HttpExchange exchange) {
+        if (credentials != null) {
+            byte[] expected = ("Bearer " + credentials.get().getAdminToken()).getBytes(UTF_8);
+            if (MessageDigest.isEqual(getHeader(exchange, "Authorization").getBytes(UTF_8), expected)) {
+                return null;
+            }
+            exchange.getResponseHeaders().set("WWW-Authenticate", "Bearer");
+            return Response.createError(401, "the admin token is missing or wrong");
+        }
+        // Without a token, a web page in the operator's browser must not reach the API, directly or by DNS rebinding.
+        boolean hasForeignHost = address.getAddress().isLoopbackAddress()
+                && !getHeader(exchange, "Host").matches("(?i)(localhost|[\\d.]*|\\[.*])(:\\d+)?");
+        return hasForeignHost || !getHeader(exchange, "Origin").isEmpty()
+                ? Response.createError(
+                        403, "a request without a token must name localhost or an IP address, and have no Origin")
+                : null;
+    }
+
+    private static String getHeader(HttpExchange exchange, String name) {
+        return Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst(name), "");
     }
 
     private void serveExchange(HttpExchange exchange) throws IOException {
         try (exchange) {
-            Response response = createResponse(exchange);
+            String route =
+                    exchange.getRequestMethod() + " " + exchange.getRequestURI().getPath();
+            Handler handler = handlers.getOrDefault(route, _ -> Response.createError(404, "no such route: " + route));
+            Response response = createResponse(route, () -> handler.handleRequest(exchange));
             exchange.getResponseHeaders().set("Content-Type", response.contentType());
             exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
+            exchange.getResponseHeaders()
+                    .set("Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'");
             exchange.sendResponseHeaders(response.statusCode(), response.body().length);
             exchange.getResponseBody().write(response.body());
         }
     }
 
-    private Response createResponse(HttpExchange exchange) {
-        String route =
-                exchange.getRequestMethod() + " " + exchange.getRequestURI().getPath();
-        Handler handler = handlers.get(route);
+    /** Calls {@code handler} and converts its failure to an error response. */
+    static Response createResponse(String route, Callable<Response> handler) {
         try {
-            return handler == null
-                    ? Response.createError(404, "no such route: " + route)
-                    : handler.handleRequest(exchange);
+            return handler.call();
         } catch (Exception exception) {
             return switch (Futures.unwrapFailure(exception)) {
                 case UserError error -> Response.createError(400, String.valueOf(error.getMessage()));
+                case IllegalArgumentException error -> Response.createError(400, String.valueOf(error.getMessage()));
                 case UnavailableException error -> Response.createError(503, String.valueOf(error.getMessage()));
                 case Throwable defect -> {
                     LOGGER.error("route={} failed", route, defect);

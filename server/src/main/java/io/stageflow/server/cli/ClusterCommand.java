@@ -1,22 +1,19 @@
 package io.stageflow.server.cli;
 
-import io.stageflow.server.admin.AdminClient;
-import io.stageflow.server.config.Json;
+import io.stageflow.cluster.membership.NodeInfo;
 import io.stageflow.server.local.ClusterFile;
 import io.stageflow.server.local.LocalCluster;
-import io.stageflow.server.node.NodeStatus;
+import io.stageflow.server.node.ClusterStatus;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "cluster", description = "Manage a local cluster of node processes on loopback.")
+@Command(name = "cluster", description = "Show the state of any cluster, or manage a local one on loopback.")
 final class ClusterCommand {
     /** The option that every subcommand has. */
     static final class DirectoryOption {
@@ -79,32 +76,27 @@ final class ClusterCommand {
         System.out.printf("Stopped %d nodes.%n", new LocalCluster(option.directory).stop());
     }
 
-    @Command(name = "status", description = "Show each node's state. Exits with 1 unless all are ready.")
-    int showStatus(
-            @Mixin DirectoryOption option, @Option(names = "--json", description = "Print JSON.") boolean printsJson) {
-        List<ClusterFile.Node> nodes = ClusterFile.readFile(option.directory).nodes();
-        List<Optional<NodeStatus>> answers = new AdminClient()
-                .fetchStatuses(nodes.stream().map(ClusterFile.Node::http).toList());
-        List<NodeStatus> statuses = nodes.stream()
-                .map(node -> answers.get(node.id())
-                        .orElse(new NodeStatus(node.id(), node.pid(), false, List.of("down"), 0, Map.of())))
-                .toList();
-        if (printsJson) {
-            System.out.println(Json.MAPPER.writeValueAsString(statuses));
-        } else {
-            System.out.println("node      pid   accepted  undelivered  unindexed  state");
-            for (NodeStatus status : statuses) {
-                Map<String, Double> metrics = status.metrics();
+    @Command(
+            name = "status",
+            description = "Show each node's state and whom it awaits. Exits with 1 unless all are ready.")
+    int showStatus(@Mixin AdminOptions admin) throws IOException, InterruptedException {
+        ClusterStatus cluster = admin.sendRequest("GET", "/cluster", Map.of(), ClusterStatus.class);
+        admin.printResult(cluster, () -> {
+            System.out.println("node  address                  accepted  undelivered  unindexed  state");
+            for (ClusterStatus.Node node : cluster.nodes()) {
                 System.out.printf(
-                        "%4d %8d %10.0f %12.0f %10.0f  %s%n",
-                        status.nodeId(),
-                        status.pid(),
-                        metrics.getOrDefault("source_accepted_requests", 0.0),
-                        metrics.getOrDefault("source_undelivered_requests", 0.0),
-                        metrics.getOrDefault("deferred_backlog_items", 0.0),
-                        status.problems().isEmpty() ? "ready" : String.join("; ", status.problems()));
+                        "%4d  %-22s %10.0f %12.0f %10.0f  %s%s%n",
+                        node.nodeId(),
+                        node.address(),
+                        node.sumMetric("source_accepted_requests"),
+                        node.sumMetric("source_undelivered_requests"),
+                        node.sumMetric("deferred_backlog_items"),
+                        node.ready() ? "ready" : String.join("; ", node.problems()),
+                        node.state() == NodeInfo.State.ACTIVE
+                                ? ""
+                                : node.holdsData() ? "; being replaced" : "; can be removed");
             }
-        }
-        return statuses.stream().allMatch(NodeStatus::ready) ? 0 : 1;
+        });
+        return cluster.nodes().stream().allMatch(ClusterStatus.Node::ready) ? 0 : 1;
     }
 }

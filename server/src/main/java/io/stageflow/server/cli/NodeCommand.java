@@ -1,20 +1,112 @@
 package io.stageflow.server.cli;
 
+import io.stageflow.server.admin.NodeOperations;
 import io.stageflow.server.mail.MailApplication;
 import io.stageflow.server.node.NodeProcess;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "node", description = "Run one node in the foreground.")
+@Command(name = "node", description = "Run one node in the foreground, or change a running cluster's nodes.")
 final class NodeCommand implements Callable<Integer> {
-    @Option(names = "--config", required = true, paramLabel = "FILE", description = "The node's configuration file.")
-    private Path configurationFile = Path.of("");
+    private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
+
+    static final class NodeOption {
+        @Option(names = "--id", required = true, paramLabel = "K", description = "The node's id.")
+        int nodeId;
+    }
+
+    @Option(names = "--config", paramLabel = "FILE", description = "The configuration file of the node to run.")
+    private @Nullable Path configurationFile;
 
     @Override
-    public Integer call() throws Exception {
+    public Integer call() throws IOException, InterruptedException {
+        if (configurationFile == null) {
+            throw new CommandLine.ParameterException(new CommandLine(this), "Missing --config=FILE or a subcommand");
+        }
         NodeProcess.run(configurationFile, MailApplication::new);
         return 0;
+    }
+
+    @Command(name = "check-stop", description = "Tell whether stopping a node now is safe. Exits with 1 if it is not.")
+    int checkStop(@Mixin AdminOptions admin, @Mixin NodeOption node) throws IOException, InterruptedException {
+        String[] reasons = admin.sendRequest("GET", "/nodes/check-stop", Map.of("id", node.nodeId), String[].class);
+        boolean isSafe = reasons.length == 0;
+        admin.printResult(
+                Map.of("safe", isSafe, "reasons", reasons),
+                () -> System.out.printf(
+                        "Stopping node %d is %s%n",
+                        node.nodeId, isSafe ? "safe." : "not safe:\n" + String.join("\n", reasons)));
+        return isSafe ? 0 : 1;
+    }
+
+    @Command(
+            name = "drain",
+            description = "Move a node's partitions and bodies to other nodes, and wait until it holds none.")
+    void drainNode(
+            @Mixin AdminOptions admin,
+            @Mixin NodeOption node,
+            @Option(names = "--no-wait", description = "Return once the drain has started.") boolean returnsEarly)
+            throws IOException, InterruptedException {
+        changeNode(admin, node, "drain", "is draining");
+        Instant start = Instant.now();
+        while (!returnsEarly) {
+            int copysetCount =
+                    admin.sendRequest("GET", "/nodes/copyset-count", Map.of("id", node.nodeId), Integer.class);
+            System.err.printf(
+                    "%d s: node %d holds data of %d copysets%n",
+                    Duration.between(start, Instant.now()).toSeconds(), node.nodeId, copysetCount);
+            if (copysetCount == 0) {
+                return;
+            }
+            Thread.sleep(POLL_INTERVAL);
+        }
+    }
+
+    @Command(name = "undrain", description = "End a drain, so that the node takes its share again.")
+    void undrainNode(@Mixin AdminOptions admin, @Mixin NodeOption node) throws IOException, InterruptedException {
+        changeNode(admin, node, "undrain", "is active");
+    }
+
+    @Command(name = "remove", description = "Remove a node that is drained, or lost and replaced. Its process stops.")
+    void removeNode(@Mixin AdminOptions admin, @Mixin NodeOption node) throws IOException, InterruptedException {
+        changeNode(admin, node, "remove", "is removed");
+    }
+
+    @Command(
+            name = "declare-lost",
+            description = "Declare that a stopped node's data is gone, so that nobody awaits it. Cannot be undone.")
+    void declareLost(@Mixin AdminOptions admin, @Mixin NodeOption node) throws IOException, InterruptedException {
+        changeNode(admin, node, "declare-lost", "is declared lost");
+    }
+
+    @Command(name = "reload", description = "Make every node read its certificates, token, model and signatures again.")
+    int reloadFiles(@Mixin AdminOptions admin) throws IOException, InterruptedException {
+        NodeOperations.Result<?>[] results =
+                admin.sendRequest("POST", "/reload", Map.of(), NodeOperations.Result[].class);
+        admin.printResult(
+                results,
+                () -> Stream.of(results)
+                        .forEach(result -> System.out.printf(
+                                "node %d: %s%n",
+                                result.nodeId(),
+                                result.error() == null ? "reloaded " + result.value() : result.error())));
+        return Stream.of(results).allMatch(result -> result.error() == null) ? 0 : 1;
+    }
+
+    private static void changeNode(AdminOptions admin, NodeOption node, String action, String outcome)
+            throws IOException, InterruptedException {
+        admin.printResult(
+                admin.sendRequest("POST", "/nodes/" + action, Map.of("id", node.nodeId), Object.class),
+                () -> System.out.printf("Node %d %s.%n", node.nodeId, outcome));
     }
 }

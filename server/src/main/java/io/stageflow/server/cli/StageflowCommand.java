@@ -12,11 +12,23 @@ import picocli.CommandLine.Command;
         mixinStandardHelpOptions = true,
         version = "stageflow 0.1.0",
         scope = CommandLine.ScopeType.INHERIT,
-        subcommands = {ClusterCommand.class, DirectoryCommand.class, NodeCommand.class, TrainCommand.class})
+        subcommands = {
+            CertificatesCommand.class,
+            ClusterCommand.class,
+            DirectoryCommand.class,
+            MailboxCommand.class,
+            NodeCommand.class,
+            QueueCommand.class,
+            TrainCommand.class
+        })
 public final class StageflowCommand {
     private StageflowCommand() {}
 
     public static void main(String[] arguments) {
+        System.exit(executeCommand(arguments));
+    }
+
+    static int executeCommand(String... arguments) {
         CommandLine commandLine = new CommandLine(new StageflowCommand());
         // bin/stageflow passes these two to the bench module.
         commandLine
@@ -32,6 +44,6 @@ public final class StageflowCommand {
             System.err.println("stageflow: " + (exception instanceof UserError ? exception.getMessage() : exception));
             return 1;
         });
-        System.exit(commandLine.execute(arguments));
+        return commandLine.execute(arguments);
     }
 }

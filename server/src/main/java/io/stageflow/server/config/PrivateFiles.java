@@ -1,24 +1,39 @@
 package io.stageflow.server.config;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Set;
 
 /** Files and directories that only their owner can read. */
 public final class PrivateFiles {
+    private static final Set<PosixFilePermission> OWNER_ONLY = PosixFilePermissions.fromString("rwx------");
+
     private PrivateFiles() {}
 
     public static Path createDirectories(Path directory) throws IOException {
-        return Files.createDirectories(
-                directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        return Files.createDirectories(directory, PosixFilePermissions.asFileAttribute(OWNER_ONLY));
+    }
+
+    /** Creates {@code directory}, or removes all access by others from an existing one. */
+    public static Path restrictDirectory(Path directory) throws IOException {
+        return Files.setPosixFilePermissions(createDirectories(directory), OWNER_ONLY);
+    }
+
+    public static void writeString(Path file, String content) throws IOException {
+        writeBytes(file, content.getBytes(UTF_8));
     }
 
     /** Replaces {@code file} atomically. */
-    public static void writeString(Path file, String content) throws IOException {
+    public static void writeBytes(Path file, byte[] content) throws IOException {
         Path temporaryFile = Files.createTempFile(file.toAbsolutePath().getParent(), ".stageflow", ".tmp");
-        Files.writeString(temporaryFile, content, java.nio.file.StandardOpenOption.SYNC);
+        Files.write(temporaryFile, content, StandardOpenOption.SYNC);
         Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     }
 }

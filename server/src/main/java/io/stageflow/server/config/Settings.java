@@ -3,6 +3,7 @@ package io.stageflow.server.config;
 import java.io.IOException;
 import java.io.StringReader;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,10 +13,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** A configuration file of {@code key = value} lines. Every error names the file, the key and the value. */
@@ -27,6 +31,9 @@ public final class Settings {
 
     private final Path file;
     private final Map<String, String> values = new TreeMap<>();
+    /** Each loads the files of one key and returns the action that activates them. */
+    private final Map<String, Supplier<Runnable>> reloaders = new TreeMap<>();
+
     private final Set<String> usedKeys = new HashSet<>();
 
     private Settings(Path file) {
@@ -76,6 +83,24 @@ public final class Settings {
         }
     }
 
+    /** Like {@link #find}, for a key that names files: {@link #reloadFiles} calls {@code parser} again. */
+    public <T> Optional<Supplier<T>> findReloadable(String key, ValueParser<T> parser) {
+        return find(key, parser).map(initialValue -> {
+            AtomicReference<T> current = new AtomicReference<>(initialValue);
+            reloaders.put(key, () -> {
+                T newValue = require(key, parser);
+                return () -> current.set(newValue);
+            });
+            return () -> Objects.requireNonNull(current.get());
+        });
+    }
+
+    /** Loads the files of all reloadable keys and returns those keys. If one fails, none changes. */
+    public synchronized List<String> reloadFiles() {
+        reloaders.values().stream().map(Supplier::get).toList().forEach(Runnable::run);
+        return List.copyOf(reloaders.keySet());
+    }
+
     public <T> T require(String key, ValueParser<T> parser) {
         return find(key, parser).orElseThrow(() -> new UserError(file + ": the key " + key + " is required"));
     }
@@ -116,6 +141,14 @@ public final class Settings {
         };
     }
 
+    public static boolean parseBoolean(String value) {
+        return switch (value.toLowerCase(Locale.ROOT)) {
+            case "true", "yes" -> true;
+            case "false", "no" -> false;
+            default -> throw new IllegalArgumentException("expected true or false");
+        };
+    }
+
     public static <E extends Enum<E>> ValueParser<E> createEnumParser(Class<E> type) {
         return value -> Stream.of(type.getEnumConstants())
                 .filter(constant -> constant.name().equalsIgnoreCase(value))
@@ -136,6 +169,13 @@ public final class Settings {
     public static InetSocketAddress resolveAddress(String value) throws IOException {
         InetSocketAddress address = parseAddress(value);
         return new InetSocketAddress(java.net.InetAddress.getAllByName(address.getHostString())[0], address.getPort());
+    }
+
+    /** Resolves an address and checks that it is free, so that the error for a busy port names its key. */
+    public static InetSocketAddress resolveListenAddress(String value) throws IOException {
+        InetSocketAddress address = resolveAddress(value);
+        new ServerSocket(address.getPort(), 1, address.getAddress()).close();
+        return address;
     }
 
     /** Rejects the keys that nothing has read, which are usually misspelled. */

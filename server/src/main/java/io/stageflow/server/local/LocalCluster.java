@@ -255,13 +255,12 @@ public final class LocalCluster {
 
     private void awaitNodes(List<ClusterFile.Node> nodes, Predicate<NodeStatus> condition)
             throws IOException, InterruptedException {
-        AdminClient client = new AdminClient();
+        AdminClient client = new AdminClient(List.of(), null);
         Instant deadline = Instant.now().plus(START_TIMEOUT).plusSeconds(nodes.size());
         for (ClusterFile.Node node : nodes) {
             Path logFile = getNodePath(node.id(), ".log");
             while (true) {
-                Optional<NodeStatus> status =
-                        client.fetchStatuses(List.of(node.http())).getFirst();
+                Optional<NodeStatus> status = client.fetchStatus(node.createAdminUrl());
                 if (status.filter(condition).isPresent()) {
                     break;
                 }

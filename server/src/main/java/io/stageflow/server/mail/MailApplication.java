@@ -16,10 +16,18 @@ import io.stageflow.mail.score.ScoreStage;
 import io.stageflow.mail.score.SignatureSet;
 import io.stageflow.mail.score.SpamModel;
 import io.stageflow.mail.search.IndexStage;
+import io.stageflow.mail.smtp.SmtpServer;
+import io.stageflow.server.admin.AdminServer;
 import io.stageflow.server.config.Settings;
 import io.stageflow.server.node.Application;
+import io.stageflow.server.node.ControlRoutes;
 import io.stageflow.server.node.NodeSettings;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The mail graph with its SMTP and IMAP front ends, configured from a node's settings. */
@@ -28,30 +36,42 @@ public final class MailApplication implements Application<Envelope> {
     private final ReceiverConfiguration receiver;
     private final ImapSettings imapSettings;
     private final DirectoryConfiguration directoryConfiguration;
-    private final ScoreStage scoreStage;
+
     private final StatelessStage<Envelope, Delivery> scoreAndScanStage;
-    private final @Nullable SslContext tlsContext;
+    private final Supplier<@Nullable SslContext> tlsContext;
+    private volatile @Nullable SmtpServer smtpServer;
 
     public MailApplication(Settings settings, NodeSettings nodeSettings) throws IOException {
         this.nodeSettings = nodeSettings;
         receiver = ReceiverConfiguration.readSettings(settings, nodeSettings);
-        imapSettings =
-                settings.require("imap.listen", value -> ImapSettings.createDefault(Settings.resolveAddress(value)));
+        imapSettings = settings.require(
+                "imap.listen", value -> ImapSettings.createDefault(Settings.resolveListenAddress(value)));
         directoryConfiguration = new DirectoryConfiguration(settings, nodeSettings.dataDirectory());
-        SpamModel model = settings.find("score.model_file", value -> SpamModel.loadFile(settings.resolvePath(value)))
-                .orElseGet(SpamModel::loadDefault);
-        scoreStage = new ScoreStage(
-                model, SignatureSet.loadFiles(settings.getList("score.signature_files", settings::resolvePath)));
-        scoreAndScanStage = ScannerConfiguration.addScanners(settings, scoreStage);
-        tlsContext = settings.find(
-                        "tls.certificate_file",
-                        value -> SslContextBuilder.forServer(
-                                        settings.resolvePath(value).toFile(),
-                                        settings.require("tls.key_file", settings::resolvePath)
-                                                .toFile())
-                                .sslProvider(SslProvider.OPENSSL)
-                                .build())
-                .orElse(null);
+        scoreAndScanStage = ScannerConfiguration.addScanners(settings, createScoreStage(settings));
+        Optional<Supplier<SslContext>> reloadableContext = settings.findReloadable(
+                "tls.certificate_file",
+                value -> SslContextBuilder.forServer(
+                                settings.resolvePath(value).toFile(),
+                                settings.require("tls.key_file", settings::resolvePath)
+                                        .toFile())
+                        // OPENSSL would add a finalizer to each connection. A replaced context is not released, because
+                        // a handshake may be starting with it.
+                        .sslProvider(SslProvider.OPENSSL_REFCNT)
+                        .build());
+        tlsContext = () -> reloadableContext.map(Supplier::get).orElse(null);
+    }
+
+    private static ScoreStage createScoreStage(Settings settings) throws IOException {
+        SpamModel defaultModel = SpamModel.loadDefault();
+        SignatureSet testSignatures = SignatureSet.loadFiles(List.of());
+        return new ScoreStage(
+                settings.findReloadable("score.model_file", value -> SpamModel.loadFile(settings.resolvePath(value)))
+                        .orElse(() -> defaultModel),
+                settings.findReloadable(
+                                "score.signature_files",
+                                _ -> SignatureSet.loadFiles(
+                                        settings.getList("score.signature_files", settings::resolvePath)))
+                        .orElse(() -> testSignatures));
     }
 
     @Override
@@ -63,15 +83,44 @@ public final class MailApplication implements Application<Envelope> {
 
     @Override
     public void startFrontEnds(Services<Envelope> services) throws IOException {
+        addReindexRoute(services);
         UserDirectory directory = directoryConfiguration.startDirectory(services.metrics());
-        receiver.startServer(services, directory, () -> tlsContext);
+        smtpServer = receiver.startServer(services, directory, tlsContext);
         new ImapServer(
                         imapSettings,
                         services.eventLoopGroup(),
                         services.runtime(),
                         directory,
-                        () -> tlsContext,
+                        tlsContext,
                         services.metrics())
                 .start();
+    }
+
+    @Override
+    public void stopFrontEnds() {
+        Objects.requireNonNull(smtpServer).close();
+    }
+
+    @Override
+    public int getWeightPercent() {
+        return Objects.requireNonNull(smtpServer).getWeightPercent();
+    }
+
+    private static void addReindexRoute(Services<Envelope> services) {
+        services.operations().addOperation("reindex", _ -> {
+            services.runtime()
+                    .getDeferredClient(MailGraph.INDEX_STAGE)
+                    .rebuildLocalStore()
+                    .join();
+            return true;
+        });
+        services.adminServer().addRoute("POST", "/reindex", exchange -> {
+            int nodeId =
+                    ControlRoutes.getNodeParameter(exchange, services.runtime()).nodeId();
+            var result = services.operations()
+                    .runOnNode(nodeId, "reindex", "", Boolean.class, Duration.ofMinutes(1))
+                    .join();
+            return AdminServer.Response.createJson(result.error() == null ? 200 : 503, result);
+        });
     }
 }

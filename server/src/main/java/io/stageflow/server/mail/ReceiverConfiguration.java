@@ -40,7 +40,7 @@ record ReceiverConfiguration(SmtpSettings smtpSettings, Path rulesFile) {
         SmtpSettings smtpSettings = settings.require(
                 "hostname",
                 hostname -> new SmtpSettings(
-                        settings.require("smtp.listen", Settings::resolveAddress),
+                        settings.require("smtp.listen", Settings::resolveListenAddress),
                         hostname,
                         maxMessageSizeBytes,
                         maxConnectionCount,

@@ -1,9 +1,11 @@
 package io.stageflow.server.node;
 
+import io.netty.channel.EventLoopGroup;
+import io.stageflow.cluster.ClusterNode;
 import io.stageflow.core.graph.Graph;
-import io.stageflow.core.graph.GraphRuntime;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.server.admin.AdminServer;
+import io.stageflow.server.admin.NodeOperations;
 import io.stageflow.server.config.Settings;
 import java.io.IOException;
 
@@ -16,12 +18,21 @@ public interface Application<I> {
 
     /** What the front ends of a running node use. */
     record Services<I>(
-            GraphRuntime<I> runtime,
-            io.netty.channel.EventLoopGroup eventLoopGroup,
+            ClusterNode<I> runtime,
+            EventLoopGroup eventLoopGroup,
             Metrics metrics,
-            AdminServer adminServer) {}
+            AdminServer adminServer,
+            NodeOperations operations) {}
 
     Graph<I> createGraph() throws IOException;
 
     void startFrontEnds(Services<I> services) throws IOException;
+
+    /** Called on SIGTERM, to answer the requests that are being stored. Their clients would otherwise repeat them. */
+    default void stopFrontEnds() {}
+
+    /** Returns the node's weight for a load balancer, from 0 to 100. Thread-safe. */
+    default int getWeightPercent() {
+        return 100;
+    }
 }

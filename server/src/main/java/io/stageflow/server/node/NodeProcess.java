@@ -1,91 +1,96 @@
 package io.stageflow.server.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.stageflow.cluster.ClusterNode;
+import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.core.graph.Graph;
-import io.stageflow.core.metrics.Metrics;
 import io.stageflow.server.admin.AdminServer;
+import io.stageflow.server.admin.AgentCheckServer;
+import io.stageflow.server.admin.NodeOperations;
 import io.stageflow.server.config.PrivateFiles;
 import io.stageflow.server.config.Settings;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.slf4j.LoggerFactory;
 
 /** Runs an {@link Application} as one node of a cluster. */
-public final class NodeProcess<I> {
+public final class NodeProcess {
     /** With fewer cores, front ends share the node's event loop, which saves two thread hand-offs per request. */
     private static final int MIN_CORES_FOR_FRONT_END_LOOPS = 3;
 
-    private final ProductionEnvironment environment;
-    private final ClusterNode<I> node;
+    private NodeProcess() {}
 
-    private NodeProcess(NodeSettings settings, Application<I> application) throws IOException {
-        PrivateFiles.createDirectories(settings.dataDirectory());
-        environment = new ProductionEnvironment(settings);
-        Graph<I> graph = application.createGraph();
-        node = callOnEventLoop(() -> {
-            ClusterNode<I> createdNode = new ClusterNode<>(environment, settings.initialMap(), graph);
-            createdNode.start();
-            return createdNode;
-        });
-        environment.getTransport().listen(settings.transportAddress());
-        AdminServer adminServer = new AdminServer();
-        adminServer.addRoute("GET", "/status", _ -> AdminServer.Response.createJson(200, createStatus()));
-        application.startFrontEnds(
-                new Application.Services<>(node, createFrontEndLoops(), environment.getMetrics(), adminServer));
-        adminServer.start(settings.httpAddress());
-    }
-
-    /** Starts the node and blocks. A node has no shutdown procedure: all that it acknowledged is durable. */
+    /** Starts the node and blocks. It may be killed at any time: all that it acknowledged is durable. */
     public static <I> void run(Path configurationFile, Application.Factory<I> factory)
             throws IOException, InterruptedException {
         Settings settings = Settings.readFile(configurationFile);
         NodeSettings nodeSettings = NodeSettings.readSettings(settings);
         Application<I> application = factory.createApplication(settings, nodeSettings);
         settings.rejectUnusedKeys();
-        NodeProcess<I> process = new NodeProcess<>(nodeSettings, application);
-        LoggerFactory.getLogger(NodeProcess.class).info("Started nodeId={}", process.environment.getNodeId());
+        checkDataIdentity(settings, nodeSettings);
+        startNode(settings, nodeSettings, application);
+        Runtime.getRuntime().addShutdownHook(new Thread(application::stopFrontEnds, "shutdown"));
+        LoggerFactory.getLogger(NodeProcess.class).info("Started nodeId={}", nodeSettings.nodeId());
         Thread.currentThread().join();
     }
 
-    private EventLoopGroup createFrontEndLoops() {
+    private static <I> void startNode(Settings settings, NodeSettings nodeSettings, Application<I> application)
+            throws IOException, InterruptedException {
+        ProductionEnvironment environment = new ProductionEnvironment(nodeSettings);
+        ClusterMap initialMap =
+                nodeSettings.bootstrap().obtainInitialMap(nodeSettings.clusterId(), nodeSettings.dataDirectory());
+        Graph<I> graph = application.createGraph();
+        Application.Services<I> services = environment.callOnEventLoop(() -> {
+            ClusterNode<I> node = new ClusterNode<>(environment, initialMap, graph);
+            node.getAdministration().setReplacementDelay(nodeSettings.replacementDelay());
+            node.start();
+            new ProcessMetrics(environment).registerMetrics(nodeSettings);
+            return new Application.Services<>(
+                    node,
+                    createFrontEndLoops(environment),
+                    environment.getMetrics(),
+                    new AdminServer(nodeSettings.httpAddress(), nodeSettings.credentials()),
+                    new NodeOperations(environment.getEventLoop(), node.getRpc(), node.getMembership()));
+        });
+        environment.getTransport().listen(nodeSettings.transportAddress());
+        new MonitoringRoutes(environment, services, graph).addRoutes();
+        new ControlRoutes(services, nodeSettings.clusterId()).addRoutes(settings);
+        application.startFrontEnds(services);
+        services.adminServer().start();
+        if (nodeSettings.agentCheckAddress() != null) {
+            AgentCheckServer.start(
+                    nodeSettings.agentCheckAddress(),
+                    () -> services.runtime().isAccepting() ? application.getWeightPercent() : 0);
+        }
+    }
+
+    /**
+     * Refuses the data directory of another node or cluster, whose votes and records this node would take for its own.
+     */
+    private static void checkDataIdentity(Settings settings, NodeSettings nodeSettings) throws IOException {
+        Path file = nodeSettings.dataDirectory().resolve("identity");
+        String identity = "node_id=%d of cluster_id=%s".formatted(nodeSettings.nodeId(), nodeSettings.clusterId());
+        if (Files.exists(file)) {
+            // A damaged file fails its hash and is replaced, like every other file of a node.
+            String[] lines = new String(Files.readAllBytes(file), UTF_8).split("\n", -1);
+            if (lines.length == 3
+                    && lines[1].equals(String.valueOf(lines[0].hashCode()))
+                    && !lines[0].equals(identity)) {
+                throw settings.createError("data_directory", "it holds the data of " + lines[0]);
+            }
+        }
+        PrivateFiles.writeString(file, identity + "\n" + identity.hashCode() + "\n");
+    }
+
+    private static EventLoopGroup createFrontEndLoops(ProductionEnvironment environment) {
         int coreCount = Runtime.getRuntime().availableProcessors();
         return coreCount < MIN_CORES_FOR_FRONT_END_LOOPS
                 ? environment.getEventLoop().getNettyLoop()
                 : new MultiThreadIoEventLoopGroup(coreCount / 2, EpollIoHandler.newFactory());
-    }
-
-    private NodeStatus createStatus() {
-        ProcessHandle process = ProcessHandle.current();
-        double cpuSeconds =
-                (double) process.info().totalCpuDuration().orElseThrow().toNanos() / 1e9;
-        return callOnEventLoop(() -> {
-            Map<String, Double> values = new TreeMap<>();
-            for (Metrics.Metric metric : environment.getMetrics().listMetrics()) {
-                values.put(formatName(metric), metric.supplier().getAsDouble());
-            }
-            List<String> problems = node.listProblems();
-            return new NodeStatus(
-                    environment.getNodeId(), process.pid(), problems.isEmpty(), problems, cpuSeconds, values);
-        });
-    }
-
-    private static String formatName(Metrics.Metric metric) {
-        java.util.StringJoiner labels = new java.util.StringJoiner(",", "{", "}").setEmptyValue("");
-        for (int index = 0; index < metric.labels().size(); index += 2) {
-            labels.add(metric.labels().get(index) + "=" + metric.labels().get(index + 1));
-        }
-        return metric.name() + labels;
-    }
-
-    private <T> T callOnEventLoop(Supplier<T> task) {
-        return CompletableFuture.supplyAsync(task, environment.getEventLoop()).join();
     }
 }

@@ -1,62 +1,68 @@
 package io.stageflow.server.node;
 
 import io.stageflow.cluster.io.Mechanism;
-import io.stageflow.cluster.membership.ClusterMap;
-import io.stageflow.cluster.membership.NodeInfo;
-import io.stageflow.cluster.membership.Placement;
+import io.stageflow.cluster.membership.ClusterAdministration;
+import io.stageflow.server.config.PrivateFiles;
 import io.stageflow.server.config.Settings;
+import io.stageflow.server.tls.NodeCredentials;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
-import java.util.Comparator;
-import java.util.List;
+import java.time.Duration;
 import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The settings of a node that do not depend on its application. */
 public record NodeSettings(
         int nodeId,
         String clusterId,
         Path dataDirectory,
-        ClusterMap initialMap,
+        Bootstrap bootstrap,
         InetSocketAddress transportAddress,
         InetSocketAddress httpAddress,
+        @Nullable InetSocketAddress agentCheckAddress,
+        @Nullable Supplier<NodeCredentials> credentials,
         long memoryBudgetBytes,
+        Duration replacementDelay,
         Set<Mechanism> disabledMechanisms) {
-    private static final int MAX_NODE_ID = 1_000_000;
+    public static final String CREDENTIALS_KEY = "security.credentials_directory";
+    public static final String HTTP_ADDRESS_KEY = "http.listen";
+    static final int MAX_NODE_ID = 1_000_000;
 
     static NodeSettings readSettings(Settings settings) {
         int nodeId = settings.require("node_id", Settings.createIntegerParser(0, MAX_NODE_ID));
-        List<NodeInfo> nodes = settings.listKeys("nodes.").stream()
-                .map(key -> settings.require(key, value -> parseNode(key, value)))
-                .sorted(Comparator.comparingInt(NodeInfo::nodeId))
-                .toList();
-        int plannedNodeCount = settings.find(
-                        "planned_node_count", Settings.createIntegerParser(nodes.size(), MAX_NODE_ID))
-                .orElse(nodes.size());
-        ClusterMap initialMap =
-                settings.require("nodes." + nodeId, _ -> Placement.createInitialMap(nodes, plannedNodeCount));
         int maxBudgetMib = (int) (Runtime.getRuntime().maxMemory() >> 20);
         long budgetMib = settings.find("memory_budget_mib", Settings.createIntegerParser(32, maxBudgetMib))
                 .orElse(Math.min(4096, maxBudgetMib / 2));
+        Supplier<NodeCredentials> credentials = settings.findReloadable(
+                        CREDENTIALS_KEY, value -> new NodeCredentials(settings.resolvePath(value)))
+                .orElse(null);
+        boolean allowsPlaintext = settings.find("security.allow_plaintext", Settings::parseBoolean)
+                .orElse(false);
+        Settings.ValueParser<InetSocketAddress> protectedAddressParser = value -> {
+            InetSocketAddress address = Settings.resolveAddress(value);
+            if (!address.getAddress().isLoopbackAddress() && credentials == null && !allowsPlaintext) {
+                throw new IllegalArgumentException(
+                        "an address other than loopback needs %s; create one with `stageflow certificates`"
+                                .formatted(CREDENTIALS_KEY));
+            }
+            return Settings.resolveListenAddress(value);
+        };
         return new NodeSettings(
                 nodeId,
                 settings.requireString("cluster_id"),
-                settings.require("data_directory", settings::resolvePath),
-                initialMap,
-                settings.require("transport.listen", Settings::resolveAddress),
-                settings.require("http.listen", Settings::resolveAddress),
+                settings.require(
+                        "data_directory", value -> PrivateFiles.restrictDirectory(settings.resolvePath(value))),
+                new Bootstrap(settings, nodeId),
+                settings.require("transport.listen", protectedAddressParser),
+                settings.require(HTTP_ADDRESS_KEY, protectedAddressParser),
+                settings.find("agent_check.listen", Settings::resolveListenAddress)
+                        .orElse(null),
+                credentials,
                 budgetMib << 20,
+                settings.find("replacement_delay_seconds", Settings.createIntegerParser(1, Integer.MAX_VALUE))
+                        .map(Duration::ofSeconds)
+                        .orElse(ClusterAdministration.DEFAULT_REPLACEMENT_DELAY),
                 Set.copyOf(settings.getList("disabled_mechanisms", Settings.createEnumParser(Mechanism.class))));
-    }
-
-    /** Parses {@code nodes.ID = host:port [failureDomain [weight]]}. The default failure domain is the host. */
-    private static NodeInfo parseNode(String key, String value) throws Exception {
-        String[] fields = value.split("\\s+", 3);
-        String host = Settings.parseAddress(fields[0]).getHostString();
-        return new NodeInfo(
-                Settings.createIntegerParser(0, MAX_NODE_ID).parseValue(key.substring("nodes.".length())),
-                fields[0],
-                fields.length > 1 ? fields[1] : host,
-                fields.length > 2 ? Double.parseDouble(fields[2]) : 1,
-                NodeInfo.State.ACTIVE);
     }
 }

@@ -13,8 +13,11 @@ import io.stageflow.cluster.transport.TransportConfig;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.scheduler.TaskExecutor;
 import io.stageflow.core.scheduler.ThreadPool;
+import io.stageflow.server.tls.NodeCredentials;
 import java.io.IOException;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,7 +34,7 @@ final class ProductionEnvironment implements NodeEnvironment {
     private final TaskExecutor workers =
             new ThreadPool("worker", Runtime.getRuntime().availableProcessors(), eventLoop);
     private final NettyTransport transport;
-    private final Disk disk;
+    private final FileDisk disk;
     private final KeyValueStore store;
 
     ProductionEnvironment(NodeSettings settings) throws IOException {
@@ -39,11 +42,20 @@ final class ProductionEnvironment implements NodeEnvironment {
         // RocksDB's lock keeps a second process out of the data directory.
         store = RocksDbStore.open(settings.dataDirectory().resolve("state"), settings.memoryBudgetBytes() / 4);
         disk = new FileDisk(settings.dataDirectory());
+        disk.registerMetrics(metrics);
+        Supplier<NodeCredentials> credentials = settings.credentials();
         transport = new NettyTransport(
                 eventLoop,
                 new TransportConfig(
-                        settings.clusterId(), settings.nodeId(), MemoryShare.TRANSPORT.getBytes(this), null),
+                        settings.clusterId(),
+                        settings.nodeId(),
+                        MemoryShare.TRANSPORT.getBytes(this),
+                        credentials == null ? null : () -> credentials.get().getTransportTls()),
                 metrics);
+    }
+
+    <T> T callOnEventLoop(Supplier<T> task) {
+        return CompletableFuture.supplyAsync(task, eventLoop).join();
     }
 
     @Override

@@ -1,60 +1,114 @@
 package io.stageflow.server.tls;
 
+import io.netty.util.NetUtil;
 import io.stageflow.server.config.PrivateFiles;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
+import java.security.PrivateKey;
 import java.security.SecureRandom;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import java.util.List;
+import java.util.stream.Stream;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
-import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.openssl.PEMParser;
+import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.jspecify.annotations.Nullable;
 
 /** Creates P-256 keys and certificates as PEM files. */
 public final class Certificates {
     private static final Duration VALIDITY = Duration.ofDays(3650);
+    private static final String AUTHORITY_NAME = "CN=Stageflow cluster authority";
+    private static final List<String> LOOPBACK_HOSTS = List.of("localhost", "127.0.0.1");
 
     private Certificates() {}
 
     /** Writes a self-signed certificate for {@code localhost} and {@code 127.0.0.1}. */
     public static void createLoopbackCertificate(Path certificateFile, Path keyFile) throws IOException {
+        createCertificate("CN=localhost", LOOPBACK_HOSTS, null, certificateFile, keyFile);
+    }
+
+    static void createAuthority(Path certificateFile, Path keyFile) throws IOException {
+        createCertificate(AUTHORITY_NAME, List.of(), null, certificateFile, keyFile);
+    }
+
+    /** Writes a certificate for {@code host}, and for loopback, through which commands on that host reach the node. */
+    static void createNodeCertificate(String host, PrivateKey authorityKey, Path certificateFile, Path keyFile)
+            throws IOException {
+        List<String> hosts = Stream.concat(Stream.of(host), LOOPBACK_HOSTS.stream())
+                .distinct()
+                .toList();
+        createCertificate("CN=Stageflow node", hosts, authorityKey, certificateFile, keyFile);
+    }
+
+    static PrivateKey readKey(Path file) throws IOException {
+        try (PEMParser parser = new PEMParser(Files.newBufferedReader(file))) {
+            if (parser.readObject() instanceof PrivateKeyInfo key) {
+                return new JcaPEMKeyConverter().getPrivateKey(key);
+            }
+            throw new IOException(file + " does not hold a PKCS #8 private key");
+        }
+    }
+
+    /**
+     * Without {@code authorityKey} the certificate is self-signed; without {@code hosts} it is that of an authority.
+     */
+    private static void createCertificate(
+            String subject, List<String> hosts, @Nullable PrivateKey authorityKey, Path certificateFile, Path keyFile)
+            throws IOException {
         try {
             KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
             generator.initialize(new ECGenParameterSpec("secp256r1"));
             KeyPair keyPair = generator.generateKeyPair();
-            X500Name name = new X500Name("CN=localhost");
             Instant start = Instant.now().minus(Duration.ofDays(1));
-            GeneralName[] names = {
-                new GeneralName(GeneralName.dNSName, "localhost"), new GeneralName(GeneralName.iPAddress, "127.0.0.1")
-            };
-            X509CertificateHolder certificate = new JcaX509v3CertificateBuilder(
-                            name,
-                            new BigInteger(127, new SecureRandom()),
-                            Date.from(start),
-                            Date.from(start.plus(VALIDITY)),
-                            name,
-                            keyPair.getPublic())
-                    .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names))
-                    .build(new JcaContentSignerBuilder("SHA256withECDSA").build(keyPair.getPrivate()));
+            var builder = new JcaX509v3CertificateBuilder(
+                    new X500Name(authorityKey == null ? subject : AUTHORITY_NAME),
+                    new BigInteger(127, new SecureRandom()),
+                    Date.from(start),
+                    Date.from(start.plus(VALIDITY)),
+                    new X500Name(subject),
+                    keyPair.getPublic());
+            if (hosts.isEmpty()) {
+                builder.addExtension(Extension.basicConstraints, true, new BasicConstraints(0));
+            } else {
+                builder.addExtension(
+                        Extension.subjectAlternativeName,
+                        false,
+                        new GeneralNames(
+                                hosts.stream().map(Certificates::createName).toArray(GeneralName[]::new)));
+            }
             writePem(keyFile, new JcaPKCS8Generator(keyPair.getPrivate(), null));
-            writePem(certificateFile, certificate);
+            writePem(
+                    certificateFile,
+                    builder.build(new JcaContentSignerBuilder("SHA256withECDSA")
+                            .build(authorityKey == null ? keyPair.getPrivate() : authorityKey)));
         } catch (GeneralSecurityException | OperatorCreationException exception) {
             throw new IllegalStateException("the JDK cannot create a P-256 certificate", exception);
         }
+    }
+
+    private static GeneralName createName(String host) {
+        return new GeneralName(
+                NetUtil.createByteArrayFromIpAddressString(host) == null ? GeneralName.dNSName : GeneralName.iPAddress,
+                host);
     }
 
     private static void writePem(Path file, Object object) throws IOException {

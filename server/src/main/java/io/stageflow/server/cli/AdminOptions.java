@@ -1,0 +1,89 @@
+package io.stageflow.server.cli;
+
+import io.netty.util.NetUtil;
+import io.stageflow.server.admin.AdminClient;
+import io.stageflow.server.config.Json;
+import io.stageflow.server.config.Settings;
+import io.stageflow.server.config.UserError;
+import io.stageflow.server.local.ClusterFile;
+import io.stageflow.server.node.NodeSettings;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Option;
+
+/** The options of each command that uses the admin API. */
+final class AdminOptions {
+    static final class Target {
+        @Option(names = "--dir", paramLabel = "DIR", description = "A local cluster's directory.")
+        @Nullable
+        Path clusterDirectory;
+
+        @Option(names = "--config", paramLabel = "FILE", description = "The configuration file of a node on this host.")
+        @Nullable
+        Path configurationFile;
+
+        @Option(names = "--url", paramLabel = "URL", description = "The admin API of any node.")
+        String url = "";
+    }
+
+    @ArgGroup(multiplicity = "1")
+    private Target target = new Target();
+
+    @Option(
+            names = "--credentials",
+            paramLabel = "DIR",
+            description = "A directory with ca.pem and admin.token, for --url.")
+    private @Nullable Path credentialsDirectory;
+
+    @Option(names = "--json", description = "Print JSON.")
+    private boolean printsJson;
+
+    AdminClient createClient() throws IOException {
+        if (target.clusterDirectory != null) {
+            return new AdminClient(
+                    ClusterFile.readFile(target.clusterDirectory).nodes().stream()
+                            .map(ClusterFile.Node::createAdminUrl)
+                            .toList(),
+                    null);
+        }
+        if (target.configurationFile != null) {
+            return createNodeClient(Settings.readFile(target.configurationFile));
+        }
+        try {
+            return new AdminClient(List.of(AdminClient.parseUrl(target.url)), credentialsDirectory);
+        } catch (IllegalArgumentException failure) {
+            throw new UserError("--url %s: %s".formatted(target.url, failure.getMessage()), failure);
+        }
+    }
+
+    <T> T sendRequest(String method, String path, Map<String, ?> parameters, Class<T> responseType)
+            throws IOException, InterruptedException {
+        try (AdminClient client = createClient()) {
+            return client.sendRequest(method, path, parameters, responseType);
+        }
+    }
+
+    void printResult(Object result, Runnable textPrinter) {
+        if (printsJson) {
+            System.out.println(Json.MAPPER.writeValueAsString(result));
+        } else {
+            textPrinter.run();
+        }
+    }
+
+    private static AdminClient createNodeClient(Settings settings) throws IOException {
+        Path credentials = settings.find(NodeSettings.CREDENTIALS_KEY, settings::resolvePath)
+                .orElse(null);
+        InetSocketAddress address = settings.require(NodeSettings.HTTP_ADDRESS_KEY, Settings::resolveAddress);
+        String scheme = credentials == null || address.getAddress().isLoopbackAddress() ? "http://" : "https://";
+        String host = address.getAddress().isAnyLocalAddress() ? "127.0.0.1" : address.getHostString();
+        return new AdminClient(
+                List.of(URI.create(scheme + NetUtil.toSocketAddressString(host, address.getPort()))), credentials);
+    }
+}

@@ -1,0 +1,32 @@
+package io.stageflow.server.node;
+
+import io.stageflow.cluster.membership.NodeInfo;
+import java.util.List;
+import java.util.Map;
+
+/** The response of {@code GET /cluster}. */
+public record ClusterStatus(long mapEpoch, int partitionCount, List<Stage> stages, List<Node> nodes) {
+    /** A vertex of the graph; {@code kind} is source, stateless, keyed or deferred. */
+    public record Stage(String name, String kind) {}
+
+    /** A node of the cluster map. {@code metrics} omits values of 0, and is empty if the node did not answer. */
+    public record Node(
+            int nodeId,
+            String address,
+            String failureDomain,
+            NodeInfo.State state,
+            boolean holdsData,
+            boolean ready,
+            List<String> problems,
+            double responseSeconds,
+            Map<String, Double> metrics) {
+        /** Returns the sum of a metric over its labels. */
+        public double sumMetric(String name) {
+            return metrics.entrySet().stream()
+                    .filter(entry ->
+                            entry.getKey().equals(name) || entry.getKey().startsWith(name + "{"))
+                    .mapToDouble(Map.Entry::getValue)
+                    .sum();
+        }
+    }
+}

@@ -1,0 +1,104 @@
+package io.stageflow.server.node;
+
+import com.sun.net.httpserver.HttpExchange;
+import io.stageflow.cluster.ClusterNode;
+import io.stageflow.cluster.membership.ClusterAdministration;
+import io.stageflow.cluster.membership.ClusterMap;
+import io.stageflow.cluster.membership.MapCodec;
+import io.stageflow.cluster.membership.NodeInfo;
+import io.stageflow.server.admin.AdminServer;
+import io.stageflow.server.config.Json;
+import io.stageflow.server.config.Settings;
+import io.stageflow.server.config.UserError;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** The routes of the admin API that change the cluster's membership or reload files. */
+public final class ControlRoutes {
+    private static final Duration RELOAD_TIMEOUT = Duration.ofSeconds(60);
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
+
+    private final Application.Services<?> services;
+    private final ClusterAdministration administration;
+    private final String clusterId;
+
+    ControlRoutes(Application.Services<?> services, String clusterId) {
+        this.services = services;
+        this.administration = services.runtime().getAdministration();
+        this.clusterId = clusterId;
+    }
+
+    /** Returns the node that the parameter {@code id} names. */
+    public static NodeInfo getNodeParameter(HttpExchange exchange, ClusterNode<?> node) {
+        return node.getMembership()
+                .getMap()
+                .getNode(AdminServer.getParameter(
+                        exchange, "id", Settings.createIntegerParser(0, NodeSettings.MAX_NODE_ID)));
+    }
+
+    void addRoutes(Settings settings) {
+        AdminServer server = services.adminServer();
+        addMapRoute("drain", node -> administration.drainNode(node.nodeId()));
+        addMapRoute("undrain", node -> administration.joinNode(node.withState(NodeInfo.State.ACTIVE)));
+        addMapRoute("remove", node -> administration.removeNode(node.nodeId()));
+        addMapRoute("declare-lost", node -> administration.declareLost(node.nodeId()));
+        server.addRoute("POST", "/nodes/join", this::joinNode);
+        server.addRoute(
+                "GET",
+                "/nodes/check-stop",
+                exchange -> AdminServer.Response.createJson(
+                        200,
+                        administration
+                                .checkStop(getNodeParameter(exchange, services.runtime())
+                                        .nodeId())
+                                .join()));
+        server.addRoute("GET", "/nodes/copyset-count", exchange -> {
+            int nodeId = getNodeParameter(exchange, services.runtime()).nodeId();
+            ClusterMap map = services.runtime().getMembership().getMap();
+            // A node that has left its last copyset holds data until its successor has copied it.
+            return AdminServer.Response.createJson(
+                    200, Math.max(map.listCopysets(nodeId).size(), map.holdsData(nodeId) ? 1 : 0));
+        });
+        services.operations().addOperation("reload", _ -> settings.reloadFiles());
+        server.addRoute(
+                "POST",
+                "/reload",
+                _ -> AdminServer.Response.createJson(
+                        200, services.operations().runOnAllNodes("reload", "", String[].class, RELOAD_TIMEOUT)));
+    }
+
+    private void addMapRoute(String name, Function<NodeInfo, CompletableFuture<ClusterMap>> change) {
+        services.adminServer()
+                .addRoute(
+                        "POST",
+                        "/nodes/" + name,
+                        exchange -> AdminServer.Response.createJson(
+                                200,
+                                Map.of(
+                                        "map_epoch",
+                                        change.apply(getNodeParameter(exchange, services.runtime()))
+                                                .join()
+                                                .epoch())));
+    }
+
+    private AdminServer.Response joinNode(HttpExchange exchange) {
+        if (!AdminServer.getParameter(exchange, "cluster_id").equals(clusterId)) {
+            throw new UserError("the seed belongs to cluster_id=" + clusterId);
+        }
+        NodeInfo node =
+                AdminServer.getParameter(exchange, "node", value -> Json.MAPPER.readValue(value, NodeInfo.class));
+        NodeInfo member = services.runtime().getMembership().getMap().nodes().get(node.nodeId());
+        if (member != null
+                && services.operations()
+                                .runOnNode(node.nodeId(), "status", "", NodeStatus.class, PROBE_TIMEOUT)
+                                .join()
+                                .value()
+                        != null) {
+            throw new UserError("node_id=%d is already running at %s".formatted(node.nodeId(), member.address()));
+        }
+        return AdminServer.Response.createJson(
+                200, MapCodec.encodeMap(administration.joinNode(node).join()).toByteArray());
+    }
+}

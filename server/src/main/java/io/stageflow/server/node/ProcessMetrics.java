@@ -1,0 +1,68 @@
+package io.stageflow.server.node;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.core.metrics.Metrics;
+import io.stageflow.server.tls.NodeCredentials;
+import java.io.File;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.function.Supplier;
+
+/** The metrics of the process and its machine. Owned by the event loop. */
+final class ProcessMetrics {
+    private static final Duration PROBE_INTERVAL = Duration.ofMillis(330);
+    private static final double SMOOTHING_FACTOR = 0.2;
+
+    private final NodeEnvironment environment;
+    private long lastProbeNanos;
+    private double loopDelaySeconds;
+
+    ProcessMetrics(NodeEnvironment environment) {
+        this.environment = environment;
+        lastProbeNanos = environment.getEventLoop().getNanoTime();
+    }
+
+    static double getCpuSeconds() {
+        return (double) ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getProcessCpuTime()
+                / 1e9;
+    }
+
+    void registerMetrics(NodeSettings settings) {
+        environment.getEventLoop().scheduleRepeatedly(PROBE_INTERVAL, this::measureLoopDelay);
+        Metrics metrics = environment.getMetrics();
+        Runtime runtime = Runtime.getRuntime();
+        File dataDirectory = settings.dataDirectory().toFile();
+        metrics.registerGauge(
+                "event_loop_delay_seconds", "Recent lateness of timers on the event loop", () -> loopDelaySeconds);
+        metrics.registerCounter("process_cpu_seconds", "User and kernel CPU time", ProcessMetrics::getCpuSeconds);
+        metrics.registerCounter(
+                "process_gc_seconds",
+                "Time in garbage collection",
+                () -> ManagementFactory.getGarbageCollectorMXBeans().stream()
+                                .mapToDouble(GarbageCollectorMXBean::getCollectionTime)
+                                .sum()
+                        / 1e3);
+        metrics.registerGauge("process_heap_used_bytes", "Heap in use, garbage included", () ->
+                (double) (runtime.totalMemory() - runtime.freeMemory()));
+        metrics.registerGauge(
+                "disk_free_bytes", "Free space for the data directory", () -> (double) dataDirectory.getUsableSpace());
+        metrics.registerGauge(
+                "disk_size_bytes", "Size of that file system", () -> (double) dataDirectory.getTotalSpace());
+        Supplier<NodeCredentials> credentials = settings.credentials();
+        if (credentials != null) {
+            metrics.registerGauge(
+                    "certificate_expiry_timestamp_seconds",
+                    "When the node's certificate or its authority expires",
+                    () -> (double) credentials.get().getExpiryTime().getEpochSecond());
+        }
+    }
+
+    private void measureLoopDelay() {
+        long nowNanos = environment.getEventLoop().getNanoTime();
+        double delaySeconds = (double) Math.max(0, nowNanos - lastProbeNanos - PROBE_INTERVAL.toNanos()) / 1e9;
+        loopDelaySeconds += SMOOTHING_FACTOR * (delaySeconds - loopDelaySeconds);
+        lastProbeNanos = nowNanos;
+    }
+}

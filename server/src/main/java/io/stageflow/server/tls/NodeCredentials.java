@@ -1,0 +1,146 @@
+package io.stageflow.server.tls;
+
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import io.stageflow.cluster.transport.TransportConfig;
+import io.stageflow.server.config.PrivateFiles;
+import io.stageflow.server.config.UserError;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.PrivateKey;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+
+/**
+ * The content of a credentials directory: the cluster's authority, one node's certificate and key, and the admin token.
+ */
+public final class NodeCredentials {
+    private static final String AUTHORITY_FILE = "ca.pem";
+    private static final String AUTHORITY_KEY_FILE = "ca.key";
+    private static final String CERTIFICATE_FILE = "node.pem";
+    private static final String KEY_FILE = "node.key";
+    private static final String TOKEN_FILE = "admin.token";
+
+    private final X509Certificate[] authorities;
+    private final X509Certificate[] chain;
+    private final PrivateKey key;
+    private final String adminToken;
+    private final TransportConfig.Tls transportTls;
+
+    public NodeCredentials(Path directory) throws IOException {
+        authorities = readCertificates(directory.resolve(AUTHORITY_FILE));
+        chain = readCertificates(directory.resolve(CERTIFICATE_FILE));
+        key = Certificates.readKey(directory.resolve(KEY_FILE));
+        adminToken = readToken(directory);
+        transportTls = new TransportConfig.Tls(
+                SslContextBuilder.forServer(key, chain)
+                        .trustManager(authorities)
+                        .clientAuth(ClientAuth.REQUIRE)
+                        .protocols("TLSv1.3")
+                        .sslProvider(SslProvider.OPENSSL)
+                        .build(),
+                SslContextBuilder.forClient()
+                        .keyManager(key, chain)
+                        .trustManager(authorities)
+                        .protocols("TLSv1.3")
+                        .sslProvider(SslProvider.OPENSSL)
+                        .build());
+    }
+
+    /**
+     * Writes the credentials directory {@code authorityDirectory/host}. Creates the authority and the token if they are
+     * absent.
+     */
+    public static Path issueCredentials(Path authorityDirectory, String host) throws IOException {
+        if (!host.matches("[A-Za-z0-9:][A-Za-z0-9.:-]*")) {
+            throw new UserError("host=%s is not a host name or an IP address".formatted(host));
+        }
+        Path directory = PrivateFiles.createDirectories(authorityDirectory.resolve(host));
+        if (!Files.exists(authorityDirectory.resolve(AUTHORITY_FILE))) {
+            Certificates.createAuthority(
+                    authorityDirectory.resolve(AUTHORITY_FILE), authorityDirectory.resolve(AUTHORITY_KEY_FILE));
+        }
+        if (!Files.exists(authorityDirectory.resolve(TOKEN_FILE))) {
+            PrivateFiles.writeString(authorityDirectory.resolve(TOKEN_FILE), UUID.randomUUID() + "\n");
+        }
+        Certificates.createNodeCertificate(
+                host,
+                Certificates.readKey(authorityDirectory.resolve(AUTHORITY_KEY_FILE)),
+                directory.resolve(CERTIFICATE_FILE),
+                directory.resolve(KEY_FILE));
+        for (String name : List.of(AUTHORITY_FILE, TOKEN_FILE)) {
+            PrivateFiles.writeString(directory.resolve(name), Files.readString(authorityDirectory.resolve(name)));
+        }
+        return directory;
+    }
+
+    public static String readToken(Path directory) throws IOException {
+        String token = Files.readString(directory.resolve(TOKEN_FILE))
+                .replace("\uFEFF", "")
+                .strip();
+        if (!token.matches("[!-~]{16,}")) {
+            throw new IOException(directory.resolve(TOKEN_FILE) + " must hold at least 16 printable ASCII characters");
+        }
+        return token;
+    }
+
+    /** Returns a context for HTTPS clients that trusts only the authority in {@code directory}. */
+    public static SSLContext createClientContext(Path directory) throws IOException {
+        return ((JdkSslContext) SslContextBuilder.forClient()
+                        .trustManager(readCertificates(directory.resolve(AUTHORITY_FILE)))
+                        .sslProvider(SslProvider.JDK)
+                        .build())
+                .context();
+    }
+
+    public String getAdminToken() {
+        return adminToken;
+    }
+
+    public TransportConfig.Tls getTransportTls() {
+        return transportTls;
+    }
+
+    /** Returns when the node's certificate or the newest authority expires, whichever is earlier. */
+    public Instant getExpiryTime() {
+        Function<X509Certificate, Instant> getExpiry =
+                certificate -> certificate.getNotAfter().toInstant();
+        return Collections.min(List.of(
+                getExpiry.apply(chain[0]),
+                Collections.max(Stream.of(authorities).map(getExpiry).toList())));
+    }
+
+    X509Certificate[] getChain() {
+        return chain.clone();
+    }
+
+    PrivateKey getKey() {
+        return key;
+    }
+
+    private static X509Certificate[] readCertificates(Path file) throws IOException {
+        try (InputStream stream = Files.newInputStream(file)) {
+            X509Certificate[] certificates = CertificateFactory.getInstance("X.509")
+                    .generateCertificates(stream)
+                    .toArray(X509Certificate[]::new);
+            if (certificates.length == 0) {
+                throw new IOException(file + " holds no certificate");
+            }
+            return certificates;
+        } catch (GeneralSecurityException failure) {
+            throw new IOException(file + " is not a PEM certificate: " + failure.getMessage(), failure);
+        }
+    }
+}

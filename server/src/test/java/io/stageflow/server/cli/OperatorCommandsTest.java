@@ -1,0 +1,135 @@
+package io.stageflow.server.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stageflow.server.tls.NodeCredentials;
+import jakarta.mail.Session;
+import jakarta.mail.internet.MimeMessage;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Properties;
+import org.eclipse.angus.mail.smtp.SMTPTransport;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class OperatorCommandsTest {
+    @TempDir
+    static Path directory;
+
+    private static ProductionCluster cluster;
+
+    @BeforeAll
+    static void startCluster() throws IOException {
+        Files.writeString(directory.resolve("signatures.ndb"), "");
+        cluster = new ProductionCluster(directory);
+    }
+
+    @BeforeEach
+    void waitUntilReady() throws Exception {
+        cluster.waitUntil("cluster status", result -> result.exitCode() == 0);
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void requiresTheTokenExceptForReadiness() throws Exception {
+        assertThat(cluster.fetchPath("/ready", "wrong").statusCode()).isEqualTo(200);
+        assertThat(cluster.fetchPath("/metrics", "wrong").statusCode()).isEqualTo(401);
+        assertThat(cluster.fetchPath("/metrics", NodeCredentials.readToken(directory.resolve("authority")))
+                        .body())
+                .contains(
+                        "# TYPE stageflow_source_accepted_requests_total counter",
+                        "stageflow_stage_queued_items{stage=\"score\"}");
+        CommandResult.runCommand("queue", "--url", cluster.getUrl(1), "--credentials", directory.resolve("authority"))
+                .assertResult(0, "undelivered");
+    }
+
+    @Test
+    void restrictsSecretsAndDataToTheirOwner() throws IOException {
+        for (String name :
+                List.of("data-0", "authority/ca.key", "authority/127.0.0.1/node.key", "authority/admin.token")) {
+            assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(directory.resolve(name))))
+                    .endsWith("------");
+        }
+    }
+
+    @Test
+    void reportsAWeightToTheLoadBalancer() throws IOException {
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), cluster.getPort(0, "agent_check"))) {
+            assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+                    .matches("[1-9]\\d{0,2}%\n");
+        }
+    }
+
+    @Test
+    void reloadsAllFilesOrNone() throws Exception {
+        Object oldCertificate = fetchCertificate();
+        cluster.issueCredentials();
+        Files.writeString(directory.resolve("signatures.ndb"), "malformed");
+        cluster.runCommand("node reload").assertResult(1, "score.signature_files", "signatures.ndb:1");
+        assertThat(fetchCertificate()).isEqualTo(oldCertificate);
+
+        Files.writeString(directory.resolve("signatures.ndb"), "Test.Letters:0:*:6162636465666768");
+        cluster.runCommand("node reload").assertResult(0, "node 2: reloaded");
+        assertThat(fetchCertificate()).isNotEqualTo(oldCertificate);
+        sendMessage(2, "user1", "abcdefgh");
+    }
+
+    @Test
+    void joinsDrainsAndRemovesANode() throws Exception {
+        cluster.startNode(3);
+        cluster.waitUntil(
+                "cluster status",
+                result -> result.exitCode() == 0 && result.output().lines().count() == 5);
+        cluster.waitUntil("node drain --id 3", result -> result.output().contains("holds data of 0 copysets"));
+        cluster.runCommand("node remove --id 3").assertResult(0, "Node 3 is removed");
+        cluster.runCommand("node drain --id 99").assertResult(1, "nodeId=99 is not in the cluster map");
+    }
+
+    @Test
+    void reportsAStoppedNodeAndRefusesUnsafeChanges() throws Exception {
+        cluster.waitUntil("node check-stop --id 2", result -> result.exitCode() == 0);
+        assertThat(cluster.runCommand("node declare-lost --id 2").exitCode()).isEqualTo(1);
+        cluster.stopNode(2);
+        try {
+            cluster.runCommand("cluster status").assertResult(1, "no answer");
+            cluster.runCommand("node check-stop --id 1 --json").assertResult(1, "\"safe\" : false");
+            cluster.runCommand("queue").assertResult(1, "Nodes [2] did not answer");
+        } finally {
+            cluster.startNode(2);
+        }
+    }
+
+    private static Object fetchCertificate() throws Exception {
+        return cluster.fetchPath("/ready", "none").sslSession().orElseThrow().getPeerCertificates()[0];
+    }
+
+    /** Returns the queue id. */
+    private static String sendMessage(int nodeId, String user, String text) throws Exception {
+        Session session = Session.getInstance(new Properties());
+        MimeMessage message = new MimeMessage(
+                session,
+                new ByteArrayInputStream(
+                        "From: a@example.org\r\nTo: %s@example.test\r\nMessage-ID: <%<s@example.org>\r\n\r\n%s\r\n"
+                                .formatted(user, text)
+                                .getBytes(UTF_8)));
+        try (SMTPTransport transport = (SMTPTransport) session.getTransport("smtp")) {
+            transport.connect("127.0.0.1", cluster.getPort(nodeId, "smtp"), null, null);
+            transport.sendMessage(message, message.getAllRecipients());
+            return transport.getLastServerResponse().strip().replaceAll(".* ", "");
+        }
+    }
+}

@@ -1,0 +1,155 @@
+package io.stageflow.server.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stageflow.server.tls.NodeCredentials;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Node processes configured as in production: mutual TLS, HTTPS with a token, three founders and seeds for the rest.
+ */
+final class ProductionCluster implements AutoCloseable {
+    private static final int FOUNDER_COUNT = 3;
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+    private final Path directory;
+    private final Map<String, Integer> ports = new HashMap<>();
+    private final Map<Integer, Process> processes = new TreeMap<>();
+    // Below the ephemeral range, where an outgoing connection could take a port before its node binds it.
+    private int nextPort = new SplittableRandom().nextInt(20_000, 30_000);
+
+    ProductionCluster(Path directory) throws IOException {
+        this.directory = directory;
+        issueCredentials();
+        for (int nodeId = 0; nodeId < FOUNDER_COUNT; nodeId++) {
+            startNode(nodeId);
+        }
+    }
+
+    void issueCredentials() {
+        CommandResult.runCommand("certificates", "--dir", directory.resolve("authority"), "127.0.0.1")
+                .assertResult(0, "Wrote");
+    }
+
+    void startNode(int nodeId) throws IOException {
+        StringBuilder configuration = new StringBuilder("""
+                node_id = %d
+                data_directory = data-%<d
+                cluster_id = test
+                hostname = mx.example.test
+                security.credentials_directory = authority/127.0.0.1
+                score.signature_files = signatures.ndb
+                directory.type = synthetic
+                directory.domain = example.test
+                directory.mailbox_count = 100
+                directory.password = secret
+                http.listen = 0.0.0.0:%d
+                """.formatted(nodeId, getPort(nodeId, "http")));
+        for (String listener : List.of("smtp", "imap", "transport", "agent_check")) {
+            configuration.append("%s.listen = 127.0.0.1:%d\n".formatted(listener, getPort(nodeId, listener)));
+        }
+        for (int memberId : nodeId < FOUNDER_COUNT ? List.of(0, 1, 2) : List.of(nodeId)) {
+            configuration.append(
+                    "nodes.%d = 127.0.0.1:%d rack-%d\n".formatted(memberId, getPort(memberId, "transport"), memberId));
+        }
+        if (nodeId >= FOUNDER_COUNT) {
+            configuration.append("seeds = ").append(getUrl(0));
+        }
+        Path file = Files.writeString(directory.resolve(nodeId + ".conf"), configuration);
+        processes.put(
+                nodeId,
+                new ProcessBuilder(
+                                System.getProperty("java.home") + "/bin/java",
+                                "-Xmx256m",
+                                "-XX:TieredStopAtLevel=1",
+                                "-XX:ActiveProcessorCount=1",
+                                "-cp",
+                                System.getProperty("java.class.path"),
+                                StageflowCommand.class.getName(),
+                                "node",
+                                "--config",
+                                file.toString())
+                        .redirectErrorStream(true)
+                        .redirectOutput(ProcessBuilder.Redirect.appendTo(
+                                directory.resolve("nodes.log").toFile()))
+                        .start());
+    }
+
+    void stopNode(int nodeId) {
+        processes.get(nodeId).destroy();
+        processes
+                .get(nodeId)
+                .onExit()
+                .orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+                .join();
+    }
+
+    int getPort(int nodeId, String listener) {
+        return ports.computeIfAbsent(listener + nodeId, _ -> findFreePort());
+    }
+
+    URI getUrl(int nodeId) {
+        return URI.create("https://127.0.0.1:" + getPort(nodeId, "http"));
+    }
+
+    /** Runs a command against node 0. */
+    CommandResult runCommand(String arguments) {
+        return CommandResult.runCommand(
+                Stream.concat(Stream.of(arguments.split(" ")), Stream.of("--config=" + directory.resolve("0.conf")))
+                        .toArray());
+    }
+
+    void waitUntil(String arguments, Predicate<CommandResult> condition) throws IOException, InterruptedException {
+        Instant deadline = Instant.now().plus(TIMEOUT);
+        for (CommandResult result = runCommand(arguments); !condition.test(result); result = runCommand(arguments)) {
+            assertThat(Instant.now())
+                    .as("%s: %s%n%s", arguments, result, Files.readString(directory.resolve("nodes.log")))
+                    .isBefore(deadline);
+            Thread.sleep(300);
+        }
+    }
+
+    HttpResponse<String> fetchPath(String path, String token) throws IOException, InterruptedException {
+        try (HttpClient client = HttpClient.newBuilder()
+                .sslContext(NodeCredentials.createClientContext(directory.resolve("authority")))
+                .build()) {
+            return client.send(
+                    HttpRequest.newBuilder(getUrl(0).resolve(path))
+                            .header("Authorization", "Bearer " + token)
+                            .build(),
+                    HttpResponse.BodyHandlers.ofString());
+        }
+    }
+
+    @Override
+    public void close() {
+        processes.values().forEach(process -> process.destroyForcibly().onExit().join());
+    }
+
+    private int findFreePort() {
+        while (true) {
+            try (ServerSocket socket = new ServerSocket(nextPort++)) {
+                return socket.getLocalPort();
+            } catch (IOException _) {
+                // The port is in use.
+            }
+        }
+    }
+}
