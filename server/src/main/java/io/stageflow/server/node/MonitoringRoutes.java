@@ -76,8 +76,15 @@ public final class MonitoringRoutes {
                         () -> node.listUndeliveredRequests(_ -> true, MAX_LISTED_REQUEST_COUNT)));
         server.addRoute("GET", "/status", _ -> AdminServer.Response.createJson(200, createStatus(_ -> true)));
         server.addRoute("GET", "/cluster", _ -> AdminServer.Response.createJson(200, collectClusterStatus()));
-        server.addRoute("GET", "/copysets", _ -> AdminServer.Response.createJson(200, node.getMembership().getMap().copysets().stream().map(Copyset::nodeIds).toList()));
-server.addRoute("GET", "/queue", _ -> AdminServer.Response.createJson(200, collectQueue()));
+        server.addRoute(
+                "GET",
+                "/copysets",
+                _ -> AdminServer.Response.createJson(
+                        200,
+                        node.getMembership().getMap().copysets().stream()
+                                .map(Copyset::nodeIds)
+                                .toList()));
+        server.addRoute("GET", "/queue", _ -> AdminServer.Response.createJson(200, collectQueue()));
         server.addRoute("GET", "/metrics", _ -> MetricSample.createPrometheusResponse(readSamples()));
         server.addPublicRoute("/ready", _ -> {
             boolean isAccepting = environment.callOnEventLoop(node::isAccepting);
