@@ -1,16 +1,18 @@
 package io.stageflow.mail;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import javax.net.ssl.KeyManagerFactory;
 
 /** A self-signed ECDSA certificate for {@code localhost}, generated once per test run. */
 public final class TestCertificate {
+    private static final String PASSWORD = "password";
     private static final SslContext SERVER_CONTEXT = createServerContext();
 
     private TestCertificate() {}
@@ -21,25 +23,29 @@ public final class TestCertificate {
 
     private static SslContext createServerContext() {
         try {
-            byte[] pem = TestProcess.runCommand(
-                            "openssl",
-                            "req",
-                            "-x509",
-                            "-newkey",
-                            "ec",
-                            "-pkeyopt",
-                            "ec_paramgen_curve:P-256",
-                            "-nodes",
-                            "-subj",
-                            "/CN=localhost",
-                            "-keyout",
-                            "-")
-                    .getBytes(UTF_8);
-            return SslContextBuilder.forServer(new ByteArrayInputStream(pem), new ByteArrayInputStream(pem))
+            Path file = Files.createTempDirectory("certificate").resolve("server.p12");
+            TestProcess.runCommand(
+                    System.getProperty("java.home") + "/bin/keytool",
+                    "-genkeypair",
+                    "-keyalg",
+                    "EC",
+                    "-groupname",
+                    "secp256r1",
+                    "-dname",
+                    "CN=localhost",
+                    "-storepass",
+                    PASSWORD,
+                    "-keystore",
+                    file.toString());
+            KeyManagerFactory keys = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
+            keys.init(KeyStore.getInstance(file.toFile(), PASSWORD.toCharArray()), PASSWORD.toCharArray());
+            Files.delete(file);
+            Files.delete(file.getParent());
+            return SslContextBuilder.forServer(keys)
                     .sslProvider(SslProvider.OPENSSL)
                     .build();
-        } catch (IOException failure) {
-            throw new UncheckedIOException(failure);
+        } catch (IOException | GeneralSecurityException failure) {
+            throw new IllegalStateException("cannot create the test certificate", failure);
         }
     }
 }

@@ -13,12 +13,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Assumptions;
 
 /** An external program that a test runs: a client, or a server on a loopback port. */
 public record TestProcess(Process process) implements AutoCloseable {
     /** Runs {@code command}, expects exit code 0 and returns its output. */
     public static String runCommand(String... command) throws IOException {
-        Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+        Process process = createBuilder(command).start();
         String output = new String(process.getInputStream().readAllBytes(), UTF_8);
         assertThat(process.onExit().join().exitValue())
                 .as("exit code of %s with output: %s", command[0], output)
@@ -36,9 +38,8 @@ public record TestProcess(Process process) implements AutoCloseable {
     public static TestProcess startServer(Path directory, InetSocketAddress address, String... command)
             throws IOException {
         Path logFile = directory.resolve("server.log");
-        TestProcess server = new TestProcess(new ProcessBuilder(command)
+        TestProcess server = new TestProcess(createBuilder(command)
                 .directory(directory.toFile())
-                .redirectErrorStream(true)
                 .redirectOutput(logFile.toFile())
                 .start());
         Runtime.getRuntime().addShutdownHook(new Thread(server::close));
@@ -47,6 +48,16 @@ public record TestProcess(Process process) implements AutoCloseable {
                 .as("%s is running; output: %s", command[0], Files.readString(logFile))
                 .isTrue();
         return server;
+    }
+
+    /** Skips the test if the program is not installed; {@code .ci/run} installs all of them. */
+    private static ProcessBuilder createBuilder(String... command) {
+        Assumptions.assumeTrue(
+                Stream.of(System.getenv("PATH").split(":", -1))
+                        .anyMatch(directory ->
+                                Files.isExecutable(Path.of(directory).resolve(command[0]))),
+                command[0] + " is not installed");
+        return new ProcessBuilder(command).redirectErrorStream(true);
     }
 
     private static boolean isListening(InetSocketAddress address) {

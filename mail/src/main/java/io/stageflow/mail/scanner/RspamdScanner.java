@@ -7,6 +7,7 @@ import io.stageflow.core.graph.Body;
 import io.stageflow.mail.proto.Envelope;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.IDN;
 import java.net.SocketAddress;
 import java.util.Locale;
 import java.util.Set;
@@ -16,8 +17,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Scores with Rspamd's {@code /checkv2}. The request carries the client address and the envelope for SPF, DKIM and
- * DMARC. It is written directly, because the JDK's HTTP client rejects UTF-8 addresses in headers and has no Unix
- * sockets.
+ * DMARC. It is written directly, because the JDK's HTTP client has no Unix sockets.
  */
 public record RspamdScanner(SocketAddress address) implements ExternalScanner {
     private static final Set<String> JUNK_ACTIONS =
@@ -52,13 +52,26 @@ public record RspamdScanner(SocketAddress address) implements ExternalScanner {
         DaemonCall.expectPong(address, "GET /ping HTTP/1.0\r\n\r\n");
     }
 
+    /** Rspamd 3.4 ignores an address that is not ASCII, which would exempt its domain from SPF. */
+    private static String convertToAscii(String address) {
+        int domainIndex = address.lastIndexOf('@') + 1;
+        String domain = address.substring(domainIndex);
+        try {
+            domain = IDN.toASCII(domain, IDN.ALLOW_UNASSIGNED);
+        } catch (IllegalArgumentException _) {
+            // Not a domain name, so it has no SPF record.
+        }
+        return (address.substring(0, domainIndex) + domain).replaceAll("\\P{ASCII}", "?");
+    }
+
     /** The SMTP parser has rejected control characters in all these values. */
     private static String formatRequestHead(Envelope envelope, Body body) {
         return "POST /checkv2 HTTP/1.0\r\nContent-Length: " + body.getSizeBytes() + "\r\nIP: "
                 + NetUtil.bytesToIpAddress(envelope.getClientAddress().toByteArray())
-                + "\r\nHelo: " + envelope.getHeloName() + "\r\nFrom: <" + envelope.getReversePath() + ">\r\n"
+                + "\r\nHelo: " + envelope.getHeloName() + "\r\nFrom: <" + convertToAscii(envelope.getReversePath())
+                + ">\r\n"
                 + envelope.getRecipientsList().stream()
-                        .map(recipient -> "Rcpt: <" + recipient + ">\r\n")
+                        .map(recipient -> "Rcpt: <" + convertToAscii(recipient) + ">\r\n")
                         .collect(Collectors.joining())
                 + "\r\n";
     }

@@ -11,6 +11,11 @@ import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.StringLength;
 
 class DataFramingTest {
+    @Property(tries = 300, seed = "1")
+    void handlesArbitraryInput(@ForAll byte[] input) {
+        SmtpFuzzTarget.fuzzerTestOneInput(input);
+    }
+
     @Property(tries = 1000, seed = "1")
     void storesContentWhereverReadsEnd(
             @ForAll @Chars({'.', '\r', '\n', 'é'}) @StringLength(max = 60) String text,

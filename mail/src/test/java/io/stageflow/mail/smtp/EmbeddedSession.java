@@ -26,6 +26,7 @@ final class EmbeddedSession implements AutoCloseable {
     final EmbeddedChannel channel = new EmbeddedChannel();
     final SenderAdmission.Permit permit;
     final SmtpConnection connection;
+    String lastReplyLine = "";
 
     EmbeddedSession(UserDirectory directory) {
         permit = (SenderAdmission.Permit) new SenderAdmission(
@@ -60,6 +61,7 @@ final class EmbeddedSession implements AutoCloseable {
             replies.append(buffer.toString(UTF_8));
             buffer.release();
         }
+        replies.toString().lines().forEach(line -> lastReplyLine = line + "\r\n");
         return replies.toString()
                 .lines()
                 .filter(line -> line.charAt(3) == ' ')

@@ -23,7 +23,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** A running server on an ephemeral port, in front of an in-memory graph. */
-final class SmtpFixture implements AutoCloseable {
+public final class SmtpFixture implements AutoCloseable {
     static final SmtpSettings SETTINGS =
             SmtpSettings.createDefault(new InetSocketAddress("127.0.0.1", 0), "mx.example.test");
     static final UserDirectory DIRECTORY = new SyntheticDirectory("example.test", 2000, "secret");
@@ -44,7 +44,7 @@ final class SmtpFixture implements AutoCloseable {
         }
     }
 
-    static InMemoryRuntime<Envelope> createRuntime() {
+    public static InMemoryRuntime<Envelope> createRuntime() {
         return new InMemoryRuntime<>(Graph.fromSource("receive", Codec.of(Envelope::toByteArray, Envelope::parseFrom))
                 .addKeyedStage("discard", new KeyedStage<Envelope>() {
                     @Override

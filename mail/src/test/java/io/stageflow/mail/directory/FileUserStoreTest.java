@@ -1,0 +1,111 @@
+package io.stageflow.mail.directory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stageflow.mail.directory.UserDirectory.Account;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FileUserStoreTest {
+    static final LocalDomains DOMAINS = new LocalDomains(Set.of("a.test", "B.test"), "ann@a.test");
+    static final Account ANN = new Account("ann@a.test", 3L << 29);
+    private static final Account JOERG = new Account("jörg@a.test", 0);
+
+    @TempDir
+    Path testDirectory;
+
+    @AutoClose
+    private StoredDirectory directory;
+
+    private FileUserStore store;
+
+    @Test
+    void resolvesUsersAliasesAndCatchAll() throws IOException {
+        openDirectory(
+                "\uFEFF# users\r\n\r\nUSER\tAnn@A.test * 1.5 GB # comment\r\nuser jo\u0308rg@a.test *\r\n"
+                        + "alias team@a.test ann@a.test, all@a.test\nalias all@a.test team@a.test jörg@a.test\nalias @b.test jörg@a.test");
+        for (String address : List.of("ANN+tag@a.test", "\"ann\"@a.test", "Postmaster", "postmaster@b.test")) {
+            assertThat(directory.resolveRecipient(address).join()).as(address).containsExactly(ANN);
+        }
+        assertThat(directory.resolveRecipient("team+x@a.test").join()).containsExactly(ANN, JOERG);
+        assertThat(directory.resolveRecipient("anyone@b.test").join()).containsExactly(JOERG);
+        assertThat(Stream.of("bob@a.test", "ann@c.test", "postmaster@c.test", "ann"))
+                .allSatisfy(address ->
+                        assertThat(directory.resolveRecipient(address).join()).isEmpty());
+        assertThat(directory.authenticate("ann@a.test", "*").join()).isEmpty();
+    }
+
+    /** The hashes come from libxcrypt and libargon2. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{SHA512-CRYPT}$6$saltsalt$u52K27Qr01mTxcBXDlJJRtzDuH3mXs4caJA26MtkWZ6q4JaJTZMs7A0VySYTfsRtcIX/nvURevC7UQAtqfONl1",
+                "$5$rounds=1000$saltsalt$A0Df.x0BQOwrEvyh8S/z8pYx.b8J5C8wvr2VUSQVm00",
+                "$2y$04$abcdefghijklmnopqrstuuxgaAVrATsv2cxAkEB3ENsaS.NPyRuGO",
+                "$argon2id$v=19$m=256,t=2,p=1$c2FsdHNhbHQ$XZ+rLFx4dpKwI44ADV0d/iL6LSeQwqiZ7xyZOyfT3uM"
+            })
+    void verifiesPassword(String hash) throws IOException {
+        openDirectory("user ann@a.test " + hash + " 1536M");
+        assertThat(directory.authenticate("Ann@a.test", "sécret").join()).contains(ANN);
+        assertThat(directory.authenticate("ann@a.test", "secret").join()).isEmpty();
+        assertThat(directory.authenticate("bob@a.test", "sécret").join()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            user ANN@a.test *              | already defined in line 1
+            user bob@a.test hunter2        | the password must be
+            user bob@c.test *              | configured domains
+            user bob@a.test * 1,5G         | is not a size
+            bob@a.test:hunter2             | expected 'user
+            alias bob@a.test nobody@a.test | has no entry
+            alias bob@a.test bob@a.test    | expands to 0 mailboxes
+            """)
+    void namesTheLineOfAnError(String line, String expectedCause) {
+        assertThatThrownBy(() -> openDirectory("user ann@a.test *\n" + line))
+                .hasMessageContainingAll("users.txt: line 2: ", expectedCause)
+                .hasMessageNotContaining("hunter2");
+    }
+
+    @Test
+    void reloadsValidVersionsOnly() throws IOException {
+        openDirectory("user ann@a.test *\n");
+        replaceFile("user ann@a.test *\n"
+                + IntStream.range(0, 20_000)
+                        .mapToObj("user u%d@a.test *\n"::formatted)
+                        .collect(Collectors.joining()));
+        replaceFile("");
+        assertThat(IntStream.range(0, 30_000)
+                        .filter(index ->
+                                !store.findAccounts("u" + index + "@a.test").isEmpty()))
+                .hasSize(20_000)
+                .endsWith(19_999);
+    }
+
+    private void replaceFile(String content) throws IOException {
+        Files.writeString(testDirectory.resolve("users.txt"), content);
+        store.checkForChange();
+        store.checkForChange();
+    }
+
+    private void openDirectory(String content) throws IOException {
+        store = new FileUserStore(
+                Files.writeString(testDirectory.resolve("users.txt"), content),
+                testDirectory.resolve("users.index"),
+                DOMAINS);
+        directory = new StoredDirectory(store, DOMAINS);
+    }
+}

@@ -1,0 +1,132 @@
+package io.stageflow.mail.sender;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stageflow.core.graph.Admission;
+import io.stageflow.core.testing.InMemorySource;
+import io.stageflow.mail.net.IpRange;
+import io.stageflow.mail.proto.Envelope;
+import io.stageflow.mail.smtp.SmtpFixture;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class SenderAdmissionTest {
+    private static final String GOOD = "192.0.2.1";
+    private static final String SPAM = "198.51.100.1";
+    private static final String RELAY = "2001:db8::1";
+
+    private final InMemorySource<Envelope> source = SmtpFixture.createRuntime().getSource();
+    private final SenderRegistry registry =
+            new SenderRegistry(List.of(IpRange.parseRange(RELAY)), InstantSource.fixed(Instant.EPOCH));
+    private long nowNanos;
+    private long eventLoopDelayNanos;
+    private final SenderAdmission admission =
+            new SenderAdmission(registry, new LoadEstimator(source, () -> eventLoopDelayNanos), 1000, () -> nowNanos);
+    private int unknownCount;
+
+    SenderAdmissionTest() {
+        registry.recordVerdict(IpRange.parseRange(GOOD), false);
+        registry.recordVerdict(IpRange.parseRange(SPAM), true);
+        registry.recordVerdict(IpRange.parseRange(SPAM), true);
+    }
+
+    @Test
+    void refusesSpamFirstAndNobodyWhileThereIsCapacity() {
+        assertThat(listAdmitted(0.5)).containsExactly(SPAM, "10.0.0.1", GOOD, RELAY);
+        assertThat(listAdmitted(0.7)).containsExactly("10.0.0.1", GOOD, RELAY);
+        assertThat(listAdmitted(1)).containsExactly(GOOD, RELAY);
+        assertThat(listAdmitted(1.5)).containsExactly(RELAY);
+        assertThat(listAdmitted(Double.POSITIVE_INFINITY)).isEmpty();
+        assertThat(registry.listSenders(1))
+                .containsExactly(new SenderRegistry.Report(SPAM, SenderClass.SPAM, 0, 2, 0, 4));
+    }
+
+    @Test
+    void guaranteesUnknownSendersAShare() {
+        SenderAdmission.Permit good = openConnection(GOOD).orElseThrow();
+        source.setLoad(1.45);
+        long admittedCount = 0;
+        for (int index = 0; index < 1005; index++) {
+            assertThat(sendMessage(good)).isTrue();
+            admittedCount += countAdmitted(10, this::createUnknownAddress);
+        }
+        assertThat(admittedCount).isEqualTo(100);
+    }
+
+    @Test
+    void refusesASenderAboveItsShareBeforeItsPeers() {
+        SenderAdmission.Permit heavy = openConnection("10.9.0.1").orElseThrow();
+        assertThat(sendMessage(heavy)).isTrue();
+        assertThat(countAdmitted(50, () -> "10.9.0.1") + countAdmitted(50, () -> RELAY))
+                .isEqualTo(100);
+        source.setLoad(0.74);
+        assertThat(openConnection("10.9.0.1")).isEmpty();
+        assertThat(sendMessage(heavy)).isFalse();
+        assertThat(sendMessage(openConnection("10.9.0.2").orElseThrow())).isTrue();
+        source.setLoad(1.79);
+        assertThat(openConnection(RELAY)).isPresent();
+    }
+
+    @Test
+    void keepsConnectionsForOtherAndForGoodSenders() {
+        assertThat(countAdmitted(1000, () -> "10.9.0.1")).isEqualTo(500);
+        assertThat(countAdmitted(1000, this::createUnknownAddress)).isEqualTo(350);
+        assertThat(openConnection(GOOD).orElseThrow().isUnderPressure()).isTrue();
+        assertThat(countAdmitted(1000, () -> RELAY)).isEqualTo(149);
+    }
+
+    @Test
+    void anticipatesABurstButNotIdleClients() {
+        source.setWindowSize(100);
+        assertThat(countAdmitted(500, this::createUnknownAddress)).isEqualTo(75);
+        nowNanos += 1_000_000_000L;
+        assertThat(countAdmitted(500, this::createUnknownAddress)).isEqualTo(75);
+    }
+
+    @Test
+    void countsTheEventLoopDelayAsLoad() {
+        eventLoopDelayNanos = 100_000_000;
+        assertThat(listAdmitted(0)).containsExactly(GOOD, RELAY);
+    }
+
+    private String createUnknownAddress() {
+        return "2001:db8:1:%x::1".formatted(++unknownCount);
+    }
+
+    private long countAdmitted(int attemptCount, Supplier<String> addresses) {
+        return Stream.generate(addresses)
+                .limit(attemptCount)
+                .map(this::openConnection)
+                .filter(Optional::isPresent)
+                .count();
+    }
+
+    private List<String> listAdmitted(double load) {
+        source.setLoad(load);
+        List<String> admitted = new ArrayList<>();
+        for (String address : List.of(SPAM, "10.0.0.1", GOOD, RELAY)) {
+            openConnection(address).ifPresent(permit -> {
+                admitted.add(address);
+                permit.releaseConnection();
+            });
+        }
+        return admitted;
+    }
+
+    private boolean sendMessage(SenderAdmission.Permit permit) {
+        return permit.admitMessage(source.openSession(), 0) instanceof Admission.Admitted;
+    }
+
+    private Optional<SenderAdmission.Permit> openConnection(String address) {
+        IpRange range = IpRange.parseRange(address);
+        return admission.admitConnection(range.high(), range.low()) instanceof SenderAdmission.Permit permit
+                ? Optional.of(permit)
+                : Optional.empty();
+    }
+}

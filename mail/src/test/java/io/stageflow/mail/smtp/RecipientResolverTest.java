@@ -1,0 +1,85 @@
+package io.stageflow.mail.smtp;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stageflow.core.graph.Admission;
+import io.stageflow.core.graph.Codec;
+import io.stageflow.core.graph.Graph;
+import io.stageflow.core.graph.UnavailableException;
+import io.stageflow.core.graph.Upload;
+import io.stageflow.core.testing.InMemoryRuntime;
+import io.stageflow.mail.directory.UserDirectory;
+import io.stageflow.mail.directory.UserDirectory.Account;
+import io.stageflow.mail.mailbox.MailboxStage;
+import io.stageflow.mail.proto.Delivery;
+import io.stageflow.mail.proto.Envelope;
+import io.stageflow.mail.score.ScoreStage;
+import io.stageflow.mail.score.SignatureSet;
+import io.stageflow.mail.score.SpamModel;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class RecipientResolverTest {
+    private final InMemoryRuntime<Envelope> runtime =
+            new InMemoryRuntime<>(Graph.fromSource("receive", Codec.of(Envelope::toByteArray, Envelope::parseFrom))
+                    .addStatelessStage(
+                            "score",
+                            new ScoreStage(SpamModel.loadDefault(), SignatureSet.loadFiles(List.of())),
+                            Codec.of(Delivery::toByteArray, Delivery::parseFrom))
+                    .addKeyedStage("mailbox-write", new MailboxStage()));
+    private CompletableFuture<List<Account>> lookup =
+            CompletableFuture.completedFuture(List.of(new Account("ann@a.test", 1000)));
+    private final RecipientResolver resolver = new RecipientResolver(
+            new UserDirectory() {
+                @Override
+                public CompletableFuture<List<Account>> resolveRecipient(String address) {
+                    return lookup;
+                }
+
+                @Override
+                public CompletableFuture<Optional<Account>> authenticate(String userName, String password) {
+                    throw new UnsupportedOperationException();
+                }
+            },
+            runtime);
+
+    RecipientResolverTest() throws IOException {}
+
+    @Test
+    void checksTheQuotaAgainstUsageAndDeclaredSize() {
+        deliverMessage(600);
+        assertThat(getRefusal(100)).isNull();
+        assertThat(getRefusal(500)).isEqualTo(Reply.OVER_QUOTA);
+        deliverMessage(600);
+        assertThat(runtime.getKeyedClient().listOutputs()).hasSize(2);
+        assertThat(getRefusal(0)).isEqualTo(Reply.OVER_QUOTA);
+        lookup = CompletableFuture.completedFuture(
+                List.of(new Account("ann@a.test", 1000), new Account("bob@a.test", 1000)));
+        assertThat(getRefusal(0)).isNull();
+    }
+
+    @Test
+    void reportsADirectoryOutageAsTemporary() {
+        lookup = CompletableFuture.failedFuture(new UnavailableException("no server answers"));
+        assertThat(getRefusal(0).getLine()).startsWith("451 ");
+    }
+
+    private Reply getRefusal(long declaredSizeBytes) {
+        return resolver.resolveRecipient("ann@a.test", declaredSizeBytes).join().refusal();
+    }
+
+    private void deliverMessage(int sizeBytes) {
+        Upload<Envelope> upload = ((Admission.Admitted<Envelope>)
+                        runtime.getSource().openSession().admitRequest(0, 1))
+                .upload();
+        upload.writeBody(ByteBuffer.allocate(sizeBytes));
+        upload.commit(
+                        List.of("ann@a.test"),
+                        Envelope.newBuilder().setBodySizeBytes(sizeBytes).build())
+                .join();
+    }
+}
