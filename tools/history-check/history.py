@@ -1,0 +1,86 @@
+"""The events of a history and their JSON Lines format. Times are Unix seconds on the recorder's machine."""
+
+import json
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Literal
+
+FORMAT_VERSION = 1
+FOLDERS = ("INBOX", "Junk")
+MAX_UID = 2**32 - 1
+
+
+@dataclass
+class Transaction:
+    """One SMTP transaction. `start` follows the last byte of the body; `end` is the time of the outcome.
+
+    The outcome is `aborted` if the connection failed before the body, and `unanswered` if it failed later.
+    `mailboxes` holds the recipients that RCPT accepted.
+    """
+
+    key: str
+    connection: str
+    index: int
+    node: int
+    digest: str
+    topic: str
+    size_bytes: int
+    mailboxes: list[str] = field(default_factory=list)
+    outcome: Literal["accepted", "refused", "unanswered", "aborted"] = "aborted"
+    refusals: list[str] = field(default_factory=list)
+    start: float = 0.0
+    end: float = 0.0
+
+
+@dataclass
+class Operation:
+    """One IMAP command on the UIDs from `low_uid` to `high_uid`. `uids` holds its result.
+
+    Reads are recorded only after an OK. `flag` and `expunge` are always recorded, because they can apply without one.
+    `final` is a list of the whole folder after the faults; `contents` holds the key and digest for each of `uids`.
+    """
+
+    kind: Literal["list", "final", "fetch", "search", "flag", "expunge"]
+    node: int
+    mailbox: str
+    folder: str
+    uid_validity: int
+    low_uid: int
+    high_uid: int
+    start: float
+    end: float = 0.0
+    is_confirmed: bool = False
+    uids: list[int] = field(default_factory=list)
+    flagged_uids: list[int] = field(default_factory=list)
+    contents: list[tuple[str, str]] = field(default_factory=list)
+    topic: str = ""
+
+
+@dataclass
+class Failure:
+    """An error reply outside a transaction, a failed connection, or a folder that the final audit could not read."""
+
+    source: Literal["smtp", "imap", "connection", "audit"]
+    node: int
+    text: str
+    end: float
+
+
+Event = Transaction | Operation | Failure
+EVENT_TYPES: dict[str, type[Event]] = {"Transaction": Transaction, "Operation": Operation, "Failure": Failure}
+
+
+def format_event(event: Event) -> str:
+    return json.dumps([FORMAT_VERSION, type(event).__name__, vars(event)], separators=(",", ":")) + "\n"
+
+
+def read_events(history_directory: Path) -> list[Event]:
+    events: list[Event] = []
+    for path in sorted(history_directory.glob("*.jsonl")):
+        with path.open() as file:
+            for line in file:
+                version, type_name, fields = json.loads(line)
+                if version != FORMAT_VERSION:
+                    raise ValueError(f"{path} has format version {version}, expected {FORMAT_VERSION}")
+                events.append(EVENT_TYPES[type_name](**fields))
+    return events

@@ -1,0 +1,182 @@
+"""Sends mail to a cluster, reads it concurrently through IMAP, and records the history for check.py."""
+
+import argparse
+import asyncio
+import contextlib
+import gc
+import itertools
+import json
+import ssl
+import time
+from collections.abc import AsyncIterator
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+from random import Random
+
+from clients import Connection, ImapClient, Recorder, ReplyError, SmtpClient, open_connection
+from history import FOLDERS, MAX_UID, Failure, Transaction, format_event
+from messages import TOPICS, compute_digest, create_message
+
+POLL_INTERVAL_SECONDS = 0.2
+POLL_TIMEOUT_SECONDS = 3.0
+REQUEST_TIMEOUT_SECONDS = 60.0
+RETRY_DELAY_SECONDS = 0.1
+DELIVERY_TIMEOUT_SECONDS = 30.0
+AUDIT_TIMEOUT_SECONDS = 120.0
+CONNECTIONS_PER_NODE = 10
+LARGE_MESSAGE_PROBABILITY = 0.0005
+RECENT_UID_COUNT = 40
+AUDIT_BATCH_SIZE = 200
+
+
+class Workload:
+    """The clients of one process."""
+
+    def __init__(self, options: argparse.Namespace, process_index: int, record_event: Recorder) -> None:
+        self.options = options
+        self.process_index = process_index
+        self.record_event = record_event
+        self.cluster = json.loads(options.cluster.read_text())
+        self.nodes = {node["id"]: node for node in self.cluster["nodes"]}
+        self.random = Random(options.first_mailbox * 1000 + process_index)
+        user_numbers = range(options.first_mailbox, options.first_mailbox + options.mailboxes)
+        self.mailboxes = [f"user{number}@{self.cluster['domain']}" for number in user_numbers]
+        self.cumulative_weights = list(itertools.accumulate((rank + 1) ** -0.5 for rank in range(options.mailboxes)))
+        self.connection_numbers = itertools.count()
+        self.send_deadline = time.time() + options.seconds
+        self.read_deadline = self.send_deadline + DELIVERY_TIMEOUT_SECONDS
+        self.tls_context = ssl.create_default_context(cafile=options.certificate)
+
+    @contextlib.asynccontextmanager
+    async def connect_node(self, node: int, protocol: str) -> AsyncIterator[Connection]:
+        with contextlib.closing(await open_connection(self.nodes[node][protocol])) as connection:
+            yield connection
+
+    @contextlib.asynccontextmanager
+    async def record_failures(self, node: int) -> AsyncIterator[None]:
+        try:
+            yield
+            return
+        except ReplyError as error:
+            self.record_event(Failure("smtp" if str(error)[0].isdigit() else "imap", node, str(error), time.time()))
+        except (OSError, EOFError) as error:
+            self.record_event(Failure("connection", node, type(error).__name__, time.time()))
+        await asyncio.sleep(RETRY_DELAY_SECONDS)
+
+    @contextlib.asynccontextmanager
+    async def select_folder(self, node: int, mailbox: str, folder: str) -> AsyncIterator[ImapClient]:
+        async with self.connect_node(node, "imap") as connection:
+            client = ImapClient(connection, self.record_event, node, mailbox, folder)
+            async with asyncio.timeout(POLL_TIMEOUT_SECONDS):
+                await client.start_session(self.cluster["imap_password"], self.tls_context)
+            yield client
+
+    async def send_message(self, client: SmtpClient, node: int, connection_id: str, index: int) -> Transaction:
+        key, topic = f"{connection_id}.{index}", self.random.choice(TOPICS)
+        is_large = self.random.random() < LARGE_MESSAGE_PROBABILITY
+        message = create_message(key, topic, self.random.randint(50_000, 6_000_000) if is_large else 0, self.random)
+        recipient_count = self.random.choice([1, 1, 1, 1, 1, 1, 2, 4])
+        recipients = self.random.choices(self.mailboxes, cum_weights=self.cumulative_weights, k=recipient_count)
+        transaction = Transaction(key, connection_id, index, node, compute_digest(message), topic, len(message))
+        async with asyncio.timeout(REQUEST_TIMEOUT_SECONDS):
+            await client.send_message(transaction, recipients, message)
+        return transaction
+
+    async def run_sender(self, node: int) -> None:
+        rate = self.options.rate / (self.options.processes * len(self.nodes) * CONNECTIONS_PER_NODE)
+        while time.time() < self.send_deadline:
+            async with self.record_failures(node), self.connect_node(node, "smtp") as connection:
+                client = SmtpClient(connection, self.record_event)
+                await asyncio.wait_for(client.start_session(), REQUEST_TIMEOUT_SECONDS)
+                connection_id = f"{self.options.first_mailbox}.{self.process_index}.{next(self.connection_numbers)}"
+                for index in range(self.random.randint(1, 40)):
+                    # Bursts of four keep several messages of one connection in the pipeline.
+                    if index % 4 == 0:
+                        await asyncio.sleep(self.random.expovariate(rate / 4))
+                    if time.time() >= self.send_deadline:
+                        break
+                    if (await self.send_message(client, node, connection_id, index)).outcome == "refused":
+                        break
+
+    async def run_poller(self, mailbox: str, folder: str, nodes: list[int]) -> None:
+        """Lists the newest UIDs, which gives an upper bound on each message's time to mailbox."""
+        last_uid = 0
+        while time.time() < self.read_deadline:
+            node = self.random.choice(nodes)
+            async with self.record_failures(node), self.select_folder(node, mailbox, folder) as client:
+                while time.time() < self.read_deadline and self.random.random() > 0.01:
+                    async with asyncio.timeout(POLL_TIMEOUT_SECONDS):
+                        uids = await client.read_range("list", max(1, last_uid - RECENT_UID_COUNT), MAX_UID)
+                    last_uid = max([last_uid, *uids])
+                    await asyncio.sleep(POLL_INTERVAL_SECONDS)
+
+    async def use_recent_messages(self, client: ImapClient, uids: list[int]) -> None:
+        await client.read_range("fetch", uids[0], uids[-1])
+        await client.read_range("search", max(1, uids[-1] - 300), uids[-1], self.random.choice(TOPICS))
+        await client.modify_message(self.random.choice(("flag", "expunge")), self.random.choice(uids))
+
+    async def run_user(self, mailbox: str, folder: str) -> None:
+        last_uid = 0
+        while time.time() < self.send_deadline:
+            node = self.random.choice(list(self.nodes))
+            async with self.record_failures(node), self.select_folder(node, mailbox, folder) as client:
+                while time.time() < self.send_deadline and self.random.random() > 0.1:
+                    async with asyncio.timeout(REQUEST_TIMEOUT_SECONDS):
+                        if uids := await client.read_range("list", last_uid + 1, MAX_UID):
+                            last_uid = uids[-1]
+                            await self.use_recent_messages(client, uids[-5:])
+                    await asyncio.sleep(self.random.uniform(0, 3))
+
+    async def audit_folder(self, mailbox: str, folder: str) -> None:
+        """Lists the folder through every node that answers, then fetches and searches all of it through one."""
+        for node in self.nodes:
+            async with self.record_failures(node), self.select_folder(node, mailbox, folder) as client:
+                await asyncio.wait_for(client.read_range("final", 1, MAX_UID), REQUEST_TIMEOUT_SECONDS)
+        deadline = time.time() + AUDIT_TIMEOUT_SECONDS
+        while time.time() < deadline:
+            node = self.random.choice(list(self.nodes))
+            async with self.record_failures(node), self.select_folder(node, mailbox, folder) as client:
+                async with asyncio.timeout(AUDIT_TIMEOUT_SECONDS):
+                    uids = await client.read_range("final", 1, MAX_UID)
+                    for low_uid in range(1, max(uids, default=0) + 1, AUDIT_BATCH_SIZE):
+                        await client.read_range("fetch", low_uid, low_uid + AUDIT_BATCH_SIZE - 1)
+                    await client.read_range("search", 1, MAX_UID, self.random.choice(TOPICS))
+                    return
+        self.record_event(Failure("audit", -1, f"{mailbox} {folder}", time.time()))
+
+    async def run_clients(self) -> None:
+        folders = list(itertools.product(self.mailboxes[self.process_index :: self.options.processes], FOLDERS))
+        clients = [self.run_sender(node) for node in self.nodes for _ in range(CONNECTIONS_PER_NODE)]
+        for mailbox, folder in folders:
+            # The two pollers use disjoint nodes, so that one failed node does not delay both.
+            nodes = self.random.sample(list(self.nodes), len(self.nodes))
+            clients += [self.run_poller(mailbox, folder, nodes[offset::2]) for offset in range(2)]
+            clients.append(self.run_user(mailbox, folder))
+        await asyncio.gather(*clients)
+        await asyncio.gather(*(self.audit_folder(mailbox, folder) for mailbox, folder in folders))
+
+
+def run_process(options: argparse.Namespace, process_index: int) -> None:
+    gc.freeze()  # Collector pauses would count as server latency.
+    with (options.output / f"process-{process_index}.jsonl").open("w") as file:
+        asyncio.run(Workload(options, process_index, lambda event: file.write(format_event(event))).run_clients())
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--cluster", type=Path, required=True, help="cluster.json, or a file in its format")
+    parser.add_argument("--certificate", type=Path, required=True, help="the trusted certificate for STARTTLS")
+    parser.add_argument("--output", type=Path, required=True, help="a new directory for the history")
+    parser.add_argument("--seconds", type=float, default=60, help="the duration of the SMTP load")
+    parser.add_argument("--rate", type=float, default=1000, help="messages per second, if replies take no time")
+    parser.add_argument("--processes", type=int, default=4)
+    parser.add_argument("--mailboxes", type=int, default=40)
+    parser.add_argument("--first-mailbox", type=int, default=0, help="the first user number; mailboxes must be empty")
+    options = parser.parse_args()
+    options.output.mkdir(parents=True)
+    with ProcessPoolExecutor(options.processes) as executor:
+        list(executor.map(run_process, itertools.repeat(options), range(options.processes)))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,164 @@
+"""Checks a history for wrong answers. Each finding is a rule name and its evidence."""
+
+import bisect
+import itertools
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+
+from history import FOLDERS, Event, Failure, Operation, Transaction
+
+Finding = tuple[str, str]
+
+
+def keep_earliest(times: dict[int, float], uids: list[int], event_time: float) -> None:
+    for uid in uids:
+        if event_time < times.get(uid, math.inf):
+            times[uid] = event_time
+
+
+def describe_read(read: Operation, uid: int) -> str:
+    return f"{read.mailbox} {read.folder} uid={uid}: {read.kind} on node {read.node}, {read.start:.3f}-{read.end:.3f}"
+
+
+class Transition:
+    """Bounds on the time at which a one-way change, a flag or an expunge, applied to each UID."""
+
+    def __init__(self, writes: list[Operation]) -> None:
+        self.possible_times: dict[int, float] = {}
+        self.certain_times: dict[int, float] = {}
+        for write in writes:
+            keep_earliest(self.possible_times, [write.low_uid], write.start)
+            if write.is_confirmed:
+                keep_earliest(self.certain_times, [write.low_uid], write.end)
+
+    def is_possible(self, uid: int, read: Operation) -> bool:
+        return self.possible_times.get(uid, math.inf) <= read.end
+
+    def is_certain(self, uid: int, read: Operation) -> bool:
+        return self.certain_times.get(uid, math.inf) < read.start
+
+
+class FolderHistory:
+    """The operations on one folder under one UIDVALIDITY."""
+
+    def __init__(self, operations: list[Operation]) -> None:
+        self.reads = [operation for operation in operations if operation.kind not in ("flag", "expunge")]
+        self.reads.sort(key=lambda read: read.end)
+        self.flags = Transition([operation for operation in operations if operation.kind == "flag"])
+        self.expunges = Transition([operation for operation in operations if operation.kind == "expunge"])
+        self.visible_times: dict[int, float] = {}
+        self.keys: dict[int, str] = {}
+        for read in self.reads:
+            keep_earliest(self.visible_times, read.uids, read.end)
+            keep_earliest(self.flags.certain_times, read.flagged_uids, read.end)
+            for uid, (key, _) in zip(read.uids, read.contents):
+                if key:
+                    self.keys.setdefault(uid, key)
+        self.uids = sorted(self.visible_times)
+
+    def check_reads(self, transactions: dict[str, Transaction]) -> Iterator[Finding]:
+        """Checks linearizability: UIDs are assigned in ascending order, so a read covers every UID seen before it."""
+        end_times = [read.end for read in self.reads]
+        max_uids = list(itertools.accumulate((max(read.uids, default=0) for read in self.reads), max, initial=0))
+        topics = {uid: transactions[key].topic for uid, key in self.keys.items() if key in transactions}
+        for read in self.reads:
+            high_uid = min(read.high_uid, max([max_uids[bisect.bisect_left(end_times, read.start)], *read.uids]))
+            expected_uids = self.uids[bisect.bisect_left(self.uids, read.low_uid) : bisect.bisect(self.uids, high_uid)]
+            if read.kind == "search":
+                expected_uids = [uid for uid in expected_uids if topics.get(uid) == read.topic]
+            for uid in sorted(set(expected_uids).difference(read.uids)):
+                if self.expunges.is_possible(uid, read):
+                    keep_earliest(self.expunges.certain_times, [uid], read.end)
+                else:
+                    yield "search_miss" if read.kind == "search" else "stale_read", describe_read(read, uid)
+            for uid in read.uids:
+                if self.expunges.is_certain(uid, read):
+                    yield "expunge_undone", describe_read(read, uid)
+                if read.kind == "search" and topics.get(uid, read.topic) != read.topic:
+                    yield "false_search_hit", describe_read(read, uid)
+            if read.kind != "search":
+                yield from self.check_flags(read)
+                yield from self.check_contents(read, transactions)
+
+    def check_flags(self, read: Operation) -> Iterator[Finding]:
+        flagged_uids = set(read.flagged_uids)
+        for uid in read.uids:
+            if not self.flags.is_possible(uid, read) if uid in flagged_uids else self.flags.is_certain(uid, read):
+                yield "wrong_flag", describe_read(read, uid)
+
+    def check_contents(self, read: Operation, transactions: dict[str, Transaction]) -> Iterator[Finding]:
+        for uid, (key, digest) in zip(read.uids, read.contents):
+            if key not in transactions or transactions[key].digest != digest:
+                yield "corrupt_body", f"{describe_read(read, uid)}: key={key} digest={digest}"
+            elif key != self.keys[uid]:
+                yield "changed_uid", f"{describe_read(read, uid)}: key={key}, previously {self.keys[uid]}"
+
+
+class History:
+    def __init__(self, events: list[Event]) -> None:
+        self.transactions = {event.key: event for event in events if isinstance(event, Transaction)}
+        self.failures = [event for event in events if isinstance(event, Failure)]
+        self.operations = [event for event in events if isinstance(event, Operation)]
+        groups: dict[tuple[str, str, int], list[Operation]] = defaultdict(list)
+        for operation in self.operations:
+            groups[operation.mailbox, operation.folder, operation.uid_validity].append(operation)
+        self.folders = {folder_id: FolderHistory(groups[folder_id]) for folder_id in sorted(groups)}
+        self.current_folders = {folder_id[:2]: folder for folder_id, folder in self.folders.items()}
+        # By key and mailbox.
+        self.visible_times: dict[tuple[str, str], float] = {}
+        for (mailbox, _, _), folder in self.folders.items():
+            for uid, key in folder.keys.items():
+                self.visible_times.setdefault((key, mailbox), folder.visible_times[uid])
+
+    def check_safety(self) -> Iterator[Finding]:
+        yield from self.check_completeness()
+        for (mailbox, name, uid_validity), folder in self.folders.items():
+            yield from folder.check_reads(self.transactions)
+            if folder is not self.current_folders[mailbox, name]:
+                yield "changed_uid_validity", f"{mailbox} {name}: uid_validity={uid_validity} was replaced"
+        yield from self.check_deliveries()
+        yield from self.check_losses()
+
+    def check_completeness(self) -> Iterator[Finding]:
+        accepted = [transaction for transaction in self.transactions.values() if transaction.outcome == "accepted"]
+        if not accepted:
+            yield "incomplete_history", "no transaction was accepted"
+        mailboxes = {mailbox for transaction in accepted for mailbox in transaction.mailboxes}
+        audited = {(read.mailbox, read.folder) for read in self.operations if read.kind == "final"}
+        for folder_id in sorted(set(itertools.product(mailboxes, FOLDERS)) - audited):
+            yield "incomplete_history", f"{folder_id} has no final list"
+        yield from (("unreadable_folder", failure.text) for failure in self.failures if failure.source == "audit")
+        for transaction in self.transactions.values():
+            # Later replies in a pipeline, such as 554 to DATA, only follow from the first refusal.
+            if transaction.refusals and not transaction.refusals[0].startswith("4"):
+                yield "permanent_refusal", str(transaction)
+
+    def check_deliveries(self) -> Iterator[Finding]:
+        locations: dict[tuple[str, str], str] = {}
+        for (mailbox, name), folder in self.current_folders.items():
+            last_indexes: dict[str, int] = {}
+            for uid, key in sorted(folder.keys.items()):
+                if (transaction := self.transactions.get(key)) is None:
+                    continue  # check_contents reports it.
+                location = f"{mailbox} {name} uid={uid}"
+                if locations.setdefault((key, mailbox), location) != location:
+                    yield "duplicate", f"{location} and {locations[key, mailbox]}: {transaction}"
+                    continue
+                if transaction.outcome in ("refused", "aborted") or mailbox not in transaction.mailboxes:
+                    yield "delivered_refusal", f"{location}: {transaction}"
+                if transaction.index < last_indexes.get(transaction.connection, 0):
+                    yield "reordered", f"{location}: {transaction}"
+                last_indexes[transaction.connection] = transaction.index
+
+    def check_losses(self) -> Iterator[Finding]:
+        accounted: set[tuple[str | None, str]] = set()
+        for (mailbox, name, _), folder in self.folders.items():
+            uids = set(folder.expunges.possible_times)
+            if folder is self.current_folders[mailbox, name]:
+                uids.update(next((read.uids for read in reversed(folder.reads) if read.kind == "final"), []))
+            accounted.update((folder.keys.get(uid), mailbox) for uid in uids)
+        for transaction in self.transactions.values():
+            for mailbox in transaction.mailboxes:
+                if transaction.outcome == "accepted" and (transaction.key, mailbox) not in accounted:
+                    yield "lost", f"{mailbox}: {transaction}"

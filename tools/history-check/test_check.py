@@ -1,0 +1,126 @@
+"""Changes one thing in a correct history and expects the checker to name the violated rule."""
+
+import unittest
+from dataclasses import replace
+from random import Random
+
+from check import Interval, check_history
+from history import MAX_UID, Event, Operation, Transaction
+from messages import compute_digest, create_message, identify_message
+from safety import History
+
+
+class CheckerTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.transactions = [
+            Transaction(key, "connection", index, 0, key.upper(), f"topic-{key}", 100, ["user"], "accepted", [], 1, 1.1)
+            for index, key in enumerate("abc")
+        ]
+        self.poll = Operation("list", 1, "user", "INBOX", 1, 1, MAX_UID, 2, 3, True, [1, 2, 3])
+        self.final = replace(self.poll, kind="final", start=10, end=11)
+        self.fetch = replace(self.poll, kind="fetch", start=12, end=13, contents=[("a", "A"), ("b", "B"), ("c", "C")])
+        self.junk = replace(self.final, folder="Junk", uids=[])
+        self.events: list[Event] = [*self.transactions, self.poll, self.final, self.fetch, self.junk]
+
+    def assert_rules(self, *expected_rules: str, failed_node: int = 0) -> None:
+        findings, _ = check_history(History(self.events), [Interval("fault", 0, 20, [failed_node], True)])
+        self.assertEqual({rule for rule, _ in findings}, set(expected_rules))
+
+    def set_folder(self, keys: str) -> None:
+        self.poll.uids = self.final.uids = self.fetch.uids = list(range(1, len(keys) + 1))
+        self.fetch.contents = [(key, key.upper()) for key in keys]
+
+    def remove_last_message(self) -> None:
+        self.events.append(replace(self.fetch, start=4, end=5))
+        self.final.uids = self.fetch.uids = [1, 2]
+
+    def test_accepts_correct_history(self) -> None:
+        self.assert_rules()
+
+    def test_accepts_unanswered_transaction_with_or_without_delivery(self) -> None:
+        self.transactions[2].outcome = "unanswered"
+        self.assert_rules()
+        self.set_folder("ab")
+        self.assert_rules()
+
+    def test_detects_loss(self) -> None:
+        self.set_folder("ac")
+        self.assert_rules("lost")
+
+    def test_detects_loss_after_delivery(self) -> None:
+        self.remove_last_message()
+        self.assert_rules("lost", "stale_read")
+
+    def test_accepts_expunge(self) -> None:
+        self.remove_last_message()
+        self.events.append(Operation("expunge", 1, "user", "INBOX", 1, 3, 3, 6, 7))
+        self.assert_rules()
+
+    def test_detects_duplicate(self) -> None:
+        self.set_folder("abcb")
+        self.assert_rules("duplicate")
+
+    def test_detects_duplicate_in_other_folder(self) -> None:
+        self.junk.uids = [1]
+        self.events.append(replace(self.junk, kind="fetch", contents=[("a", "A")]))
+        self.assert_rules("duplicate")
+
+    def test_detects_reordering(self) -> None:
+        self.set_folder("acb")
+        self.assert_rules("reordered")
+
+    def test_detects_delivered_refusal(self) -> None:
+        self.transactions[1].outcome = "refused"
+        self.assert_rules("delivered_refusal")
+
+    def test_detects_delivery_to_refused_recipient(self) -> None:
+        self.transactions[1].mailboxes = []
+        self.assert_rules("delivered_refusal")
+
+    def test_detects_changed_uid(self) -> None:
+        self.events.append(replace(self.fetch, start=14, end=15, contents=[("a", "A"), ("c", "C"), ("b", "B")]))
+        self.assert_rules("changed_uid")
+
+    def test_detects_changed_uid_validity(self) -> None:
+        self.final.uid_validity = self.fetch.uid_validity = 2
+        self.assert_rules("changed_uid_validity", failed_node=1)
+
+    def test_detects_corrupt_body(self) -> None:
+        self.fetch.contents[1] = ("b", "other digest")
+        self.assert_rules("corrupt_body")
+
+    def test_detects_stale_read_but_accepts_concurrent_read(self) -> None:
+        self.events.append(replace(self.poll, start=2.5, end=4, uids=[1, 2]))
+        self.assert_rules()
+        self.events.append(replace(self.poll, start=3.5, end=4, uids=[1, 2]))
+        self.assert_rules("stale_read")
+
+    def test_detects_undone_expunge(self) -> None:
+        self.events.append(Operation("expunge", 1, "user", "INBOX", 1, 3, 3, 6, 7, True))
+        self.assert_rules("expunge_undone")
+
+    def test_detects_lost_flag(self) -> None:
+        self.events.append(Operation("flag", 1, "user", "INBOX", 1, 3, 3, 6, 7, True))
+        self.assert_rules("wrong_flag")
+
+    def test_detects_wrong_search_result(self) -> None:
+        self.events.append(replace(self.poll, kind="search", start=4, end=5, topic="topic-c", uids=[1]))
+        self.assert_rules("search_miss", "false_search_hit")
+
+    def test_detects_missing_audit(self) -> None:
+        self.events.remove(self.junk)
+        self.assert_rules("incomplete_history")
+
+    def test_detects_slow_takeover(self) -> None:
+        self.poll.end = 4.2
+        self.assert_rules("slow_takeover")
+
+    def test_detects_slow_acknowledgment_only_on_other_nodes(self) -> None:
+        self.transactions[0].end = 1.3
+        self.assert_rules()
+        self.assert_rules("slow_acknowledgment", failed_node=1)
+
+    def test_identifies_message_only_behind_header_lines(self) -> None:
+        message = create_message("key", "topic", 100, Random(0))
+        self.assertEqual(identify_message(b"Received: a\r\n\tb\r\n" + message), ("key", compute_digest(message)))
+        self.assertEqual(identify_message(b"Received: a\r\n\r\n" + message)[0], "")
