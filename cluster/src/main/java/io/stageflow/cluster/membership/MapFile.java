@@ -1,5 +1,7 @@
 package io.stageflow.cluster.membership;
 
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.CompletableFuture;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.stageflow.cluster.io.Disk;
@@ -36,7 +38,7 @@ final class MapFile {
     private final TaskExecutor executor;
     private final Supplier<MapKnowledge> knowledgeSupplier;
     private boolean isWriting;
-    private boolean isStale;
+    private @Nullable CompletableFuture<Void> nextWrite;
 
     MapFile(NodeEnvironment environment, Supplier<MapKnowledge> knowledgeSupplier) {
         this.environment = environment;
@@ -63,33 +65,37 @@ final class MapFile {
         }
     }
 
-    /** Stores the current knowledge in the background, and retries until that succeeds. */
-    void scheduleWrite() {
-        isStale = isWriting;
-        if (isWriting) {
-            return;
+    /** Completes when the current knowledge is durable. A failed write is retried. */
+    CompletableFuture<Void> storeKnowledge() {
+        if (nextWrite == null) {
+            nextWrite = new CompletableFuture<>();
+            if (!isWriting) {
+                environment.getEventLoop().execute(this::startNextWrite);
+            }
         }
-        isWriting = true;
-        MapKnowledge knowledge = knowledgeSupplier.get();
-        Futures.handleResult(
-                environment,
-                executor.submit(Priority.ACCEPTED, () -> {
-                    writeKnowledge(knowledge);
-                    return knowledge;
-                }),
-                _ -> finishWrite(),
-                failure -> {
-                    LOGGER.warn("Cannot write {}: {}", PATH, failure.getMessage());
-                    isStale = true;
-                    environment.getEventLoop().schedule(RETRY_DELAY.toNanos(), this::finishWrite);
-                });
+        return nextWrite;
     }
 
-    private void finishWrite() {
-        isWriting = false;
-        if (isStale) {
-            scheduleWrite();
+    private void startNextWrite() {
+        isWriting = nextWrite != null;
+        if (nextWrite != null) {
+            attemptWrite(nextWrite);
+            nextWrite = null;
         }
+    }
+
+    private void attemptWrite(CompletableFuture<Void> durable) {
+        MapKnowledge knowledge = knowledgeSupplier.get();
+        Futures.handleResult(environment, executor.submit(Priority.ACCEPTED, () -> {
+            writeKnowledge(knowledge);
+            return knowledge;
+        }), _ -> {
+            startNextWrite();
+            durable.complete(null);
+        }, failure -> {
+            LOGGER.warn("Cannot write {}: {}", PATH, failure.getMessage());
+            environment.getEventLoop().schedule(RETRY_DELAY.toNanos(), () -> attemptWrite(durable));
+        });
     }
 
     private void writeKnowledge(MapKnowledge knowledge) throws IOException {

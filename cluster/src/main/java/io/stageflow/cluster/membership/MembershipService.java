@@ -38,7 +38,8 @@ public final class MembershipService implements Membership {
             new RpcMethod<>(1, "Heartbeat", NodeHeartbeat.parser(), NodeHeartbeat.parser());
     private static final RpcMethod<MapRequest, MapKnowledge> FETCH_MAP =
             new RpcMethod<>(2, "FetchMap", MapRequest.parser(), MapKnowledge.parser());
-    private static final List<HeartbeatTopic> TOPICS = List.of(HeartbeatTopic.values());
+    private static final RpcMethod<MapKnowledge, MapRequest> STORE_KNOWLEDGE = new RpcMethod<>(4, "StoreKnowledge", MapKnowledge.parser(), MapRequest.parser());
+private static final List<HeartbeatTopic> TOPICS = List.of(HeartbeatTopic.values());
     private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration EPOCH_EXCHANGE_INTERVAL = Duration.ofSeconds(1);
@@ -100,7 +101,11 @@ public final class MembershipService implements Membership {
     public void startHeartbeats() {
         rpc.registerListener(HEARTBEAT, (senderId, request) -> onHeartbeat(senderId, request.message()));
         rpc.registerHandler(FETCH_MAP, (_, _) -> CompletableFuture.completedFuture(Packet.of(encodeKnowledge())));
-        EventLoop eventLoop = environment.getEventLoop();
+        rpc.registerHandler(STORE_KNOWLEDGE, (_, request) -> {
+mergeKnowledge(request.message().getCommittedMap(), request.message().getLostNodeIdsList());
+return mapFile.storeKnowledge().thenApply(_ -> Packet.of(MapRequest.getDefaultInstance()));
+});
+EventLoop eventLoop = environment.getEventLoop();
         eventLoop.execute(this::sendHeartbeats);
         eventLoop.scheduleRepeatedly(HEARTBEAT_INTERVAL, this::sendHeartbeats);
         eventLoop.scheduleRepeatedly(EPOCH_EXCHANGE_INTERVAL, this::exchangeEpochOutsidePartners);
@@ -149,7 +154,7 @@ public final class MembershipService implements Membership {
     }
 
     /** Adopts {@code record} if it is newer than the current map, and the declarations in {@code declaredNodeIds}. */
-    void mergeKnowledge(MapRecord record, List<Integer> declaredNodeIds) {
+    private void mergeKnowledge(MapRecord record, List<Integer> declaredNodeIds) {
         boolean isChanged = record.getEpoch() > committedMap.epoch();
         if (isChanged) {
             committedMap = MapCodec.decodeMap(record);
@@ -159,11 +164,18 @@ public final class MembershipService implements Membership {
         }
         if (isChanged) {
             publishMap();
-            mapFile.scheduleWrite();
+            mapFile.storeKnowledge();
         }
     }
 
-    boolean hasUncommittedDeclarations() {
+    /** Declares {@code lostNodeId} lost, and completes when each of {@code witnessNodeIds} has stored that. */
+CompletableFuture<Void> storeDeclaration(int lostNodeId, List<Integer> witnessNodeIds) {
+mergeKnowledge(MapRecord.getDefaultInstance(), List.of(lostNodeId));
+Packet<MapKnowledge> request = Packet.of(encodeKnowledge());
+return CompletableFuture.allOf(witnessNodeIds.stream().map(nodeId -> rpc.call(nodeId, STORE_KNOWLEDGE, request, COMMIT_TIMEOUT)).toArray(CompletableFuture<?>[]::new));
+}
+
+boolean hasUncommittedDeclarations() {
         return !lostNodeIds.isEmpty();
     }
 

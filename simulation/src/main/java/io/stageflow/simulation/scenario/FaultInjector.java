@@ -32,7 +32,7 @@ final class FaultInjector {
         ISOLATION,
         ONE_WAY_PARTITION,
         FLAPPING_PARTITION,
-        SLOW_LINK,
+        SLOW_LINK, SLOW_NETWORK_INTERFACE,
         FRAME_LOSS,
         FRAME_DUPLICATION,
         FRAME_REORDERING,
@@ -72,7 +72,7 @@ final class FaultInjector {
         this.enabledFaults = random.ints(1 + random.nextInt(16), 0, Fault.values().length)
                 .mapToObj(index -> Fault.values()[index])
                 .toList();
-        this.maxFaultInterval = Duration.ofMillis(random.nextInt(600, 5000));
+        this.maxFaultInterval = Duration.ofMillis(300L << random.nextInt(5));
         this.dataLossMachine = cluster.drawMachine();
     }
 
@@ -112,7 +112,7 @@ final class FaultInjector {
         if (cluster.isRetired(machine)) {
             return;
         }
-        Duration duration = cluster.drawDuration(MAX_FAULT_DURATION.dividedBy(1L << random.nextInt(5)));
+        Duration duration = cluster.drawDuration(MAX_FAULT_DURATION.dividedBy(1L << random.nextInt(8)));
         cluster.traceEvent(fault + " nodeId=" + machine.getNodeId() + " durationMillis=" + duration.toMillis());
         faultCount++;
         Runnable recovery = beginFault(fault, machine);
@@ -162,7 +162,12 @@ final class FaultInjector {
                 applyFault(() -> network.setNodeIsolated(nodeId, true), () -> network.setNodeIsolated(nodeId, false));
             case ONE_WAY_PARTITION -> new RandomPartition(cluster, random, RandomPartition.Mode.ONE_WAY)::heal;
             case FLAPPING_PARTITION -> new RandomPartition(cluster, random, RandomPartition.Mode.FLAPPING)::heal;
-            case SLOW_LINK ->
+            case SLOW_LINK -> {
+int senderId = cluster.drawMachine().getNodeId();
+network.setLinkDelay(senderId, nodeId, cluster.drawDuration(Duration.ofSeconds(2)));
+yield () -> network.setLinkDelay(senderId, nodeId, Duration.ZERO);
+}
+case SLOW_NETWORK_INTERFACE ->
                 applyFault(
                         () -> network.setNodeDelay(nodeId, cluster.drawLogUniformDuration(Duration.ofSeconds(5))),
                         () -> network.setNodeDelay(nodeId, Duration.ZERO));

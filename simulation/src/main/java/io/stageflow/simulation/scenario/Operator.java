@@ -14,14 +14,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs administrative commands on random nodes, and repeats each until it succeeds. */
 final class Operator {
-    private static final Duration RETRY_INTERVAL = Duration.ofMillis(1500);
+    private static final int MAX_CHANGE_COUNT = 5;
+private static final Duration RETRY_INTERVAL = Duration.ofMillis(1500);
 
     private final ScenarioCluster cluster;
     private int pendingCommandCount;
     private int pendingJoinCount;
-    private boolean hasJoined;
-    private boolean hasDrained;
-    private boolean hasDestroyed;
+    private int changeCount;
 
     Operator(ScenarioCluster cluster) {
         this.cluster = cluster;
@@ -31,28 +30,25 @@ final class Operator {
         return pendingCommandCount == 0;
     }
 
-    /** Adds one machine, once per scenario. */
+    
     void joinMachine() {
-        if (!hasJoined) {
-            hasJoined = true;
+        if (changeCount++ < MAX_CHANGE_COUNT) {
             requestJoin();
         }
     }
 
-    /** Drains and removes {@code machine} and adds another, once per scenario. */
+    /** Drains and removes {@code machine} and adds another. */
     void drainMachine(SimulatedMachine<Client> machine) {
-        if (hasDrained) {
-            return;
-        }
-        hasDrained = true;
+        if (changeCount++ >= MAX_CHANGE_COUNT) {
+return;
+}
         int nodeId = machine.getNodeId();
         requestJoin();
         repeatCommand(
                 "drain nodeId=" + nodeId,
                 node -> {
                     ClusterMap map = node.getMembership().getMap();
-                    boolean isActive = !map.nodes().containsKey(nodeId)
-                            || map.getNode(nodeId).state() == NodeInfo.State.ACTIVE;
+                    boolean isActive = map.nodes().containsKey(nodeId) ? map.getNode(nodeId).state() == NodeInfo.State.ACTIVE : !map.removedNodeIds().contains(nodeId);
                     return isActive
                             ? node.getAdministration().drainNode(nodeId)
                             : CompletableFuture.completedFuture(map);
@@ -68,12 +64,12 @@ final class Operator {
                 });
     }
 
-    /** Destroys {@code machine}, once per scenario. The returned action declares it lost and adds another machine. */
+    /** Destroys {@code machine}. The returned action declares it lost and adds another machine. */
     Runnable destroyMachine(SimulatedMachine<Client> machine) {
-        if (hasDestroyed) {
+        if (changeCount++ >= MAX_CHANGE_COUNT) {
             return () -> {};
         }
-        hasDestroyed = true;
+        
         machine.wipeStorage();
         cluster.retireMachine(machine);
         return () -> repeatCommand(

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 
 /** One seeded run: load and faults, then the liveness checks on the healed cluster. */
 public final class Scenario {
-    private static final Duration FAULT_PHASE_DURATION = Duration.ofSeconds(15);
+    private static final int[] FAULT_PHASE_SECONDS = {10, 15, 15, 45};
     private static final Duration LIVENESS_TIMEOUT = Duration.ofSeconds(120);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
     private static final int[] NODE_COUNTS = {3, 3, 4, 4, 5, 5, 6, 7};
@@ -50,13 +50,14 @@ public final class Scenario {
     public Outcome run(int nodeCount) {
         ClusterMap map = SimulatedCluster.createMap(nodeCount);
         map.nodes().forEach((_, _) -> cluster.addMachine(map));
-        Workload workload = new Workload(cluster);
+        Duration faultPhaseDuration = Duration.ofSeconds(FAULT_PHASE_SECONDS[simulation.getRandom().nextInt(FAULT_PHASE_SECONDS.length)]);
+Workload workload = new Workload(cluster, faultPhaseDuration.dividedBy(80));
         Operator operator = new Operator(cluster);
         FaultInjector injector = new FaultInjector(cluster, workload, operator);
         workload.start();
         injector.start();
         checkMemoryRepeatedly();
-        simulation.advanceTime(FAULT_PHASE_DURATION);
+        simulation.advanceTime(faultPhaseDuration);
         cluster.traceEvent("all faults end");
         workload.stop();
         int faultCount = injector.stop();

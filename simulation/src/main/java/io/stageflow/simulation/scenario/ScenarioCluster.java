@@ -27,10 +27,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The machines of a scenario, each running a production {@link ClusterNode} with a {@link ListGraph}. */
 final class ScenarioCluster {
-    final Simulation simulation;
+    private static final long SMALL_MEMORY_BUDGET_BYTES = 128 << 10;
+
+final Simulation simulation;
     final History history;
     final SimulatedCluster<Client> machines;
-    private final SplittableRandom random;
+    
+/** With a small budget, queues fill, Raft logs are truncated and replicas need state transfers. */
+final boolean hasSmallMemory;
+
+private final SplittableRandom random;
     private final Consumer<String> trace;
     private final Map<Integer, ClusterMap> initialMaps = new TreeMap<>();
     private final Map<Integer, ChecksumStore> stores = new TreeMap<>();
@@ -45,6 +51,7 @@ final class ScenarioCluster {
         this.history = new History(simulation);
         this.random = simulation.getRandom().split();
         this.trace = trace;
+this.hasSmallMemory = random.nextInt(4) == 0;
         this.replacementDelay =
                 random.nextInt(4) == 0 ? Duration.ofSeconds(2) : ClusterAdministration.DEFAULT_REPLACEMENT_DELAY;
     }
@@ -54,6 +61,9 @@ final class ScenarioCluster {
         SimulatedMachine<Client> machine = machines.addMachine();
         initialMaps.put(machine.getNodeId(), initialMap);
         machine.setCoreCount(1 + random.nextInt(2));
+if (hasSmallMemory) {
+machine.setMemoryBudgetBytes(SMALL_MEMORY_BUDGET_BYTES);
+}
         machine.getDisk().setSyncListener(sectors -> history.onSync(machine.getNodeId(), sectors));
         machine.setHaltHandler(cause -> onHalt(machine, cause));
         ensureRunning(machine);

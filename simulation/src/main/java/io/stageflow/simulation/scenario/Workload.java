@@ -16,16 +16,18 @@ final class Workload {
     static final List<String> KEYS =
             IntStream.range(0, 8).mapToObj(index -> "key" + index).toList();
 
-    private static final Duration MAX_ACTION_INTERVAL = Duration.ofMillis(150);
+    
     private static final int MAX_SESSION_LENGTH = 6;
 
     private final ScenarioCluster cluster;
     private final Simulation simulation;
     private final History history;
     private final SplittableRandom random;
-    private boolean isStopped;
+    private final Duration maxActionInterval;
+private boolean isStopped;
 
-    Workload(ScenarioCluster cluster) {
+    Workload(ScenarioCluster cluster, Duration maxActionInterval) {
+this.maxActionInterval = maxActionInterval;
         this.cluster = cluster;
         this.simulation = cluster.simulation;
         this.history = cluster.history;
@@ -48,7 +50,7 @@ final class Workload {
                 default -> startSession(client);
             }
         });
-        simulation.schedule(cluster.drawDuration(MAX_ACTION_INTERVAL), this::start);
+        simulation.schedule(cluster.drawDuration(maxActionInterval), this::start);
     }
 
     void stop() {
@@ -108,7 +110,7 @@ final class Workload {
     }
 
     private int drawBodySizeBytes() {
-        return (random.nextInt(300) == 0 ? Body.CHUNK_SIZE_BYTES : 0)
+        return (random.nextInt(300) == 0 && !cluster.hasSmallMemory ? Body.CHUNK_SIZE_BYTES : 0)
                 + random.nextInt(Operation.MIN_BODY_SIZE_BYTES, 700);
     }
 }
