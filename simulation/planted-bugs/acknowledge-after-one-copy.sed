@@ -1,0 +1,2 @@
+# cluster/src/main/java/io/stageflow/cluster/log/PairAppender.java
+s/first\.thenAcceptBoth\(second,/first.thenAcceptBoth(first,/

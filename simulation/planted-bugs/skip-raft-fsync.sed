@@ -1,0 +1,2 @@
+# cluster/src/main/java/io/stageflow/cluster/raft/WalSegments.java
+/\.sync\(\);/d

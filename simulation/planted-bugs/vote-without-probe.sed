@@ -1,0 +1,2 @@
+# cluster/src/main/java/io/stageflow/cluster/raft/VoteRestriction.java
+s/return GroupLog\.RECENCY_ORDER.*;/return true;/
