@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
  * The sectors of a simulated file, in the page cache and on the device. A sector that is not dirty is immutable, so
@@ -19,8 +20,13 @@ final class FileContent {
     private final List<byte[]> cachedSectors = new ArrayList<>();
     private final List<byte[]> durableSectors = new ArrayList<>();
     private final BitSet dirtySectors = new BitSet();
+    private final Consumer<byte[]> writeBackListener;
     private long sizeBytes;
     private long durableSizeBytes;
+
+    FileContent(Consumer<byte[]> writeBackListener) {
+        this.writeBackListener = writeBackListener;
+    }
 
     long getSizeBytes() {
         return sizeBytes;
@@ -54,13 +60,6 @@ final class FileContent {
         if (newSizeBytes < sizeBytes) {
             resize(newSizeBytes);
         }
-    }
-
-    /** Returns the dirty sectors, concatenated. */
-    byte[] readDirtySectors() {
-        ByteBuffer bytes = ByteBuffer.allocate(dirtySectors.cardinality() * SECTOR_SIZE_BYTES);
-        dirtySectors.stream().forEach(index -> bytes.put(cachedSectors.get(index)));
-        return bytes.array();
     }
 
     void sync() {
@@ -99,7 +98,7 @@ final class FileContent {
     }
 
     FileContent copyDurableContent() {
-        FileContent copy = new FileContent();
+        FileContent copy = new FileContent(writeBackListener);
         copy.durableSectors.addAll(durableSectors);
         copy.durableSizeBytes = durableSizeBytes;
         copy.dropCache();
@@ -130,13 +129,16 @@ final class FileContent {
     private void writeBack(long newDurableSizeBytes, BooleanSupplier isSectorWritten) {
         durableSizeBytes = newDurableSizeBytes;
         resizeSectors(durableSectors, durableSizeBytes);
+        ByteBuffer writtenSectors = ByteBuffer.allocate(dirtySectors.cardinality() * SECTOR_SIZE_BYTES);
         for (int index = dirtySectors.nextSetBit(0);
                 index >= 0 && index < durableSectors.size();
                 index = dirtySectors.nextSetBit(index + 1)) {
             if (isSectorWritten.getAsBoolean()) {
                 durableSectors.set(index, cachedSectors.get(index));
+                writtenSectors.put(cachedSectors.get(index));
             }
         }
+        writeBackListener.accept(writtenSectors.array());
         dirtySectors.clear();
     }
 

@@ -57,7 +57,7 @@ public final class SimulatedDisk implements Disk {
         if (existingContent != null) {
             return new OpenFile(existingContent);
         }
-        FileContent content = new FileContent();
+        FileContent content = new FileContent(this::reportDurableSectors);
         changeDirectory(path, target -> target.put(path, content));
         return new OpenFile(content);
     }
@@ -120,7 +120,7 @@ public final class SimulatedDisk implements Disk {
         return List.copyOf(files.keySet());
     }
 
-    /** Passes the sectors that each successful file sync makes durable to {@code syncListener}. */
+    /** Passes the sectors that reach the device, by a sync or just before a power loss, to {@code syncListener}. */
     public void setSyncListener(Consumer<byte[]> syncListener) {
         this.syncListener = syncListener;
     }
@@ -160,7 +160,9 @@ public final class SimulatedDisk implements Disk {
         directoryChanges
                 .subList(0, random.nextInt(directoryChanges.size() + 1))
                 .forEach(change -> change.action().accept(durableFiles));
-        durableFiles.values().forEach(content -> content.discardUnsyncedWrites(random));
+        for (FileContent content : durableFiles.values()) {
+            content.discardUnsyncedWrites(random);
+        }
         replaceFiles(new TreeMap<>(durableFiles));
     }
 
@@ -214,6 +216,12 @@ public final class SimulatedDisk implements Disk {
         }
         checkWritable();
         consumeTime(durationNanos);
+    }
+
+    private void reportDurableSectors(byte[] sectors) {
+        if (syncListener != null) {
+            syncListener.accept(sectors);
+        }
     }
 
     private void consumeTime(long durationNanos) {
@@ -282,9 +290,7 @@ public final class SimulatedDisk implements Disk {
                 content.failSync(random);
                 throw new IOException("Input/output error");
             }
-            if (syncListener != null) {
-                syncListener.accept(content.readDirtySectors());
-            }
+
             content.sync();
         }
 

@@ -5,8 +5,10 @@ import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.log.proto.BatchHeader;
 import io.stageflow.cluster.log.proto.IndexedBatch;
 import io.stageflow.cluster.log.proto.ListRequest;
+import io.stageflow.cluster.log.proto.MemberRequirement;
 import io.stageflow.cluster.log.proto.ReleaseEntry;
 import io.stageflow.cluster.log.proto.StreamExchange;
+import io.stageflow.cluster.membership.Copyset;
 import io.stageflow.cluster.membership.Placement;
 import io.stageflow.core.scheduler.EventLoop;
 import io.stageflow.core.scheduler.Priority;
@@ -20,6 +22,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -112,16 +115,44 @@ final class CopysetRepair {
                 });
     }
 
+    private Copyset getCopyset() {
+        return context.getMap().copysets().get(copysetId);
+    }
+
     private List<Integer> listMembers() {
-        return context.getMap().copysets().get(copysetId).nodeIds();
+        return getCopyset().nodeIds();
+    }
+
+    /**
+     * Returns the nodes that together hold the other copy of a pair. While a slot moves, that includes its previous
+     * holder. The target does without that node, which may be down for good, by waiting until its peer is complete.
+     */
+    private IntStream listSources(int peerNodeId, int excludedSlot) {
+        boolean reliesOnPeer = getCopyset().isMoveTarget(context.getNodeId()) && !context.isLost(peerNodeId);
+        return IntStream.concat(
+                        IntStream.of(peerNodeId),
+                        reliesOnPeer ? IntStream.empty() : getCopyset().findMoveSource(excludedSlot).stream())
+                .filter(nodeId -> !context.isLost(nodeId));
+    }
+
+    private MemberRequirement createRequirement(int nodeId, boolean isRepair) {
+        boolean reliesOnNode =
+                getCopyset().isMoveTarget(context.getNodeId()) && listMembers().contains(nodeId);
+        return MemberRequirement.newBuilder()
+                .setCopysetId(copysetId)
+                .setIsReady(reliesOnNode)
+                .setIsRepaired(reliesOnNode && isRepair)
+                .build();
     }
 
     private void runForBothPairs(
             BiFunction<Integer, Integer, CompletableFuture<?>> task, Runnable retry, Runnable onSuccess) {
         List<CompletableFuture<?>> futures = new ArrayList<>();
         for (int slot = 0; slot < Placement.COPYSET_SIZE && !isStopped; slot++) {
-            if (slot != ownSlot && !context.isLost(listMembers().get(slot))) {
-                futures.add(task.apply(listMembers().get(slot), 3 - slot - ownSlot));
+            if (slot != ownSlot) {
+                int excludedSlot = 3 - slot - ownSlot;
+                listSources(listMembers().get(slot), excludedSlot)
+                        .forEach(nodeId -> futures.add(task.apply(nodeId, excludedSlot)));
             }
         }
         Futures.handleResult(
@@ -142,6 +173,7 @@ final class CopysetRepair {
                 .setIncarnation(self.incarnation)
                 .setCopysetId(copysetId)
                 .setMapEpoch(context.getMap().epoch())
+                .setRequirement(createRequirement(nodeId, false))
                 .build();
         return context.call(nodeId, LogMethods.EXCHANGE, request).thenCompose(response -> {
             awaitedNodeIds.remove(nodeId);
@@ -168,7 +200,8 @@ final class CopysetRepair {
                 nodeId,
                 ListRequest.newBuilder()
                         .setStartKey(ByteString.copyFrom(startKey))
-                        .setEndKey(ByteString.copyFrom(endKey)),
+                        .setEndKey(ByteString.copyFrom(endKey))
+                        .setRequirement(createRequirement(nodeId, pauseFactor > 0)),
                 pauseFactor);
         copy.runStep();
         return copy.done;

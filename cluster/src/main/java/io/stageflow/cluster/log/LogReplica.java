@@ -6,6 +6,7 @@ import io.stageflow.cluster.log.proto.AppendResponse;
 import io.stageflow.cluster.log.proto.IndexedBatch;
 import io.stageflow.cluster.log.proto.ListRequest;
 import io.stageflow.cluster.log.proto.ListResponse;
+import io.stageflow.cluster.log.proto.MemberRequirement;
 import io.stageflow.cluster.log.proto.ReadRequest;
 import io.stageflow.cluster.log.proto.ReadResponse;
 import io.stageflow.cluster.log.proto.ScanResponse;
@@ -96,9 +97,11 @@ final class LogReplica {
     }
 
     private CompletableFuture<StreamExchange> exchangeStreams(int senderNodeId, StreamExchange request) {
-        if (request.getMapEpoch() > context.getMap().epoch()) {
-            throw new UnavailableException("this node does not have mapEpoch=" + request.getMapEpoch() + " yet");
+        // With a stale map, a member would catch up from nodes that have left its copyset.
+        if (request.hasCopysetId() && request.getMapEpoch() != context.getMap().epoch()) {
+            throw new UnavailableException("this node does not have mapEpoch=" + request.getMapEpoch());
         }
+        checkRequirement(request.getRequirement());
         context.peers().getPeer(senderNodeId).incarnation = request.getIncarnation();
         CompletableFuture<?>[] durable = request.getStreamsList().stream()
                 .map(context.streams()::mergeState)
@@ -171,7 +174,16 @@ final class LogReplica {
         return response.build();
     }
 
+    private void checkRequirement(MemberRequirement requirement) {
+        int copysetId = requirement.getCopysetId();
+        if ((requirement.getIsReady() && !self.readyCopysetIds.contains(copysetId))
+                || (requirement.getIsRepaired() && !self.repairedCopysetIds.contains(copysetId))) {
+            throw new UnavailableException("this node is still copying in copysetId=" + copysetId);
+        }
+    }
+
     private CompletableFuture<ListResponse> listBatches(ListRequest request) {
+        checkRequirement(request.getRequirement());
         return context.store().queryIndex(Priority.CATCH_UP, index -> {
             List<IndexedBatch> batches = index.listBatches(
                     request.getStartKey().toByteArray(), request.getEndKey().toByteArray(), LIST_PAGE_SIZE);

@@ -69,6 +69,11 @@ final class ReplicaSelector {
                     new UnavailableException("this node's map lacks copysetId=" + location.copysetId()));
         }
         Read read = new Read(location, priority, location.listNodeIds(context.getMap()));
+        context.getMap()
+                .copysets()
+                .get(location.copysetId())
+                .findMoveSource(location.excludedSlot())
+                .ifPresent(read.untriedNodeIds::add);
         tryNextCopy(read);
         return read.record;
     }
@@ -90,10 +95,10 @@ final class ReplicaSelector {
             }
             return;
         }
-        boolean prefersSecond = read.untriedNodeIds.size() == 2
+        boolean prefersSecond = read.untriedNodeIds.size() >= 2
                 && context.environment().isEnabled(Mechanism.GRADUATED_DECLUSTERING)
                 && estimateCost(read.untriedNodeIds.get(1)) < estimateCost(read.untriedNodeIds.get(0));
-        int nodeId = prefersSecond ? read.untriedNodeIds.removeLast() : read.untriedNodeIds.removeFirst();
+        int nodeId = read.untriedNodeIds.remove(prefersSecond ? 1 : 0);
         read.outstandingCount++;
         context.peers().getPeer(nodeId).outstandingReadCount++;
         if (pendingReads.isEmpty()) {

@@ -1,11 +1,10 @@
 package io.stageflow.cluster.membership;
 
-import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.cluster.io.NodeEnvironment;
-import io.stageflow.cluster.membership.proto.MapRecord;
 import io.stageflow.cluster.membership.proto.NodeHealth;
 import io.stageflow.cluster.raft.RaftGroups;
 import io.stageflow.cluster.rpc.Rpc;
+import io.stageflow.core.graph.UnavailableException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -120,16 +119,25 @@ public final class ClusterAdministration {
      * refused while the node answers. It works without the map group.
      */
     public CompletableFuture<ClusterMap> declareLost(int nodeId) {
-        return runOnEventLoop(() -> healthProbe.collectHealth(membership.getMap().nodes().keySet()).thenCompose(healthByNodeId -> {
-            ClusterMap map = membership.getMap();
-            checkAllowed(!healthByNodeId.containsKey(map.getNode(nodeId).nodeId()), "nodeId=%d is running; drain it, or stop it first".formatted(nodeId));
-            // A node without a slot may be removed before the declaration has spread.
-            List<Integer> witnessNodeIds = healthByNodeId.keySet().stream().filter(map::holdsData).limit(Placement.COPYSET_SIZE).toList();
-            if (witnessNodeIds.isEmpty()) {
-                throw new UnavailableException("no node that holds data answers");
-            }
-            return membership.storeDeclaration(nodeId, witnessNodeIds).thenApply(_ -> membership.getMap());
-        }));
+        return runOnEventLoop(() -> healthProbe
+                .collectHealth(membership.getMap().nodes().keySet())
+                .thenCompose(healthByNodeId -> {
+                    ClusterMap map = membership.getMap();
+                    checkAllowed(
+                            isExcluded(map, nodeId)
+                                    || !healthByNodeId.containsKey(
+                                            map.getNode(nodeId).nodeId()),
+                            "nodeId=%d is running; drain it, or stop it first".formatted(nodeId));
+                    // A node without a slot may be removed before the declaration has spread.
+                    List<Integer> witnessNodeIds = healthByNodeId.keySet().stream()
+                            .filter(map::holdsData)
+                            .limit(Placement.COPYSET_SIZE)
+                            .toList();
+                    if (witnessNodeIds.isEmpty()) {
+                        throw new UnavailableException("no node that holds data answers");
+                    }
+                    return membership.storeDeclaration(nodeId, witnessNodeIds).thenApply(_ -> membership.getMap());
+                }));
     }
 
     /**

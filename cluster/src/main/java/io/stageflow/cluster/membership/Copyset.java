@@ -1,6 +1,7 @@
 package io.stageflow.cluster.membership;
 
 import java.util.List;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,17 @@ public record Copyset(
 
     public Copyset(int copysetId, List<Integer> nodeIds) {
         this(copysetId, nodeIds, null);
+    }
+
+    /** Returns the previous holder of a slot that is moving, if the pair without {@code excludedSlot} has that slot. */
+    public OptionalInt findMoveSource(int excludedSlot) {
+        return move == null || nodeIds.get(excludedSlot) == move.targetNodeId() || nodeIds.contains(move.sourceNodeId())
+                ? OptionalInt.empty()
+                : OptionalInt.of(move.sourceNodeId());
+    }
+
+    public boolean isMoveTarget(int nodeId) {
+        return move != null && move.targetNodeId() == nodeId;
     }
 
     /**

@@ -1,7 +1,5 @@
 package io.stageflow.cluster.membership;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.CompletableFuture;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.stageflow.cluster.io.Disk;
@@ -16,8 +14,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -86,16 +86,20 @@ final class MapFile {
 
     private void attemptWrite(CompletableFuture<Void> durable) {
         MapKnowledge knowledge = knowledgeSupplier.get();
-        Futures.handleResult(environment, executor.submit(Priority.ACCEPTED, () -> {
-            writeKnowledge(knowledge);
-            return knowledge;
-        }), _ -> {
-            startNextWrite();
-            durable.complete(null);
-        }, failure -> {
-            LOGGER.warn("Cannot write {}: {}", PATH, failure.getMessage());
-            environment.getEventLoop().schedule(RETRY_DELAY.toNanos(), () -> attemptWrite(durable));
-        });
+        Futures.handleResult(
+                environment,
+                executor.submit(Priority.ACCEPTED, () -> {
+                    writeKnowledge(knowledge);
+                    return knowledge;
+                }),
+                _ -> {
+                    startNextWrite();
+                    durable.complete(null);
+                },
+                failure -> {
+                    LOGGER.warn("Cannot write {}: {}", PATH, failure.getMessage());
+                    environment.getEventLoop().schedule(RETRY_DELAY.toNanos(), () -> attemptWrite(durable));
+                });
     }
 
     private void writeKnowledge(MapKnowledge knowledge) throws IOException {

@@ -38,8 +38,9 @@ public final class MembershipService implements Membership {
             new RpcMethod<>(1, "Heartbeat", NodeHeartbeat.parser(), NodeHeartbeat.parser());
     private static final RpcMethod<MapRequest, MapKnowledge> FETCH_MAP =
             new RpcMethod<>(2, "FetchMap", MapRequest.parser(), MapKnowledge.parser());
-    private static final RpcMethod<MapKnowledge, MapRequest> STORE_KNOWLEDGE = new RpcMethod<>(4, "StoreKnowledge", MapKnowledge.parser(), MapRequest.parser());
-private static final List<HeartbeatTopic> TOPICS = List.of(HeartbeatTopic.values());
+    private static final RpcMethod<MapKnowledge, MapRequest> STORE_KNOWLEDGE =
+            new RpcMethod<>(4, "StoreKnowledge", MapKnowledge.parser(), MapRequest.parser());
+    private static final List<HeartbeatTopic> TOPICS = List.of(HeartbeatTopic.values());
     private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration EPOCH_EXCHANGE_INTERVAL = Duration.ofSeconds(1);
@@ -102,10 +103,11 @@ private static final List<HeartbeatTopic> TOPICS = List.of(HeartbeatTopic.values
         rpc.registerListener(HEARTBEAT, (senderId, request) -> onHeartbeat(senderId, request.message()));
         rpc.registerHandler(FETCH_MAP, (_, _) -> CompletableFuture.completedFuture(Packet.of(encodeKnowledge())));
         rpc.registerHandler(STORE_KNOWLEDGE, (_, request) -> {
-mergeKnowledge(request.message().getCommittedMap(), request.message().getLostNodeIdsList());
-return mapFile.storeKnowledge().thenApply(_ -> Packet.of(MapRequest.getDefaultInstance()));
-});
-EventLoop eventLoop = environment.getEventLoop();
+            mergeKnowledge(
+                    request.message().getCommittedMap(), request.message().getLostNodeIdsList());
+            return mapFile.storeKnowledge().thenApply(_ -> Packet.of(MapRequest.getDefaultInstance()));
+        });
+        EventLoop eventLoop = environment.getEventLoop();
         eventLoop.execute(this::sendHeartbeats);
         eventLoop.scheduleRepeatedly(HEARTBEAT_INTERVAL, this::sendHeartbeats);
         eventLoop.scheduleRepeatedly(EPOCH_EXCHANGE_INTERVAL, this::exchangeEpochOutsidePartners);
@@ -169,13 +171,15 @@ EventLoop eventLoop = environment.getEventLoop();
     }
 
     /** Declares {@code lostNodeId} lost, and completes when each of {@code witnessNodeIds} has stored that. */
-CompletableFuture<Void> storeDeclaration(int lostNodeId, List<Integer> witnessNodeIds) {
-mergeKnowledge(MapRecord.getDefaultInstance(), List.of(lostNodeId));
-Packet<MapKnowledge> request = Packet.of(encodeKnowledge());
-return CompletableFuture.allOf(witnessNodeIds.stream().map(nodeId -> rpc.call(nodeId, STORE_KNOWLEDGE, request, COMMIT_TIMEOUT)).toArray(CompletableFuture<?>[]::new));
-}
+    CompletableFuture<Void> storeDeclaration(int lostNodeId, List<Integer> witnessNodeIds) {
+        mergeKnowledge(MapRecord.getDefaultInstance(), List.of(lostNodeId));
+        Packet<MapKnowledge> request = Packet.of(encodeKnowledge());
+        return CompletableFuture.allOf(witnessNodeIds.stream()
+                .map(nodeId -> rpc.call(nodeId, STORE_KNOWLEDGE, request, COMMIT_TIMEOUT))
+                .toArray(CompletableFuture<?>[]::new));
+    }
 
-boolean hasUncommittedDeclarations() {
+    boolean hasUncommittedDeclarations() {
         return !lostNodeIds.isEmpty();
     }
 

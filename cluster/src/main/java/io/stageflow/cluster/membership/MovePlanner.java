@@ -135,10 +135,13 @@ final class MovePlanner {
 
     /** A member is down only if neither this node nor any other member hears from it. */
     private boolean isLeaving(Copyset copyset, int memberId) {
-        if (map.getNode(memberId).state() != NodeInfo.State.ACTIVE) {
+        // A target already holds new bodies, so it leaves before the end of its move only if it is lost.
+        if (map.isLost(memberId)
+                || (map.getNode(memberId).state() == NodeInfo.State.DRAINING && !copyset.isMoveTarget(memberId))) {
             return true;
         }
-        return !healthByNodeId.containsKey(memberId)
+        return !copyset.isMoveTarget(memberId)
+                && !healthByNodeId.containsKey(memberId)
                 && listOtherMembers(copyset, memberId).stream()
                         .allMatch(otherId ->
                                 getHealth(otherId).getDownNodeIdsList().contains(memberId));
@@ -200,8 +203,7 @@ final class MovePlanner {
             Candidate member = candidates.get(memberId);
             if (member != null) {
                 member.slotCount += increment;
-                member.incomingMoveCount +=
-                        copyset.move() != null && copyset.move().targetNodeId() == memberId ? increment : 0;
+                member.incomingMoveCount += copyset.isMoveTarget(memberId) ? increment : 0;
             }
         }
     }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.membership.ClusterMap;
+import io.stageflow.cluster.membership.Copyset;
 import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.raft.proto.GroupMessage;
 import io.stageflow.cluster.raft.proto.GroupMessageBatch;
@@ -148,7 +149,10 @@ public final class MicroRaftGroups implements RaftGroups {
         return replicas.values().stream().map(Replica::getStatus).toList();
     }
 
-    /** Whether this node is a caught-up voter in each group of the copyset, and no former member still votes. */
+    /**
+     * Whether this node is a caught-up voter in each group of the copyset. The target of a move also waits until no
+     * former member votes.
+     */
     public boolean isCopysetComplete(int copysetId) {
         ClusterMap map = context.membership.getMap();
         return IntStream.range(ClusterMap.MAP_GROUP_ID, map.getPartitionCount())
@@ -158,9 +162,10 @@ public final class MicroRaftGroups implements RaftGroups {
     }
 
     private boolean isSettledVoter(ReplicaStatus status) {
+        Copyset copyset = context.membership.getMap().getGroupCopyset(status.groupId());
         return (status.phase() == ReplicaStatus.Phase.FOLLOWER || status.phase() == ReplicaStatus.Phase.LEADER)
                 && status.voterIds().contains(context.nodeId)
-                && context.getCopysetNodeIds(status.groupId()).containsAll(status.voterIds());
+                && (!copyset.isMoveTarget(context.nodeId) || copyset.nodeIds().containsAll(status.voterIds()));
     }
 
     private void updateMap(ClusterMap map) {

@@ -54,7 +54,7 @@ class PlacementTest {
     @Test
     void assignsSlotsInProportionToWeight() {
         List<NodeInfo> nodes = new ArrayList<>(createNodes(30, 30));
-        nodes.set(0, new NodeInfo(0, "node0:1", "domain0", 2, NodeInfo.State.ACTIVE));
+        nodes.set(0, new NodeInfo(0, "host0:1", "domain0", 2, NodeInfo.State.ACTIVE));
         assertThat(Placement.createInitialMap(nodes, 30).listCopysets(0)).hasSizeBetween(7, 8);
     }
 

@@ -3,6 +3,7 @@ package io.stageflow.simulation.scenario;
 import io.stageflow.cluster.ClusterNode;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.core.graph.Admission;
+import io.stageflow.core.graph.BodyReclaimedException;
 import io.stageflow.core.graph.BodyReference;
 import io.stageflow.core.graph.DeferredStore;
 import io.stageflow.core.graph.SourceSession;
@@ -107,6 +108,10 @@ final class Client {
 
     void readBody(String key, Operation operation, Runnable onRead) {
         BodyReference reference = Objects.requireNonNull(operation.referencesByKey.get(key));
+        probeReclamation(
+                reference,
+                () -> Invariant.I5_REFERENCED_BODY_READABLE.check(
+                        simulation, operation.releasingKeys.contains(key), () -> "reclaimed " + operation));
         handleSuccess(
                 node.getBodyReader()
                         .openBody(reference, Priority.INTERACTIVE)
@@ -116,6 +121,15 @@ final class Client {
                             simulation, Arrays.equals(bytes, operation.body), () -> operation + " has other bytes");
                     onRead.run();
                 });
+    }
+
+    /** Calls {@code onReclaimed} if the log reports that it has reclaimed {@code reference}. */
+    void probeReclamation(BodyReference reference, Runnable onReclaimed) {
+        var _ = node.getBodyReader().openBody(reference, Priority.INTERACTIVE).whenComplete((_, failure) -> {
+            if (failure != null && Futures.unwrapFailure(failure) instanceof BodyReclaimedException) {
+                onReclaimed.run();
+            }
+        });
     }
 
     private void executeCommand(Operation operation, BodyReference reference) {

@@ -32,7 +32,8 @@ final class FaultInjector {
         ISOLATION,
         ONE_WAY_PARTITION,
         FLAPPING_PARTITION,
-        SLOW_LINK, SLOW_NETWORK_INTERFACE,
+        SLOW_LINK,
+        SLOW_NETWORK_INTERFACE,
         FRAME_LOSS,
         FRAME_DUPLICATION,
         FRAME_REORDERING,
@@ -163,11 +164,11 @@ final class FaultInjector {
             case ONE_WAY_PARTITION -> new RandomPartition(cluster, random, RandomPartition.Mode.ONE_WAY)::heal;
             case FLAPPING_PARTITION -> new RandomPartition(cluster, random, RandomPartition.Mode.FLAPPING)::heal;
             case SLOW_LINK -> {
-int senderId = cluster.drawMachine().getNodeId();
-network.setLinkDelay(senderId, nodeId, cluster.drawDuration(Duration.ofSeconds(2)));
-yield () -> network.setLinkDelay(senderId, nodeId, Duration.ZERO);
-}
-case SLOW_NETWORK_INTERFACE ->
+                int senderId = cluster.drawMachine().getNodeId();
+                network.setLinkDelay(senderId, nodeId, cluster.drawDuration(Duration.ofSeconds(2)));
+                yield () -> network.setLinkDelay(senderId, nodeId, Duration.ZERO);
+            }
+            case SLOW_NETWORK_INTERFACE ->
                 applyFault(
                         () -> network.setNodeDelay(nodeId, cluster.drawLogUniformDuration(Duration.ofSeconds(5))),
                         () -> network.setNodeDelay(nodeId, Duration.ZERO));

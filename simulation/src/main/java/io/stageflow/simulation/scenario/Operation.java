@@ -73,8 +73,10 @@ final class Operation {
         return referencesByKey.size() == keys.size();
     }
 
-    boolean isReleased() {
-        return releasingKeys.size() == keys.size();
+    /** The log keeps a body to which different keys refer at different locations. */
+    boolean isReclaimable() {
+        return releasingKeys.size() == keys.size()
+                && referencesByKey.values().stream().distinct().count() == 1;
     }
 
     @Override

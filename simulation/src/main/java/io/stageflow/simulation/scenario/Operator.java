@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs administrative commands on random nodes, and repeats each until it succeeds. */
 final class Operator {
     private static final int MAX_CHANGE_COUNT = 5;
-private static final Duration RETRY_INTERVAL = Duration.ofMillis(1500);
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(1500);
 
     private final ScenarioCluster cluster;
     private int pendingCommandCount;
@@ -30,7 +30,6 @@ private static final Duration RETRY_INTERVAL = Duration.ofMillis(1500);
         return pendingCommandCount == 0;
     }
 
-    
     void joinMachine() {
         if (changeCount++ < MAX_CHANGE_COUNT) {
             requestJoin();
@@ -40,15 +39,17 @@ private static final Duration RETRY_INTERVAL = Duration.ofMillis(1500);
     /** Drains and removes {@code machine} and adds another. */
     void drainMachine(SimulatedMachine<Client> machine) {
         if (changeCount++ >= MAX_CHANGE_COUNT) {
-return;
-}
+            return;
+        }
         int nodeId = machine.getNodeId();
         requestJoin();
         repeatCommand(
                 "drain nodeId=" + nodeId,
                 node -> {
                     ClusterMap map = node.getMembership().getMap();
-                    boolean isActive = map.nodes().containsKey(nodeId) ? map.getNode(nodeId).state() == NodeInfo.State.ACTIVE : !map.removedNodeIds().contains(nodeId);
+                    boolean isActive = map.nodes().containsKey(nodeId)
+                            ? map.getNode(nodeId).state() == NodeInfo.State.ACTIVE
+                            : !map.removedNodeIds().contains(nodeId);
                     return isActive
                             ? node.getAdministration().drainNode(nodeId)
                             : CompletableFuture.completedFuture(map);
@@ -69,7 +70,7 @@ return;
         if (changeCount++ >= MAX_CHANGE_COUNT) {
             return () -> {};
         }
-        
+
         machine.wipeStorage();
         cluster.retireMachine(machine);
         return () -> repeatCommand(

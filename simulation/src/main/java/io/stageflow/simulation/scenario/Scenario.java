@@ -22,7 +22,7 @@ public final class Scenario {
     private static final int[] FAULT_PHASE_SECONDS = {10, 15, 15, 45};
     private static final Duration LIVENESS_TIMEOUT = Duration.ofSeconds(120);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
-    private static final int[] NODE_COUNTS = {3, 3, 4, 4, 5, 5, 6, 7};
+    private static final int[] CLUSTER_SIZES = {3, 3, 4, 4, 5, 5, 6, 7};
 
     /** The totals of a run that violated no invariant. */
     public record Outcome(
@@ -44,14 +44,15 @@ public final class Scenario {
      * violated invariant.
      */
     public Outcome run() {
-        return run(NODE_COUNTS[simulation.getRandom().nextInt(NODE_COUNTS.length)]);
+        return run(CLUSTER_SIZES[simulation.getRandom().nextInt(CLUSTER_SIZES.length)]);
     }
 
     public Outcome run(int nodeCount) {
         ClusterMap map = SimulatedCluster.createMap(nodeCount);
         map.nodes().forEach((_, _) -> cluster.addMachine(map));
-        Duration faultPhaseDuration = Duration.ofSeconds(FAULT_PHASE_SECONDS[simulation.getRandom().nextInt(FAULT_PHASE_SECONDS.length)]);
-Workload workload = new Workload(cluster, faultPhaseDuration.dividedBy(80));
+        Duration faultPhaseDuration =
+                Duration.ofSeconds(FAULT_PHASE_SECONDS[simulation.getRandom().nextInt(FAULT_PHASE_SECONDS.length)]);
+        Workload workload = new Workload(cluster, faultPhaseDuration.dividedBy(80));
         Operator operator = new Operator(cluster);
         FaultInjector injector = new FaultInjector(cluster, workload, operator);
         workload.start();

@@ -29,14 +29,14 @@ import org.jspecify.annotations.Nullable;
 final class ScenarioCluster {
     private static final long SMALL_MEMORY_BUDGET_BYTES = 128 << 10;
 
-final Simulation simulation;
+    final Simulation simulation;
     final History history;
     final SimulatedCluster<Client> machines;
-    
-/** With a small budget, queues fill, Raft logs are truncated and replicas need state transfers. */
-final boolean hasSmallMemory;
 
-private final SplittableRandom random;
+    /** With a small budget, queues fill, Raft logs are truncated and replicas need state transfers. */
+    final boolean hasSmallMemory;
+
+    private final SplittableRandom random;
     private final Consumer<String> trace;
     private final Map<Integer, ClusterMap> initialMaps = new TreeMap<>();
     private final Map<Integer, ChecksumStore> stores = new TreeMap<>();
@@ -51,7 +51,7 @@ private final SplittableRandom random;
         this.history = new History(simulation);
         this.random = simulation.getRandom().split();
         this.trace = trace;
-this.hasSmallMemory = random.nextInt(4) == 0;
+        this.hasSmallMemory = random.nextInt(4) == 0;
         this.replacementDelay =
                 random.nextInt(4) == 0 ? Duration.ofSeconds(2) : ClusterAdministration.DEFAULT_REPLACEMENT_DELAY;
     }
@@ -61,9 +61,9 @@ this.hasSmallMemory = random.nextInt(4) == 0;
         SimulatedMachine<Client> machine = machines.addMachine();
         initialMaps.put(machine.getNodeId(), initialMap);
         machine.setCoreCount(1 + random.nextInt(2));
-if (hasSmallMemory) {
-machine.setMemoryBudgetBytes(SMALL_MEMORY_BUDGET_BYTES);
-}
+        if (hasSmallMemory) {
+            machine.setMemoryBudgetBytes(SMALL_MEMORY_BUDGET_BYTES);
+        }
         machine.getDisk().setSyncListener(sectors -> history.onSync(machine.getNodeId(), sectors));
         machine.setHaltHandler(cause -> onHalt(machine, cause));
         ensureRunning(machine);

@@ -15,7 +15,7 @@ public final class SeedRunner {
         if (arguments.length < 2
                 || arguments.length > 3
                 || !Stream.of(arguments).allMatch(argument -> argument.matches("\\d{1,9}"))) {
-            System.err.println("Usage: simulate FIRST_SEED SEED_COUNT [NODE_COUNT]");
+            System.err.println("Usage: simulate FIRST_SEED SEED_COUNT [CLUSTER_SIZE]");
             System.exit(2);
         }
         long firstSeed = Long.parseLong(arguments[0]);

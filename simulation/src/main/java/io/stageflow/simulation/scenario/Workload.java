@@ -16,7 +16,6 @@ final class Workload {
     static final List<String> KEYS =
             IntStream.range(0, 8).mapToObj(index -> "key" + index).toList();
 
-    
     private static final int MAX_SESSION_LENGTH = 6;
 
     private final ScenarioCluster cluster;
@@ -24,10 +23,10 @@ final class Workload {
     private final History history;
     private final SplittableRandom random;
     private final Duration maxActionInterval;
-private boolean isStopped;
+    private boolean isStopped;
 
     Workload(ScenarioCluster cluster, Duration maxActionInterval) {
-this.maxActionInterval = maxActionInterval;
+        this.maxActionInterval = maxActionInterval;
         this.cluster = cluster;
         this.simulation = cluster.simulation;
         this.history = cluster.history;
