@@ -30,3 +30,8 @@ The alternatives were rejected by counterexample, not by measurement.
 
 One point read per Raft operation and per query, for the marker. One silent node anywhere delays a replay until it
 returns, is replaced or is declared lost. The replay rate has not been measured.
+
+## A wrong guess in the test
+
+The first test of sealing past a lost record opened a session per request. No record had a predecessor, so all arrived,
+in an arbitrary order, and the order assertion failed. It now uses one session.

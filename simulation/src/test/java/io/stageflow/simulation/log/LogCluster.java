@@ -65,8 +65,10 @@ final class LogCluster {
     }
 
     void awaitReady() {
-        waitUntil(() -> machines.listRunningNodes().stream()
-                        .allMatch(node -> node.listProblems().isEmpty())
+        waitUntil(() -> machines.listMachines().stream()
+                        .filter(machine -> machine.isRunning()
+                                && machine.getNode().getMembership().getMap().holdsData(machine.getNodeId()))
+                        .allMatch(machine -> machine.getNode().listProblems().isEmpty())
                 && sumMetric("log_unrepaired_copysets") == 0);
     }
 
@@ -89,7 +91,11 @@ final class LogCluster {
 
     /** Sends requests in one session, and returns their ids once all are acknowledged. */
     List<Integer> sendRequests(int nodeId, List<String> keys, int requestCount, int sizeBytes) {
-        SourceSession<Integer> session = machines.getNode(nodeId).getSource().openSession();
+        return sendRequests(nodeId, machines.getNode(nodeId).getSource().openSession(), keys, requestCount, sizeBytes);
+    }
+
+    List<Integer> sendRequests(
+            int nodeId, SourceSession<Integer> session, List<String> keys, int requestCount, int sizeBytes) {
         List<Integer> requestIds = new ArrayList<>();
         while (requestIds.size() < requestCount) {
             int requestId = bodies.size();

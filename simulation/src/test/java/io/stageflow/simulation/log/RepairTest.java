@@ -19,6 +19,31 @@ class RepairTest {
     }
 
     @Test
+    void restoresADiskThatWasRolledBackToBeforeADrain() {
+        for (long seed = 1; seed <= 4; seed++) {
+            LogCluster drained = new LogCluster(seed, 4);
+            SimulatedMachine<ClusterNode<Integer>> writer = drained.machines.getMachine(0);
+            SimulatedMachine.StorageImage image = writer.snapshotStorage();
+            drained.sendRequests(0, List.of("a"), 40, 100);
+            List<Element> elements = drained.awaitElements("a", 40);
+            drained.runCall(node -> node.getAdministration().drainNode(3));
+            drained.waitUntil(() -> !writer.getNode().getMembership().getMap().holdsData(3));
+            drained.simulation.advanceTime(Duration.ofSeconds(10));
+
+            writer.kill();
+            writer.restoreStorage(image);
+            writer.start();
+            drained.awaitReady();
+            for (int nodeId : List.of(1, 2)) {
+                drained.machines.getMachine(nodeId).kill();
+                drained.assertReadable(elements);
+                drained.machines.getMachine(nodeId).start();
+                drained.awaitReady();
+            }
+        }
+    }
+
+    @Test
     void restoresAnEmptyDisk() {
         List<Element> elements = storeBodies();
         machine.kill();

@@ -6,15 +6,58 @@ import io.stageflow.cluster.ClusterNode;
 import io.stageflow.cluster.keyed.proto.LostItem;
 import io.stageflow.cluster.log.MessageId;
 import io.stageflow.cluster.membership.ClusterMap;
+import io.stageflow.core.graph.SourceSession;
 import io.stageflow.simulation.SimulatedMachine;
 import io.stageflow.simulation.log.ReferenceStage.Element;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplayTest {
+    @Test
+    void sealingDeliversTheSuccessorsOfALostRecord() {
+        LogCluster cluster = new LogCluster(1, 9);
+        ClusterMap map = cluster.initialMap;
+        List<Integer> memberIds = map.getGroupCopyset(ClusterMap.MAP_GROUP_ID).nodeIds();
+        String key = cluster.findKey(map.partitionCopysetIds().indexOf(map.mapCopysetId()));
+        List<Integer> lostIds = map.copysets().stream()
+                .map(copyset -> copyset.nodeIds().subList(0, 2))
+                .filter(pair -> Collections.disjoint(pair, memberIds))
+                .findFirst()
+                .orElseThrow();
+        memberIds.forEach(nodeId -> cluster.machines.getMachine(nodeId).kill());
+        cluster.simulation.advanceTime(Duration.ofSeconds(1));
+        List<Integer> survivorIds = map.nodes().keySet().stream()
+                .filter(nodeId -> !lostIds.contains(nodeId))
+                .toList();
+        List<Integer> expectedIds = new ArrayList<>();
+        SourceSession<Integer> session =
+                cluster.machines.getNode(lostIds.getFirst()).getSource().openSession();
+        for (int index = 0; index < 40; index++) {
+            long earlierBytes =
+                    survivorIds.stream().mapToLong(cluster::getLogSizeBytes).sum();
+            List<Integer> requestIds = cluster.sendRequests(lostIds.getFirst(), session, List.of(key), 1, 10_000);
+            if (survivorIds.stream().mapToLong(cluster::getLogSizeBytes).sum() >= earlierBytes + 10_000) {
+                expectedIds.addAll(requestIds);
+            }
+        }
+        assertThat(expectedIds.getLast())
+                .as("a lost request precedes a surviving one")
+                .isGreaterThanOrEqualTo(expectedIds.size());
+
+        lostIds.forEach(nodeId -> cluster.machines.getMachine(nodeId).kill());
+        memberIds.forEach(nodeId -> cluster.machines.getMachine(nodeId).start());
+        cluster.clientNodeId = memberIds.getFirst();
+        lostIds.forEach(cluster::declareLost);
+        List<Element> elements = cluster.awaitElements(key, expectedIds.size());
+        assertThat(elements.stream().map(Element::requestId).toList()).isEqualTo(expectedIds);
+        cluster.assertReadable(elements);
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6})
     void replaysEveryRequestThatHasACopyAndListsTheOthers(long seed) {
