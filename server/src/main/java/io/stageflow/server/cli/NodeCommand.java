@@ -90,9 +90,13 @@ final class NodeCommand implements Callable<Integer> {
     }
 
     @Command(name = "reload", description = "Make every node read its certificates, token, model and signatures again.")
-    int reloadFiles(@Mixin AdminOptions admin) throws IOException, InterruptedException {
-        NodeOperations.Result<?>[] results =
-                admin.sendRequest("POST", "/reload", Map.of(), NodeOperations.Result[].class);
+    int reloadFiles(
+            @Mixin AdminOptions admin,
+            @Option(names = "--this-node", description = "Only the node that --config or --url names.")
+                    boolean isSingleNode)
+            throws IOException, InterruptedException {
+        NodeOperations.Result<?>[] results = admin.sendRequest(
+                "POST", isSingleNode ? "/reload/self" : "/reload", Map.of(), NodeOperations.Result[].class);
         admin.printResult(
                 results,
                 () -> Stream.of(results)

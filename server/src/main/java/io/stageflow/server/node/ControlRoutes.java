@@ -11,6 +11,7 @@ import io.stageflow.server.config.Json;
 import io.stageflow.server.config.Settings;
 import io.stageflow.server.config.UserError;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -22,12 +23,12 @@ public final class ControlRoutes {
 
     private final Application.Services<?> services;
     private final ClusterAdministration administration;
-    private final String clusterId;
+    private final NodeSettings nodeSettings;
 
-    ControlRoutes(Application.Services<?> services, String clusterId) {
+    ControlRoutes(Application.Services<?> services, NodeSettings nodeSettings) {
         this.services = services;
         this.administration = services.runtime().getAdministration();
-        this.clusterId = clusterId;
+        this.nodeSettings = nodeSettings;
     }
 
     /** Returns the node that the parameter {@code id} names. */
@@ -61,6 +62,14 @@ public final class ControlRoutes {
             return AdminServer.Response.createJson(
                     200, Math.max(map.listCopysets(nodeId).size(), map.holdsData(nodeId) ? 1 : 0));
         });
+        server.addRoute(
+                "POST",
+                "/reload/self",
+                _ -> AdminServer.Response.createJson(
+                        200,
+                        List.of(services.operations()
+                                .runOnNode(nodeSettings.nodeId(), "reload", "", String[].class, RELOAD_TIMEOUT)
+                                .join())));
         services.operations().addOperation("reload", _ -> settings.reloadFiles());
         server.addRoute(
                 "POST",
@@ -84,8 +93,8 @@ public final class ControlRoutes {
     }
 
     private AdminServer.Response joinNode(HttpExchange exchange) {
-        if (!AdminServer.getParameter(exchange, "cluster_id").equals(clusterId)) {
-            throw new UserError("the seed belongs to cluster_id=" + clusterId);
+        if (!AdminServer.getParameter(exchange, "cluster_id").equals(nodeSettings.clusterId())) {
+            throw new UserError("the seed belongs to cluster_id=" + nodeSettings.clusterId());
         }
         NodeInfo node =
                 AdminServer.getParameter(exchange, "node", value -> Json.MAPPER.readValue(value, NodeInfo.class));

@@ -59,7 +59,7 @@ public final class NodeProcess {
         });
         environment.getTransport().listen(nodeSettings.transportAddress());
         new MonitoringRoutes(environment, services, graph).addRoutes();
-        new ControlRoutes(services, nodeSettings.clusterId()).addRoutes(settings);
+        new ControlRoutes(services, nodeSettings).addRoutes(settings);
         application.startFrontEnds(services);
         services.adminServer().start();
         if (nodeSettings.agentCheckAddress() != null) {

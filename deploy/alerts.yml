@@ -1,0 +1,68 @@
+# Prometheus rules for a scrape job named stageflow. Each alert has an entry in docs/runbook.md.
+groups:
+  - name: stageflow
+    rules:
+      - alert: StageflowNodeDown
+        expr: up{job="stageflow"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "The node does not answer."}
+      - alert: StageflowNodeOutOfService
+        expr: stageflow_node_problems > 0
+        for: 10m
+        labels: {severity: critical}
+        annotations: {summary: "The node refuses mail or awaits other nodes."}
+      - alert: StageflowDeliveryDelayed
+        expr: stageflow_source_oldest_undelivered_seconds > 30
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Accepted mail has been undelivered for more than 30 s."}
+      - alert: StageflowRefusingMail
+        expr: >-
+          sum(rate(stageflow_smtp_refusals_total{code=~"4.."}[5m]))
+          > 1 + 0.1 * sum(rate(stageflow_smtp_accepted_messages_total[5m]))
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "Many attempts get a temporary refusal."}
+      - alert: StageflowNodeSlow
+        expr: >-
+          stageflow_event_loop_delay_seconds > 0.1
+          or rate(stageflow_disk_sync_seconds_total[5m]) / rate(stageflow_disk_syncs_total[5m]) > 0.1
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "The CPU wait or the fsync time exceeds 100 ms."}
+      - alert: StageflowDiskAlmostFull
+        expr: stageflow_disk_free_bytes / stageflow_disk_size_bytes < 0.15
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Less than 15% of the data disk is free."}
+      - alert: StageflowDiskFailing
+        expr: stageflow_raft_wal_failing > 0 or increase(stageflow_log_corrupt_batches_total[1h]) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Writes fail, or stored data fails its checksum."}
+      - alert: StageflowRepairSlow
+        expr: stageflow_log_unrepaired_copysets > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "Some bodies have had one copy for an hour."}
+      - alert: StageflowIndexBehind
+        expr: stageflow_deferred_backlog_age_seconds > 600
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "Mail has been unindexed for more than 10 minutes."}
+      - alert: StageflowScoringFailed
+        expr: increase(stageflow_stage_fallback_items_total[1h]) > 0
+        for: 0m
+        labels: {severity: warning}
+        annotations: {summary: "Mail was delivered without a score."}
+      - alert: StageflowDirectoryStale
+        expr: stageflow_directory_stale > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The user file cannot be loaded."}
+      - alert: StageflowCertificateExpiring
+        expr: stageflow_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        for: 0m
+        labels: {severity: warning}
+        annotations: {summary: "The node certificate or its authority expires within 30 days."}

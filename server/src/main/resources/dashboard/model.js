@@ -1,0 +1,114 @@
+// @ts-check
+// Derives rates and the condition of each node from consecutive responses of GET /cluster.
+
+/**
+ * @typedef {{node_id: number, address: string, failure_domain: string, state: string, ready: boolean,
+ *   problems: string[], response_seconds: number, metrics: Record<string, number>}} NodeStatus
+ * @typedef {{name: string, kind: string}} Stage
+ * @typedef {{map_epoch: number, partition_count: number, stages: Stage[], nodes: NodeStatus[]}} ClusterStatus
+ * @typedef {{name: string, minSeconds: number, getSeconds: (node: NodeView) => number}} Signal
+ */
+
+/** In order of urgency. */
+export const CONDITIONS = ["down", "slow", "recovering", "leaving", "healthy"];
+
+/** A node is slow when a signal exceeds both its minSeconds and this multiple of the cluster's median. */
+const SLOW_RATIO = 3;
+
+/** @type {Signal[]} */
+export const SIGNALS = [
+  { name: "CPU wait", minSeconds: 0.015, getSeconds: (node) => node.getValue("event_loop_delay_seconds") },
+  { name: "fsync", minSeconds: 0.02, getSeconds: (node) => node.getRate("disk_sync_seconds") / node.getRate("disk_syncs") || 0 },
+  { name: "response", minSeconds: 0.05, getSeconds: (node) => Math.min(node.status.response_seconds, node.previous.response_seconds) },
+];
+
+/**
+ * @param {NodeStatus} status
+ * @param {string} selector a metric name, optionally followed by the start of its labels
+ * @returns {number}
+ */
+function sumMetric(status, selector) {
+  const prefix = selector.includes("{") ? selector : `${selector}{`;
+  return status.metrics[selector]
+    ?? Object.entries(status.metrics).reduce((sum, [name, value]) => (name.startsWith(prefix) ? sum + value : sum), 0);
+}
+
+export class NodeView {
+  /** @type {string[]} */
+  slownessReasons = [];
+
+  /**
+   * @param {NodeStatus} status
+   * @param {NodeStatus} previous
+   */
+  constructor(status, previous) {
+    this.status = status;
+    this.previous = previous;
+  }
+
+  /** @returns {boolean} */
+  hasAnswered() {
+    return "node_uptime_seconds" in this.status.metrics;
+  }
+
+  /** @param {string} selector @returns {number} */
+  getValue(selector) {
+    return sumMetric(this.status, selector);
+  }
+
+  /** Returns 0 without two samples of one process. @param {string} selector @returns {number} */
+  getRate(selector) {
+    const seconds = this.status.metrics.node_uptime_seconds - this.previous.metrics.node_uptime_seconds;
+    return seconds > 0 ? Math.max(0, this.getValue(selector) - sumMetric(this.previous, selector)) / seconds : 0;
+  }
+
+  /** SMTP counts the source's refusals and its own; other front ends have only the former. @returns {number} */
+  getRefusalRate() {
+    return Math.max(this.getRate("smtp_refusals{code=4"), this.getRate("source_refusals"));
+  }
+
+  /** @returns {string} */
+  getCondition() {
+    if (!this.hasAnswered()) return "down";
+    if (this.slownessReasons.length > 0) return "slow";
+    if (!this.status.ready) return "recovering";
+    return this.status.state === "ACTIVE" ? "healthy" : "leaving";
+  }
+
+  /** @returns {string} */
+  describeCondition() {
+    const details = [...this.slownessReasons, ...this.status.problems].join("; ");
+    return this.getCondition() + (details && `: ${details}`);
+  }
+}
+
+/**
+ * @param {ClusterStatus} cluster
+ * @param {NodeView[]} previousNodes
+ * @returns {NodeView[]}
+ */
+export function createNodeViews(cluster, previousNodes) {
+  const previousStatuses = new Map(previousNodes.map((node) => [node.status.node_id, node.status]));
+  const nodes = cluster.nodes.map((status) => new NodeView(status, previousStatuses.get(status.node_id) ?? status));
+  const liveNodes = nodes.filter((node) => node.hasAnswered());
+  for (const { name, minSeconds, getSeconds } of SIGNALS) {
+    const median = liveNodes.map(getSeconds).sort((left, right) => left - right)[(liveNodes.length - 1) >> 1];
+    for (const node of liveNodes) {
+      if (getSeconds(node) > Math.max(minSeconds, SLOW_RATIO * median)) {
+        node.slownessReasons.push(`${name} ${formatSeconds(getSeconds(node))} (median ${formatSeconds(median)})`);
+      }
+    }
+  }
+  return nodes;
+}
+
+/** @param {number} seconds @returns {string} */
+export function formatSeconds(seconds) {
+  if (seconds >= 1 || seconds === 0) return `${seconds.toFixed(1)} s`;
+  return seconds >= 0.001 ? `${Math.round(seconds * 1e3)} ms` : `${Math.round(seconds * 1e6)} µs`;
+}
+
+/** @param {number} value @returns {string} */
+export function formatCount(value) {
+  return Math.round(value).toLocaleString("en-US");
+}
