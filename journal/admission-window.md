@@ -21,9 +21,19 @@ must not make every node refuse.
   `AdmissionControllerTest`, at a capacity of 200/s, it doubled the window every round trip and latency exceeded 300 ms
   against a 200 ms target. Only completions within half the target restore it now.
 - **Minimum latency as the base of the target** drifts upward under sustained overload, because every sample then
-  contains the standing queue. The base now uses only requests that completed with at most 8 others in flight. A fixed
+  contains the standing queue. The base now uses only requests that started with at most 8 others in flight. A fixed
   delay above the target collapses the window to 8 by itself, which supplies those samples.
 - **The mean latency** lets one stalled partition shrink every window. The controller uses the median, and a request
-  that waits only for a partition leaves the window after twice the target delay.
+  that waits only for a partition leaves the window after the target delay.
 - **Weighting requests by size** was dropped: one 25 MB message would fill the window of an idle node. Bytes have a
   bound of their own.
+
+## Found by `OverloadTest` (simulated, 250 requests/s per node)
+
+| Symptom | Cause | Change | After |
+|---|---|---|---|
+| Delivery p99 of 1,035 ms after each step of a square wave | Light load restored a window of 256, a second of work | Restore only what the stages' measured cost allows | Under 500 ms |
+| Delivery p99 of 1,982 ms with one node at 10% speed | When partners had no credit, items piled up in the slow local queue | An item waits for a partner's credit if that is sooner | Under 1,000 ms |
+| With one flooded key, 88.9% of other requests admitted | The flood's delay shrank the window to a third of what was in flight, which refused everyone | A window that is not full shrinks no faster than it drains | 92.3% |
+| The same | The window still shrank before the flood had drained | It keeps its size while a flooded key holds 15% of the slots | Over 99% |
+| 0.2% refused during a failover | One late request marked a partition as slow | Three in a row do | None |

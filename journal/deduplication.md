@@ -22,6 +22,10 @@ and in connection order, with bounded state and no timeout.
 
 ## Attempts
 
-Counting attempts per record costs a Raft operation per recovered record, on partitions that may be electing a leader,
-inside a 3 s takeover target. A takeover registers once per pass instead, and only the successor of a dead attempt pays
-per record.
+Counting attempts per record costs a round trip per recovered record, inside a 3 s takeover target. A takeover registers
+once per pass instead, and only the successor of a dead attempt pays per record.
+
+The first version stored attempts in a Raft partition. In `TakeoverTest`, a request that kills its process then killed 7
+processes of a 5-node cluster: each death took that partition's leader or majority away, and attempts went unrecorded.
+Attempts now live in the memory of all reachable holders, and every exchange spreads all of them. That needs no
+majority, and the same exchange tells whether an attempt's process is still alive.

@@ -15,8 +15,8 @@ import java.util.concurrent.atomic.AtomicIntegerArray;
  * Counts a writer's work in flight against the window of its {@link AdmissionController}.
  *
  * <p>A request holds a reservation from admission until its body is complete, but for two update intervals at most, so
- * that slow senders do not hold the window. It then holds a slot until it is applied, but for twice the target delay at
- * most once only its partitions remain, so that a slow partition does not hold the window either.
+ * that slow senders do not hold the window. It then holds a slot until it is applied, but for the target delay at most
+ * once only its partitions remain, so that a slow partition does not hold the window either.
  */
 final class AdmissionWindow {
     private static final int KEY_BUCKET_COUNT = 4096;
@@ -30,8 +30,10 @@ final class AdmissionWindow {
     /** A committed request. */
     final class Slot {
         private final long startNanos = clock.getNanoTime();
+        private final int earlierSlotCount = slots.size();
         private final List<String> keys;
         private boolean isEvictable;
+        private long processedNanos;
 
         private Slot(List<String> keys) {
             this.keys = keys;
@@ -40,11 +42,12 @@ final class AdmissionWindow {
         /** The request now waits for partitions only. */
         void markProcessed() {
             isEvictable = true;
+            processedNanos = clock.getNanoTime();
         }
 
         void complete() {
             if (release()) {
-                controller.recordCompletion(clock.getNanoTime() - startNanos, slots.size());
+                controller.recordCompletion(clock.getNanoTime() - startNanos, earlierSlotCount);
             }
         }
 
@@ -71,6 +74,9 @@ final class AdmissionWindow {
     private volatile AtomicInteger previousReservations = new AtomicInteger();
     private volatile int slotCount;
     private volatile int size;
+
+    /** Whether the oldest request has exceeded the target delay, which shows before the window has adapted. */
+    private volatile boolean isDelayed;
 
     AdmissionWindow(NodeEnvironment environment) {
         this.clock = environment.getEventLoop();
@@ -100,8 +106,9 @@ final class AdmissionWindow {
     /** Thread-safe. */
     boolean isKeyFlooded(String key) {
         int keySlotCount = slotCountsByKeyHash.get(findBucket(key));
-        return keySlotCount >= Math.max(AdmissionController.MIN_WINDOW_SIZE, MAX_KEY_SHARE * size)
-                && getLoad() >= KEY_REFUSAL_LOAD;
+        return keySlotCount
+                        >= Math.max(AdmissionController.MIN_WINDOW_SIZE, MAX_KEY_SHARE * (isDelayed ? slotCount : size))
+                && (isDelayed || getLoad() >= KEY_REFUSAL_LOAD);
     }
 
     /** Adds a reservation and returns the counter to decrement when it ends. Thread-safe. */
@@ -122,19 +129,28 @@ final class AdmissionWindow {
      * Ends an update interval. A {@code backlogPressure} between 1 and 2 closes the window gradually, which frees CPU
      * for a deferred stage that has exceeded its backlog cap.
      */
-    void updateSize(long blockingNanos, double backlogPressure) {
+    void updateSize(long blockingNanos, long drainNanosPerItem, double backlogPressure) {
         long nowNanos = clock.getNanoTime();
         if (isEvictionEnabled && !slots.isEmpty()) {
-            long maxAgeNanos = 2 * controller.getTargetDelayNanos();
+            long maxAgeNanos = controller.getTargetDelayNanos();
             for (Slot slot : slots.stream()
                     .takeWhile(slot -> nowNanos - slot.startNanos > maxAgeNanos)
-                    .filter(slot -> slot.isEvictable)
+                    .filter(slot -> slot.isEvictable && nowNanos - slot.processedNanos > maxAgeNanos)
                     .toList()) {
                 slot.release();
                 controller.recordEviction();
             }
         }
-        controller.updateWindow(nowNanos, slots.size(), getReservationCount(), blockingNanos);
+        // While refusing a flooded key drains the delay, a smaller window would only refuse the other keys.
+        isDelayed =
+                !slots.isEmpty() && nowNanos - slots.iterator().next().startNanos > controller.getTargetDelayNanos();
+        boolean isFloodDraining = isDelayed
+                && slots.stream()
+                                .filter(slot -> isKeyFlooded(slot.keys.getFirst()))
+                                .count()
+                        > slots.size() * MAX_KEY_SHARE;
+        controller.updateWindow(
+                nowNanos, isFloodDraining ? 0 : slots.size(), getReservationCount(), blockingNanos, drainNanosPerItem);
         double openShare = Math.clamp(2 - backlogPressure, 0, 1);
         size = Math.max(
                 AdmissionController.MIN_WINDOW_SIZE, (int) (controller.getWindowSize() * openShare * openShare));

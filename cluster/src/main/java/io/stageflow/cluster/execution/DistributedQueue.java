@@ -52,7 +52,7 @@ final class DistributedQueue<I, O> {
     private static final int MAX_UNANSWERED_COUNT = 1;
 
     private static final int MAX_BATCH_SIZE_BYTES = 256 * 1024;
-    private static final Duration RETRY_DELAY = Duration.ofMillis(50);
+    private static final Duration RETRY_DELAY = Duration.ofMillis(20);
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
 
     private final class Task {
@@ -215,9 +215,14 @@ final class DistributedQueue<I, O> {
         }
         for (ConsumerEstimate partner : partnerEstimates.values()) {
             double completionNanos = partner.getCompletionNanos(nowNanos);
-            if (completionNanos < bestNanos && partner.hasCredit() && !membership.isSuspected(partner.nodeId)) {
+            if (completionNanos >= bestNanos || membership.isSuspected(partner.nodeId)) {
+                continue;
+            }
+            if (partner.hasCredit()) {
                 best = partner;
                 bestNanos = completionNanos;
+            } else if (partner.outstandingCount > 0 && localEstimate.equals(best)) {
+                best = null; // The partner returns a credit before the local queue would reach this item.
             }
         }
         return best;

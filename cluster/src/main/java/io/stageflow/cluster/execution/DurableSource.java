@@ -66,7 +66,10 @@ final class DurableSource<I> implements Source<I> {
     /** Starts the update interval; {@code backlogPressure} is the deferred stages' backlog divided by its cap. */
     void start(DoubleSupplier backlogPressure) {
         context.environment().getEventLoop().scheduleRepeatedly(AdmissionController.UPDATE_INTERVAL, () -> {
-            window.updateSize(context.pipeline().getBlockingNanos(), backlogPressure.getAsDouble());
+            window.updateSize(
+                    context.pipeline().getBlockingNanos(),
+                    context.pipeline().getDrainNanosPerItem(),
+                    backlogPressure.getAsDouble());
             context.router()
                     .updateBehindPartitions(
                             Math.max(MIN_PARTITION_QUEUE_LIMIT, MAX_PARTITION_WINDOW_COUNT * window.getSize()));

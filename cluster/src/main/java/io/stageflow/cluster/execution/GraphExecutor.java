@@ -40,7 +40,7 @@ public final class GraphExecutor<I> {
         DeliveryRouter router = new DeliveryRouter(environment, membership, groups);
         context = new ExecutionContext<>(environment, graph.source().codec(), log, pipeline, router);
         source = new DurableSource<>(context);
-        takeovers = new TakeoverCoordinator<>(context, membership, groups, recovery);
+        takeovers = new TakeoverCoordinator<>(context, rpc, membership, groups, recovery);
         membership.registerHeartbeatExtension(Membership.HeartbeatTopic.EXECUTION, new Membership.HeartbeatExtension() {
             @Override
             public ByteString createPayload(int partnerNodeId) {

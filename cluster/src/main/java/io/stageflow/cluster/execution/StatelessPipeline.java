@@ -81,6 +81,13 @@ final class StatelessPipeline<I> {
                 .sum();
     }
 
+    /** Returns the interval between items that this node's stages sustain by themselves. */
+    long getDrainNanosPerItem() {
+        return createReports().stream()
+                .mapToLong(ConsumerReport::getDrainNanosPerItem)
+                .sum();
+    }
+
     List<ConsumerReport> createReports() {
         return queues.stream()
                 .map(queue -> queue.getLocalConsumer().createReport())

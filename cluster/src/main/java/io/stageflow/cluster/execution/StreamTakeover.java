@@ -2,20 +2,16 @@ package io.stageflow.cluster.execution;
 
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.NodeEnvironment;
-import io.stageflow.cluster.keyed.AttemptRegistry;
-import io.stageflow.cluster.keyed.proto.TakeoverAttempt;
+import io.stageflow.cluster.keyed.DeliveryRouter;
 import io.stageflow.cluster.log.RecordContent;
 import io.stageflow.cluster.log.StreamId;
 import io.stageflow.cluster.log.StreamRecovery.FoundRecord;
 import io.stageflow.cluster.log.StreamRecovery.RecoveredRecord;
 import io.stageflow.cluster.log.StreamRecovery.StreamScan;
 import io.stageflow.core.util.SequenceSet;
-import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
@@ -32,19 +28,11 @@ import java.util.concurrent.CompletableFuture;
 final class StreamTakeover<I> {
     private static final int MAX_CONCURRENT_RECORD_COUNT = 64;
 
-    /** An open attempt that does not change for this long is taken to be dead. */
-    private static final Duration ATTEMPT_OBSERVATION_TIME = Duration.ofSeconds(1);
-
-    /**
-     * The same for an attempt at a single record, where a wrong guess skips the stages. Longer than a stage's timeout.
-     */
-    private static final Duration RECORD_OBSERVATION_TIME = Duration.ofSeconds(12);
-
     private final ExecutionContext<I> context;
     private final NodeEnvironment environment;
     private final AttemptRegistry attempts;
     private final StreamId streamId;
-    private final long attemptId;
+
     private final Map<Long, Resequencer> resequencersBySequence = new TreeMap<>();
     private final SequenceSet finishedSequences = new SequenceSet();
 
@@ -53,7 +41,6 @@ final class StreamTakeover<I> {
         this.environment = context.environment();
         this.attempts = attempts;
         this.streamId = streamId;
-        this.attemptId = environment.getRandom().nextLong();
     }
 
     /** Runs a pass, and returns the number of records that were deliverable and not finished at its start. */
@@ -81,29 +68,9 @@ final class StreamTakeover<I> {
         if (pass.waitingRequests.isEmpty()) {
             return CompletableFuture.completedFuture(unfinishedCount);
         }
-        return findDeadAttempts().thenCompose(pass::run).thenApply(_ -> unfinishedCount);
-    }
-
-    /** Registers this attempt, and returns the others that stay unchanged for the observation time. */
-    private CompletableFuture<List<TakeoverAttempt>> findDeadAttempts() {
-        return attempts.updateAttempt(streamId, attemptId, AttemptRegistry.ALL_SEQUENCES)
-                .thenCompose(earlier -> {
-                    if (earlier.isEmpty()) {
-                        return CompletableFuture.completedFuture(earlier);
-                    }
-                    boolean hasSuspect = earlier.stream()
-                            .anyMatch(attempt -> resequencersBySequence.containsKey(attempt.getSequence()));
-                    CompletableFuture<Void> delay = new CompletableFuture<>();
-                    environment
-                            .getEventLoop()
-                            .schedule(
-                                    (hasSuspect ? RECORD_OBSERVATION_TIME : ATTEMPT_OBSERVATION_TIME).toNanos(),
-                                    () -> delay.complete(null));
-                    return delay.thenCompose(
-                                    _ -> attempts.updateAttempt(streamId, attemptId, AttemptRegistry.ALL_SEQUENCES))
-                            .thenApply(later ->
-                                    later.stream().filter(earlier::contains).toList());
-                });
+        return attempts.beginAttempt(streamId, AttemptRegistry.ALL_SEQUENCES)
+                .thenCompose(pass::run)
+                .thenApply(_ -> unfinishedCount);
     }
 
     private final class RecoveredRequest extends Resequencer.Request {
@@ -136,12 +103,11 @@ final class StreamTakeover<I> {
     private final class Pass {
         private final ArrayDeque<RecoveredRequest> waitingRequests = new ArrayDeque<>();
         private final CompletableFuture<Void> processed = new CompletableFuture<>();
-        private final Set<Long> deadSequences = new HashSet<>();
         private int runningCount;
-        private boolean hasFailure;
+        private boolean runsOneAtATime;
 
-        CompletableFuture<List<TakeoverAttempt>> run(List<TakeoverAttempt> deadAttempts) {
-            deadAttempts.forEach(attempt -> deadSequences.add(attempt.getSequence()));
+        CompletableFuture<List<Long>> run(List<Long> deadSequences) {
+            runsOneAtATime = !deadSequences.isEmpty();
             startRequests();
             return processed.thenCompose(_ -> {
                 for (Resequencer resequencer : List.copyOf(resequencersBySequence.values())) {
@@ -149,41 +115,34 @@ final class StreamTakeover<I> {
                             .removeHeldRequests()
                             .forEach(request -> resequencersBySequence.remove(request.messageId.sequence()));
                 }
-                return attempts.endAttempt(
-                        streamId,
-                        attemptId,
-                        hasFailure
-                                ? List.of()
-                                : deadAttempts.stream()
-                                        .map(TakeoverAttempt::getAttemptId)
-                                        .toList());
+                return attempts.endAttempt(streamId);
             });
         }
 
         private void startRequests() {
-            boolean runsOneAtATime = !deadSequences.isEmpty();
+
             while (!waitingRequests.isEmpty() && runningCount < (runsOneAtATime ? 1 : MAX_CONCURRENT_RECORD_COUNT)) {
                 RecoveredRequest request = waitingRequests.remove();
                 long sequence = request.messageId.sequence();
                 runningCount++;
-                CompletableFuture<?> registered = runsOneAtATime
-                        ? attempts.updateAttempt(streamId, attemptId, sequence)
-                        : CompletableFuture.completedFuture(null);
+                CompletableFuture<List<Long>> registered = runsOneAtATime
+                        ? attempts.beginAttempt(streamId, sequence)
+                        : CompletableFuture.completedFuture(List.of());
                 Futures.handleResult(
                         environment,
-                        registered
-                                .thenCompose(_ -> request.record.recover())
-                                .thenCompose(recovered -> request.process(recovered, deadSequences.contains(sequence))),
-                        _ -> endRequest(false),
-                        _ -> endRequest(true));
+                        registered.thenCompose(deadSequences -> request.record
+                                .recover()
+                                .thenCompose(
+                                        recovered -> request.process(recovered, deadSequences.contains(sequence)))),
+                        _ -> endRequest(),
+                        _ -> endRequest());
             }
             if (runningCount == 0) {
                 processed.complete(null);
             }
         }
 
-        private void endRequest(boolean hasFailed) {
-            hasFailure |= hasFailed;
+        private void endRequest() {
             environment.getEventLoop().execute(() -> {
                 runningCount--;
                 startRequests();

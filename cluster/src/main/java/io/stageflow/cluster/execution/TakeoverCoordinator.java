@@ -2,12 +2,12 @@ package io.stageflow.cluster.execution;
 
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.NodeEnvironment;
-import io.stageflow.cluster.keyed.AttemptRegistry;
 import io.stageflow.cluster.log.StreamId;
 import io.stageflow.cluster.log.StreamRecovery;
 import io.stageflow.cluster.log.StreamRecovery.OpenStream;
 import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.raft.RaftGroups;
+import io.stageflow.cluster.rpc.Rpc;
 import io.stageflow.core.metrics.Metrics;
 import java.time.Duration;
 import java.util.HashMap;
@@ -60,13 +60,13 @@ final class TakeoverCoordinator<I> {
     private long passCount;
 
     TakeoverCoordinator(
-            ExecutionContext<I> context, Membership membership, RaftGroups groups, StreamRecovery recovery) {
+            ExecutionContext<I> context, Rpc rpc, Membership membership, RaftGroups groups, StreamRecovery recovery) {
         this.context = context;
         this.environment = context.environment();
         this.membership = membership;
         this.groups = groups;
         this.recovery = recovery;
-        this.attempts = new AttemptRegistry(membership, groups);
+        this.attempts = new AttemptRegistry(environment, rpc, membership, recovery);
         Metrics metrics = environment.getMetrics();
         metrics.registerCounter(
                 "takeover_passes", "Takeover passes that found unfinished records", () -> (double) passCount);
@@ -80,6 +80,7 @@ final class TakeoverCoordinator<I> {
             watches.keySet()
                     .retainAll(streams.stream().map(OpenStream::streamId).toList());
             streams.forEach(this::checkStream);
+            attempts.retainStreams(watches.keySet());
         });
     }
 

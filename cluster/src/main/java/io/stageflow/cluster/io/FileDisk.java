@@ -34,8 +34,8 @@ public final class FileDisk implements Disk {
     @Override
     public DiskFile openFile(String path) throws IOException {
         Path file = root.resolve(path);
-        if (!Files.isDirectory(file.getParent())) {
-            Files.createDirectories(file.getParent(), createPermissions("rwx------"));
+        if (!Files.isDirectory(file.resolveSibling(""))) {
+            Files.createDirectories(file.resolveSibling(""), createPermissions("rwx------"));
             syncDirectory("");
         }
         return new ChannelFile(

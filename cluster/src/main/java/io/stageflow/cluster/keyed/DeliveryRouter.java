@@ -183,7 +183,7 @@ public final class DeliveryRouter {
         long nowNanos = eventLoop.getNanoTime();
         Set<Integer> partitionIds = new HashSet<>();
         for (PartitionQueue queue : nonEmptyQueues) {
-            long maxAgeNanos = queue.hasRecentProgress() ? SLOW_PARTITION_AGE_NANOS : STALLED_PARTITION_AGE_NANOS;
+            long maxAgeNanos = queue.isSlow() ? SLOW_PARTITION_AGE_NANOS : STALLED_PARTITION_AGE_NANOS;
             if (queue.getOldestAgeNanos(nowNanos) > maxAgeNanos || queue.getReadyCount() > maxQueuedCount) {
                 partitionIds.add(queue.partitionId);
             }
@@ -192,7 +192,7 @@ public final class DeliveryRouter {
     }
 
     private PartitionQueue getQueue(int partitionId) {
-        return queues.computeIfAbsent(partitionId, _ -> new PartitionQueue(partitionId, eventLoop.getNanoTime()));
+        return queues.computeIfAbsent(partitionId, PartitionQueue::new);
     }
 
     private void scheduleFlush(PartitionQueue queue) {

@@ -17,12 +17,10 @@ import io.stageflow.cluster.keyed.proto.DeliveryRecord;
 import io.stageflow.cluster.keyed.proto.DeliveryResult;
 import io.stageflow.cluster.keyed.proto.KeyedCommand;
 import io.stageflow.cluster.keyed.proto.KeyedQuery;
-import io.stageflow.cluster.keyed.proto.OpenAttempts;
 import io.stageflow.cluster.keyed.proto.PartitionOperation;
 import io.stageflow.cluster.keyed.proto.ReplayEnd;
 import io.stageflow.cluster.keyed.proto.StreamDeliveries;
 import io.stageflow.cluster.keyed.proto.StreamKey;
-import io.stageflow.cluster.keyed.proto.TakeoverAttempt;
 import io.stageflow.cluster.raft.GroupStateMachine;
 import io.stageflow.core.graph.BodyReference;
 import io.stageflow.core.graph.Graph;
@@ -67,7 +65,6 @@ public final class KeyedStateMachine<I> implements GroupStateMachine {
         return switch (operation.getKindCase()) {
             case DELIVERIES -> applyBatch(state, operation.getDeliveries());
             case COMMAND -> applyCommand(state, operation.getCommand());
-            case ATTEMPT -> applyAttempt(state, operation.getAttempt());
             case COMPLETED_RELEASES -> removeReleases(state, operation.getCompletedReleases());
             case REPLAY_END -> endReplay(state, operation.getReplayEnd());
             case KIND_NOT_SET ->
@@ -212,26 +209,6 @@ public final class KeyedStateMachine<I> implements GroupStateMachine {
                 .toByteArray();
         state.put(resultKey, result);
         return result;
-    }
-
-    private static byte[] applyAttempt(KeyValueTransaction state, TakeoverAttempt attempt) {
-        if (isClosed(state, attempt.getStream())) {
-            return NO_RESULT;
-        }
-        byte[] entryKey = createStreamKey(attempt.getStream(), PartitionLayout.OPEN_ATTEMPTS);
-        OpenAttempts.Builder attempts = OpenAttempts.newBuilder();
-        for (TakeoverAttempt other :
-                parseMessage(OpenAttempts.parser(), state.get(entryKey)).getAttemptsList()) {
-            if (other.getAttemptId() != attempt.getAttemptId()
-                    && !attempt.getRemovedAttemptIdsList().contains(other.getAttemptId())) {
-                attempts.addAttempts(other);
-            }
-        }
-        byte[] otherAttempts = attempts.build().toByteArray();
-        state.put(
-                entryKey,
-                attempt.hasSequence() ? attempts.addAttempts(attempt).build().toByteArray() : otherAttempts);
-        return otherAttempts;
     }
 
     private static byte[] removeReleases(KeyValueTransaction state, CompletedReleases releases) {

@@ -21,7 +21,6 @@ final class PartitionLayout {
     static final byte[] REPLAY_ID_KEY = {9};
 
     static final byte APPLIED_SEQUENCES = 0;
-    static final byte OPEN_ATTEMPTS = 1;
     static final byte LOWEST_PENDING_COMMAND = 2;
 
     private static final byte COMMAND_RESULT = 3;

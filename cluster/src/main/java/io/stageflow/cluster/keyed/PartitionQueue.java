@@ -45,11 +45,10 @@ final class PartitionQueue {
     private final ArrayDeque<Entry> ownEntries = new ArrayDeque<>();
 
     private @Nullable MessageId lastOwnMessageId;
-    private long lastProgressNanos;
+    private int lateRequestCount;
 
-    PartitionQueue(int partitionId, long nowNanos) {
+    PartitionQueue(int partitionId) {
         this.partitionId = partitionId;
-        this.lastProgressNanos = nowNanos;
     }
 
     /** Holds the watermark at or below an entry of this node's stream. Entries are added in sequence order. */
@@ -74,11 +73,9 @@ final class PartitionQueue {
         return readyEntries.isEmpty() ? 0 : nowNanos - readyEntries.element().enqueueNanos;
     }
 
-    /** Whether a request succeeded while the oldest entry waited: the partition is slow, not electing a leader. */
-    boolean hasRecentProgress() {
-        return readyEntries.isEmpty()
-                || lastProgressNanos - readyEntries.element().enqueueNanos
-                        > DeliveryRouter.SLOW_PARTITION_AGE_NANOS / 4;
+    /** Whether several requests in a row were late; an election delays only two. */
+    boolean isSlow() {
+        return lateRequestCount > 2;
     }
 
     /** Adds a prefix of the queue and the watermark to {@code batch}, and returns the number of entries added. */
@@ -116,7 +113,8 @@ final class PartitionQueue {
     }
 
     void completeEntries(int entryCount, boolean hasDuplicates, long nowNanos) {
-        lastProgressNanos = nowNanos;
+        lateRequestCount =
+                getOldestAgeNanos(nowNanos) > DeliveryRouter.SLOW_PARTITION_AGE_NANOS / 2 ? lateRequestCount + 1 : 0;
         for (int index = 0; index < entryCount; index++) {
             readyEntries.remove().route.completeEntry(hasDuplicates);
         }

@@ -9,7 +9,6 @@
  * 2 lastSequence(8)                    -> StoredOutputs, ending at lastSequence
  * 3                                    -> last output sequence (8)
  * 4 nodeId(4) epoch(8) 0               -> AppliedSequences
- * 4 nodeId(4) epoch(8) 1               -> OpenAttempts
  * 4 nodeId(4) epoch(8) 2               -> lowest pending command id (8)
  * 4 nodeId(4) epoch(8) 3 commandId(8)  -> CommandResult
  * 5 nodeId(4)                          -> floor: lower epochs are closed (8)

@@ -124,7 +124,8 @@ public final class LogInventory {
 
     private <Q extends MessageLite, R extends MessageLite> CompletableFuture<Map<Integer, R>> callEveryNode(
             List<Integer> nodeIds, RpcMethod<Q, R> method, Q request) {
-        return context.callAll(nodeIds, method, request, LogMethods.TIMEOUT, _ -> false)
+        return context.rpc()
+                .callAll(nodeIds, method, request, LogMethods.TIMEOUT, _ -> false)
                 .thenApply(responses -> {
                     if (responses.size() < nodeIds.size()) {
                         throw new UnavailableException("awaiting nodes "

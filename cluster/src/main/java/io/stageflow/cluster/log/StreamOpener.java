@@ -87,7 +87,8 @@ final class StreamOpener {
                 .setWriterNodeId(context.getNodeId())
                 .build();
         Predicate<Map<Integer, StreamExchange>> isMajority = responses -> 2 * responses.size() > partnerIds.size();
-        return context.callAll(partnerIds, LogMethods.EXCHANGE, request, LogMethods.TIMEOUT, isMajority)
+        return context.rpc()
+                .callAll(partnerIds, LogMethods.EXCHANGE, request, LogMethods.TIMEOUT, isMajority)
                 .thenAccept(responses -> {
                     responses
                             .values()

@@ -58,7 +58,8 @@ final class StreamScanner implements StreamRecovery {
         List<Integer> nodeIds = listHolders(stream).stream()
                 .filter(nodeId -> !context.membership().isSuspected(nodeId))
                 .toList();
-        return context.callAll(nodeIds, LogMethods.SCAN, stream.encodeState(), PROMPT_TIMEOUT, _ -> false)
+        return context.rpc()
+                .callAll(nodeIds, LogMethods.SCAN, stream.encodeState(), PROMPT_TIMEOUT, _ -> false)
                 .thenApply(responses -> mergeResponses(stream, responses));
     }
 
@@ -72,7 +73,8 @@ final class StreamScanner implements StreamRecovery {
                 && nodeIds.stream()
                         .allMatch(nodeId -> responses.containsKey(nodeId)
                                 || context.membership().isSuspected(nodeId));
-        return context.callAll(nodeIds, LogMethods.SCAN, stream.encodeState(), LogMethods.TIMEOUT, isComplete)
+        return context.rpc()
+                .callAll(nodeIds, LogMethods.SCAN, stream.encodeState(), LogMethods.TIMEOUT, isComplete)
                 .thenApply(responses -> {
                     StreamScan scan = mergeResponses(stream, responses);
                     if (!stream.isClosed && !isSealed(stream, responses)) {

@@ -14,7 +14,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -97,6 +100,36 @@ public final class Rpc implements Transport.Receiver {
             eventLoop.execute(() -> failCall(requestId, "the peer is unreachable or its backlog is full"));
         }
         return future;
+    }
+
+    /**
+     * Calls all {@code nodeIds}, and returns the responses by node id once they are sufficient or no call is
+     * outstanding.
+     */
+    public <Q extends MessageLite, R extends MessageLite> CompletableFuture<Map<Integer, R>> callAll(
+            List<Integer> nodeIds,
+            RpcMethod<Q, R> method,
+            Q request,
+            Duration timeout,
+            Predicate<Map<Integer, R>> isSufficient) {
+        CompletableFuture<Map<Integer, R>> result =
+                nodeIds.isEmpty() ? CompletableFuture.completedFuture(Map.of()) : new CompletableFuture<>();
+        Map<Integer, R> responses = new TreeMap<>();
+        AtomicInteger outstandingCount = new AtomicInteger(nodeIds.size());
+        Runnable endCall = () -> {
+            if (outstandingCount.decrementAndGet() == 0 || isSufficient.test(responses)) {
+                result.complete(new TreeMap<>(responses));
+            }
+        };
+        for (int nodeId : nodeIds) {
+            Futures.handleResult(
+                    environment,
+                    call(nodeId, method, Packet.of(request), timeout)
+                            .thenAccept(response -> responses.put(nodeId, response.message())),
+                    _ -> endCall.run(),
+                    _ -> endCall.run());
+        }
+        return result;
     }
 
     @Override

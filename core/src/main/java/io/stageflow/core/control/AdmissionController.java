@@ -16,8 +16,9 @@ public final class AdmissionController {
     public static final int MIN_WINDOW_SIZE = 8;
 
     static final int INITIAL_WINDOW_SIZE = 256;
-    static final long QUEUE_DELAY_TARGET_NANOS = Duration.ofMillis(200).toNanos();
+    static final long MIN_TARGET_DELAY_NANOS = Duration.ofMillis(200).toNanos();
 
+    private static final double DRAINING_LOAD = 0.8;
     private static final double RATE_TIME_CONSTANT_NANOS = 300e6;
     private static final long BASE_LATENCY_PERIOD_NANOS = Duration.ofSeconds(10).toNanos();
     private static final long MAX_BASE_LATENCY_NANOS = Duration.ofSeconds(5).toNanos();
@@ -49,7 +50,7 @@ public final class AdmissionController {
     }
 
     public long getTargetDelayNanos() {
-        return QUEUE_DELAY_TARGET_NANOS + 2 * baseLatencyNanos;
+        return Math.max(MIN_TARGET_DELAY_NANOS, 3 * baseLatencyNanos);
     }
 
     /**
@@ -80,8 +81,10 @@ public final class AdmissionController {
      *
      * @param reservationCount admitted requests that hold the window while their bodies arrive
      * @param serviceTimeNanos the time that a request waits for external services, which is not queueing
+     * @param drainNanosPerItem the stages' cost of a request, which bounds the window that light load may restore
      */
-    public void updateWindow(long nowNanos, int inFlightCount, int reservationCount, long serviceTimeNanos) {
+    public void updateWindow(
+            long nowNanos, int inFlightCount, int reservationCount, long serviceTimeNanos, long drainNanosPerItem) {
         double elapsedNanos = (double) Math.max(1, nowNanos - lastUpdateNanos);
         double weight = 1 - Math.exp(-elapsedNanos / RATE_TIME_CONSTANT_NANOS);
         completionsPerNano += weight * (completionCount / elapsedNanos - completionsPerNano);
@@ -90,13 +93,18 @@ public final class AdmissionController {
 
         double drainableCount = completionsPerNano * (double) getTargetDelayNanos();
         if (lateCount <= onTimeCount) {
+            double maxRecoveredSize =
+                    Math.min(INITIAL_WINDOW_SIZE, (double) getTargetDelayNanos() / (double) drainNanosPerItem);
             double recoveredSize =
-                    Math.min(INITIAL_WINDOW_SIZE, windowSize + (earlyCount == completionCount ? earlyCount : 0));
+                    Math.min(maxRecoveredSize, windowSize + (earlyCount == completionCount ? earlyCount : 0));
             double neededSize = drainableCount + Math.min(drainableCount, meanReservationCount);
             windowSize = Math.max(windowSize, Math.max(recoveredSize, neededSize));
         } else if (inFlightCount + lateCount >= windowSize / 4) {
             // Latency with an almost empty window is not caused by the window.
-            windowSize = Math.max(MIN_WINDOW_SIZE, Math.min(windowSize, drainableCount));
+            // A window that is not full shrinks no faster than it drains. That refuses the traffic of low priority,
+            // which has filled it, and nothing else.
+            double drainingSize = inFlightCount < 0.9 * windowSize ? inFlightCount / DRAINING_LOAD : 0;
+            windowSize = Math.clamp(Math.max(drainableCount, drainingSize), MIN_WINDOW_SIZE, windowSize);
         }
         lastUpdateNanos = nowNanos;
         completionCount = 0;

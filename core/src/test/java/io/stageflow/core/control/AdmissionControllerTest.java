@@ -31,7 +31,7 @@ class AdmissionControllerTest {
                 admissionMillis.add(nowMillis);
             }
             if (nowMillis % 50 == 49) {
-                controller.updateWindow(nowMillis * 1_000_000, admissionMillis.size(), 0, 0);
+                controller.updateWindow(nowMillis * 1_000_000, admissionMillis.size(), 0, 0, 0);
             }
         }
         return completedCount / (capacityPerMilli * durationMillis);

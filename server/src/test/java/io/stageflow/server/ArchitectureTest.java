@@ -1,0 +1,64 @@
+package io.stageflow.server;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.time.Instant;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class ArchitectureTest {
+    private static final JavaClasses CLASSES = new ClassFileImporter()
+            .withImportOption(new ImportOption.DoNotIncludeTests())
+            .withImportOption(location -> !location.contains("/proto/"))
+            .importPackages("io.stageflow");
+
+    @Test
+    void modulesDependOnlyOnLowerModules() {
+        layeredArchitecture()
+                .consideringOnlyDependenciesInLayers()
+                .layer("core")
+                .definedBy("io.stageflow.core..")
+                .layer("cluster")
+                .definedBy("io.stageflow.cluster..")
+                .layer("mail")
+                .definedBy("io.stageflow.mail..")
+                .layer("server")
+                .definedBy("io.stageflow.server..")
+                .whereLayer("core")
+                .mayNotAccessAnyLayer()
+                .whereLayer("cluster")
+                .mayOnlyAccessLayers("core")
+                .whereLayer("mail")
+                .mayOnlyAccessLayers("core")
+                .check(CLASSES);
+    }
+
+    @Test
+    void runtimeUsesOnlyInjectedClockAndRandomSource() {
+        noClasses()
+                .that()
+                .resideInAnyPackage("io.stageflow.core..", "io.stageflow.cluster..")
+                .and()
+                .resideOutsideOfPackages("io.stageflow.cluster.transport..", "io.stageflow.core.testing..")
+                .should()
+                .callMethod(System.class, "nanoTime")
+                .orShould()
+                .callMethod(System.class, "currentTimeMillis")
+                .orShould()
+                .callMethod(Instant.class, "now")
+                .orShould()
+                .callMethod(Thread.class, "sleep", long.class)
+                .orShould()
+                .callMethod(java.util.concurrent.ThreadLocalRandom.class, "current")
+                .orShould()
+                .callConstructor(SplittableRandom.class)
+                .orShould()
+                .callConstructor(java.util.Random.class)
+                .because("the simulation replaces NodeEnvironment.getEventLoop() and getRandom()")
+                .check(CLASSES);
+    }
+}

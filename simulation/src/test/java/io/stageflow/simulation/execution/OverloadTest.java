@@ -1,0 +1,99 @@
+package io.stageflow.simulation.execution;
+
+import static io.stageflow.simulation.execution.LoadFixture.computePercentile;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stageflow.cluster.io.Mechanism;
+import io.stageflow.simulation.SimulatedProcess;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+/** Admission and routing by speed, in virtual time. */
+class OverloadTest {
+    private static final double NODE_CAPACITY = 250;
+
+    private static LoadFixture createFixture(int nodeCount, Mechanism... disabledMechanisms) {
+        return new LoadFixture(
+                nodeCount,
+                false,
+                (environment, _) -> SimulatedProcess.consumeCpu(environment, (long) (1e9 / NODE_CAPACITY)),
+                disabledMechanisms);
+    }
+
+    @Test
+    void holdsGoodputWithinOneSecondOfTenfoldLoad() {
+        LoadFixture fixture = createFixture(3);
+        for (int cycle = 0; cycle < 2; cycle++) {
+            fixture.runLoad(30 * NODE_CAPACITY, cycle == 0 ? 2 : 1);
+            for (int second = 0; second < 3; second++) {
+                LoadFixture.Period period = fixture.runLoad(30 * NODE_CAPACITY, 1);
+                assertThat(period.goodput).isGreaterThan(0.9 * 3 * NODE_CAPACITY);
+                assertThat(computePercentile(period.deliveryMillis, 0.99)).isLessThan(500);
+            }
+            fixture.runLoad(1.5 * NODE_CAPACITY, 1);
+            assertThat(fixture.runLoad(1.5 * NODE_CAPACITY, 2).getAdmittedShare(_ -> true))
+                    .isEqualTo(1);
+        }
+    }
+
+    @Test
+    void slowNodeCostsItsOwnShare() {
+        LoadFixture fixture = createFixture(6);
+        fixture.cluster.getMachine(2).setCpuSlowdown(10);
+        fixture.runLoad(6.5 * NODE_CAPACITY, 8);
+        LoadFixture.Period period = fixture.runLoad(6.5 * NODE_CAPACITY, 4);
+        assertThat(period.goodput).isGreaterThan(0.97 * 5.1 * NODE_CAPACITY);
+        assertThat(computePercentile(period.deliveryMillis, 0.99)).isLessThan(1000);
+    }
+
+    @Test
+    void distributedQueueSpreadsUnevenEntryLoad() {
+        LoadFixture fixture = createFixture(4);
+        fixture.entryNodeCount = 1;
+        assertThat(fixture.runLoad(5 * NODE_CAPACITY, 6).goodput).isGreaterThan(0.85 * 4 * NODE_CAPACITY);
+
+        LoadFixture staticFixture = createFixture(4, Mechanism.DISTRIBUTED_QUEUE);
+        staticFixture.entryNodeCount = 1;
+        assertThat(staticFixture.runLoad(5 * NODE_CAPACITY, 6).goodput).isLessThanOrEqualTo(NODE_CAPACITY);
+    }
+
+    @Test
+    void stageThatWaitsGetsEnoughConcurrency() {
+        LoadFixture fixture =
+                new LoadFixture(3, true, (environment, _) -> SimulatedProcess.blockTask(environment, 200_000_000));
+        fixture.runLoad(1500, 5);
+        LoadFixture.Period period = fixture.runLoad(1500, 4);
+        assertThat(period.getAdmittedShare(_ -> true)).isGreaterThan(0.99);
+        assertThat(computePercentile(period.deliveryMillis, 0.99)).isLessThan(500);
+    }
+
+    @Test
+    void floodedKeyDoesNotDisplaceOtherKeys() {
+        LoadFixture fixture = createFixture(3);
+        Supplier<String> otherKeys = fixture.keys;
+        fixture.keys = () -> fixture.simulation.getRandom().nextInt(10) == 0 ? otherKeys.get() : "flooded";
+        assertThat(fixture.runLoad(15 * NODE_CAPACITY, 6).getAdmittedShare(key -> !key.equals("flooded")))
+                .isGreaterThan(0.99);
+    }
+
+    @Test
+    void partitionWithoutMajorityDelaysOnlyItsOwnKeys() {
+        LoadFixture fixture = createFixture(9);
+        List<Integer> pausedNodeIds = fixture.map.getGroupCopyset(0).nodeIds().subList(0, 2);
+        pausedNodeIds.forEach(nodeId -> fixture.cluster.getMachine(nodeId).kill());
+        Predicate<String> isUnavailable = key -> fixture.map
+                .getGroupCopyset(fixture.map.findPartitionId(key))
+                .nodeIds()
+                .containsAll(pausedNodeIds);
+        fixture.runLoad(4 * NODE_CAPACITY, 5);
+        LoadFixture.Period period = fixture.runLoad(4 * NODE_CAPACITY, 5);
+        assertThat(period.getAdmittedShare(isUnavailable)).isZero();
+        assertThat(period.getAdmittedShare(isUnavailable.negate())).isEqualTo(1);
+
+        pausedNodeIds.forEach(nodeId -> fixture.cluster.getMachine(nodeId).start());
+        fixture.simulation.runUntil(fixture.undeliveredAcknowledgmentNanos::isEmpty, Duration.ofSeconds(30));
+    }
+}

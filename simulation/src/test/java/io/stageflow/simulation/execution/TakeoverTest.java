@@ -1,0 +1,56 @@
+package io.stageflow.simulation.execution;
+
+import static io.stageflow.simulation.execution.LoadFixture.computePercentile;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stageflow.simulation.SimulatedProcess;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TakeoverTest {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void deliversRequestsOfStoppedWriterWithinThreeSeconds(boolean isKilled) {
+        LoadFixture fixture =
+                new LoadFixture(5, false, (environment, _) -> SimulatedProcess.consumeCpu(environment, 2_000_000));
+        fixture.runLoad(1600, 2);
+        fixture.entryNodeCount = 4;
+        if (isKilled) {
+            fixture.cluster.getMachine(4).kill();
+        } else {
+            fixture.cluster.getMachine(4).pause();
+        }
+        LoadFixture.Period period = fixture.runLoad(1300, 5);
+        fixture.simulation.advanceTime(Duration.ofSeconds(1));
+        assertThat(fixture.undeliveredAcknowledgmentNanos).isEmpty();
+        assertThat(computePercentile(period.deliveryMillis, 1)).isLessThan(3000);
+        assertThat(computePercentile(period.acknowledgmentMillis, 0.999)).isLessThan(250);
+        assertThat(period.getAdmittedShare(_ -> true)).isEqualTo(1);
+    }
+
+    @Test
+    void requestThatKillsProcessesTakesFallbackAlone() {
+        int fatalRequestId = 500;
+        AtomicReference<LoadFixture> reference = new AtomicReference<>();
+        AtomicInteger killCount = new AtomicInteger();
+        LoadFixture fixture = new LoadFixture(5, false, (environment, requestId) -> {
+            if (requestId == fatalRequestId) {
+                killCount.incrementAndGet();
+                var machine = reference.get().cluster.getMachine(environment.getNodeId());
+                reference.get().simulation.schedule(Duration.ZERO, machine::kill);
+                reference.get().simulation.schedule(Duration.ofSeconds(3), machine::start);
+            }
+            SimulatedProcess.consumeCpu(environment, 1_000_000);
+        });
+        reference.set(fixture);
+        fixture.runLoad(1000, 1);
+        fixture.simulation.runUntil(fixture.undeliveredAcknowledgmentNanos::isEmpty, Duration.ofMinutes(2));
+        fixture.simulation.advanceTime(Duration.ofMinutes(1));
+        assertThat(fixture.fallbackIds).containsExactly(fatalRequestId);
+        assertThat(killCount.get()).isLessThanOrEqualTo(4);
+    }
+}
