@@ -45,6 +45,6 @@ public final class IndexStage implements DeferredStage {
 
     @Override
     public DeferredStore openStore() throws IOException {
-        return IndexStore.openStore(directory, memoryBytes);
+        return new IndexStore(directory, memoryBytes);
     }
 }

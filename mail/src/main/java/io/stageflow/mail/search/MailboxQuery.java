@@ -1,5 +1,7 @@
 package io.stageflow.mail.search;
 
+import java.util.ArrayList;
+
 import static org.apache.lucene.search.DocIdSetIterator.NO_MORE_DOCS;
 
 import io.stageflow.mail.proto.IndexAnswer;
@@ -23,7 +25,7 @@ import org.apache.lucene.util.StringHelper;
 /** Evaluates an IndexQuery on the documents of one mailbox, one segment at a time. */
 final class MailboxQuery {
     private final BytesRef mailboxTerm;
-    private final List<Hits> hitsByCondition;
+    private final List<Hits> hitsByCondition; private final List<byte[]> indexedWords = new ArrayList<>();
 
     private static final class Hits {
         final CompiledCondition condition;
@@ -49,12 +51,27 @@ final class MailboxQuery {
     MailboxQuery(String mailbox, IndexQuery query) {
         this.mailboxTerm = IndexSchema.createMailboxTerm(mailbox);
         this.hitsByCondition = query.getConditionsList().stream().map(Hits::new).toList();
+for (Hits hits : hitsByCondition) { if (hits.condition instanceof CompiledCondition.Phrase phrase) { phrase.words().forEach(word -> indexedWords.add(truncateWord(word))); } }
     }
 
     byte[] encodeAnswer() {
         IndexAnswer.Builder answer = IndexAnswer.newBuilder();
         hitsByCondition.forEach(hits -> answer.addHits(hits.builder));
         return answer.build().toByteArray();
+    }
+
+    /// Whether the answer may depend on `term`.
+    boolean usesTerm(BytesRef term) {
+        for (byte[] word : indexedWords) {
+            if (term.length > word.length && Arrays.equals(term.bytes, term.offset + 1, term.offset + 1 + word.length, word, 0, word.length)) {
+                return true;
+            }
+        }
+        return term.bytes[term.offset] == IndexSchema.UNANALYZED || term.equals(mailboxTerm);
+    }
+
+    private static byte[] truncateWord(byte[] word) {
+        return Arrays.copyOf(word, Math.min(word.length, IndexSchema.MAX_WORD_BYTES));
     }
 
     void searchSegment(LeafReader segment) throws IOException {
@@ -115,9 +132,7 @@ final class MailboxQuery {
             throws IOException {
         FixedBitSet remaining = phrase.words().isEmpty() ? new FixedBitSet(documents.length()) : documents;
         for (int index = 0; index < phrase.words().size() && !remaining.scanIsEmpty(); index++) {
-            byte[] word = phrase.words().get(index);
-            byte[] indexedWord = Arrays.copyOf(word, Math.min(word.length, IndexSchema.MAX_WORD_BYTES));
-            boolean isPrefix = index == phrase.words().size() - 1;
+            byte[] indexedWord = truncateWord(phrase.words().get(index));boolean isPrefix = index == phrase.words().size() - 1;
             FixedBitSet matches = filterByTerm(
                     terms, IndexSchema.createTerm(IndexSchema.BODY_WORD, indexedWord), isPrefix, remaining);
             if (phrase.includesHeaders()) {
