@@ -13,39 +13,46 @@ import org.jspecify.annotations.Nullable;
 /// The sorted terms of a [DocumentBuffer] and their postings, from a counting sort.
 final class BufferTerms extends Terms {
     private final DocumentBuffer buffer;
-    private final int[] sortedTermIds;
-    /// The postings of term id n are `documents[postingOffsets[n], postingOffsets[n + 1])`.
-    private final int[] postingOffsets;
-    private final int[] documents;
+    private final int termCount;
+/// The term of rank n is `termBytes[termOffsets[n], termOffsets[n + 1])`, and its postings are laid out likewise.
+/// Lucene then reads memory sequentially; the cache misses happen in the short loops below, where they overlap.
+private final int[] termOffsets;
+private final byte[] termBytes;
+private final int[] postingOffsets;
+private final int[] documents;
 
-    BufferTerms(DocumentBuffer buffer) {
-        this.buffer = buffer;
-        this.sortedTermIds = buffer.dictionary.sortTermIds();
-        this.postingOffsets = new int[sortedTermIds.length + 1];
-        buffer.termIdsByDocument.forEach(this::countPostings);
-        for (int termId = 1; termId < postingOffsets.length; termId++) {
-            postingOffsets[termId] += postingOffsets[termId - 1];
-        }
-        this.documents = new int[postingOffsets[sortedTermIds.length]];
-        for (int document = buffer.getDocumentCount() - 1; document >= 0; document--) {
-            prependPostings(document);
-        }
+BufferTerms(DocumentBuffer buffer) {
+    this.buffer = buffer;
+    int[] sortedTermIds = buffer.dictionary.sortTermIds();
+    termCount = sortedTermIds.length;
+    termOffsets = new int[termCount + 1];
+    postingOffsets = new int[termCount + 1];
+    // By term id: first the number of postings, then the position of the next one.
+    int[] cursors = new int[termCount];
+    buffer.termIdsByDocument.forEach(termIds -> countPostings(termIds, cursors));
+    BytesRef term = new BytesRef();
+    for (int rank = 0; rank < termCount; rank++) {
+        termOffsets[rank + 1] = termOffsets[rank] + buffer.dictionary.getTerm(sortedTermIds[rank], term).length;
+        postingOffsets[rank + 1] = postingOffsets[rank] + cursors[sortedTermIds[rank]];
+        cursors[sortedTermIds[rank]] = postingOffsets[rank];
     }
-
-    private void countPostings(int[] termIds) {
-        for (int termId : termIds) {
-            postingOffsets[termId]++;
-        }
+    termBytes = new byte[termOffsets[termCount] + TermDictionary.PADDING_BYTES];
+    for (int rank = 0; rank < termCount; rank++) {
+        buffer.dictionary.getTerm(sortedTermIds[rank], term);
+        TermDictionary.copyTerm(term.bytes, term.offset, termBytes, termOffsets[rank], term.length);
     }
-
-    private void prependPostings(int document) {
-        for (int termId : buffer.termIdsByDocument.get(document)) {
-            documents[--postingOffsets[termId]] = document;
-        }
+    documents = new int[postingOffsets[termCount]];
+    for (int document = 0; document < buffer.getDocumentCount(); document++) {
+        appendPostings(document, cursors);
     }
+}
 
-    @Override public TermsEnum iterator() { return new TermIterator(); }
-    @Override public long size() { return sortedTermIds.length; }
+private static void countPostings(int[] termIds, int[] counts) { for (int termId : termIds) { counts[termId]++; } }
+
+private void appendPostings(int document, int[] cursors) { for (int termId : buffer.termIdsByDocument.get(document)) { documents[cursors[termId]++] = document; } }
+
+@Override public TermsEnum iterator() { return new TermIterator(); }
+    @Override public long size() { return termCount; }
     @Override public long getSumTotalTermFreq() { return documents.length; }
     @Override public long getSumDocFreq() { return documents.length; }
     @Override public int getDocCount() { return buffer.getDocumentCount(); }
@@ -55,34 +62,36 @@ final class BufferTerms extends Terms {
     @Override public boolean hasPayloads() { return false; }
 
     private final class TermIterator extends BaseTermsEnum {
-        private final BytesRef term = new BytesRef();
+        private final BytesRef term = new BytesRef(termBytes);
         private int rank = -1;
 
         @Override
         public @Nullable BytesRef next() {
-            return ++rank < sortedTermIds.length ? term() : null;
+            return ++rank < termCount ? term() : null;
         }
 
         @Override
         public SeekStatus seekCeil(BytesRef target) {
             rank = 0;
-            for (int end = sortedTermIds.length; rank < end; ) {
+            for (int end = termCount; rank < end; ) {
                 int middle = (rank + end) >>> 1;
-                if (buffer.dictionary.getTerm(sortedTermIds[middle], term).compareTo(target) < 0) {
+                if (getTerm(middle).compareTo(target) < 0) {
                     rank = middle + 1;
                 } else {
                     end = middle;
                 }
             }
-            return rank == sortedTermIds.length ? SeekStatus.END : term().equals(target) ? SeekStatus.FOUND : SeekStatus.NOT_FOUND;
+            return rank == termCount ? SeekStatus.END : term().equals(target) ? SeekStatus.FOUND : SeekStatus.NOT_FOUND;
         }
 
-        @Override public void seekExact(long ord) { rank = (int) ord; }
-        @Override public BytesRef term() { return buffer.dictionary.getTerm(sortedTermIds[rank], term); }
+private BytesRef getTerm(int termRank) { term.offset = termOffsets[termRank]; term.length = termOffsets[termRank + 1] - term.offset; return term; }
+
+ @Override public void seekExact(long ord) { rank = (int) ord; }
+        @Override public BytesRef term() { return getTerm(rank); }
         @Override public long ord() { return rank; }
-        @Override public int docFreq() { return postingOffsets[sortedTermIds[rank] + 1] - postingOffsets[sortedTermIds[rank]]; }
+        @Override public int docFreq() { return postingOffsets[rank + 1] - postingOffsets[rank]; }
         @Override public long totalTermFreq() { return docFreq(); }
-        @Override public PostingsEnum postings(@Nullable PostingsEnum reuse, int flags) { return new PostingIterator(postingOffsets[sortedTermIds[rank]], docFreq()); }
+        @Override public PostingsEnum postings(@Nullable PostingsEnum reuse, int flags) { return new PostingIterator(postingOffsets[rank], docFreq()); }
         @Override public ImpactsEnum impacts(int flags) { return new SlowImpactsEnum(postings(null, flags)); }
     }
 

@@ -65,12 +65,12 @@ sealed interface CompiledCondition {
         List<byte[]> words = new ArrayList<>();
         WordTokenizer tokenizer = new WordTokenizer() {
             @Override
-            void onWord(byte[] word, int length) {
-                words.add(Arrays.copyOf(word, length));
+            void onWord(byte[] word, int offset, int length) {
+                words.add(Arrays.copyOfRange(word, offset, offset + length));
             }
 
             @Override
-            void onPairTail(byte[] word, int length) {
+            void onPairTail(byte[] word, int offset, int length) {
                 // The pair implies its tail.
             }
         };

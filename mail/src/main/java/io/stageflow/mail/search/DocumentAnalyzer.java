@@ -15,7 +15,7 @@ final class DocumentAnalyzer extends MessageTokenizer {
     private static final int INITIAL_SLOT_COUNT = 1024;
 
     private final HeaderSummary summary = new HeaderSummary();
-    private final BytesRefBuilder encodedTerms = new BytesRefBuilder();
+    private byte[] encodedTerms = new byte[0];
     private final TermDictionary words = new TermDictionary(INITIAL_SLOT_COUNT);
     private final byte[] kindsByWordId = new byte[MAX_WORD_COUNT];
 
@@ -38,10 +38,10 @@ final class DocumentAnalyzer extends MessageTokenizer {
     }
 
     @Override
-    void onWord(byte[] word, int length) {
+    void onWord(byte[] word, int offset, int length) {
         int wordCount = words.getTermCount();
         if (wordCount < MAX_WORD_COUNT) {
-            int wordId = words.addTerm(word, 0, Math.min(length, IndexSchema.MAX_WORD_BYTES));
+            int wordId = words.addTerm(word, offset, Math.min(length, IndexSchema.MAX_WORD_BYTES));
             if (isInBody || wordId == wordCount) {
                 kindsByWordId[wordId] = isInBody ? IndexSchema.BODY_WORD : IndexSchema.HEADER_WORD;
             }
@@ -49,13 +49,16 @@ final class DocumentAnalyzer extends MessageTokenizer {
     }
 
     private ByteString encodeTerms() {
-        encodedTerms.clear();
-        BytesRef word = new BytesRef();
-        for (int wordId = 0; wordId < words.getTermCount(); wordId++) {
-            encodedTerms.append((byte) (1 + words.getTerm(wordId, word).length));
-            encodedTerms.append(kindsByWordId[wordId]);
-            encodedTerms.append(word);
-        }
-        return com.google.protobuf.UnsafeByteOperations.unsafeWrap(encodedTerms.bytes(), 0, encodedTerms.length());
+        int encodedLength = 0;
+BytesRef word = new BytesRef();
+for (int wordId = 0; wordId < words.getTermCount(); wordId++) {
+  words.getTerm(wordId, word);
+  encodedTerms = ArrayUtil.grow(encodedTerms, encodedLength + 2 + word.length + TermDictionary.PADDING_BYTES);
+  encodedTerms[encodedLength++] = (byte) (1 + word.length);
+  encodedTerms[encodedLength++] = kindsByWordId[wordId];
+  TermDictionary.copyTerm(word.bytes, word.offset, encodedTerms, encodedLength, word.length);
+  encodedLength += word.length;
+}
+return com.google.protobuf.UnsafeByteOperations.unsafeWrap(encodedTerms, 0, encodedLength);
     }
 }

@@ -35,7 +35,7 @@ final class DocumentBuffer {
         ByteString terms = document.getAnalyzerVersion() == IndexSchema.ANALYZER_VERSION ? document.getTerms() : IndexSchema.UNANALYZED_TERMS;
         int termBytes = terms.size();
         paddedTerms = org.apache.lucene.util.ArrayUtil.growNoCopy(paddedTerms, termBytes + TermDictionary.PADDING_BYTES);
-        terms.copyTo(paddedTerms, 0);
+        terms.copyTo(paddedTerms, 0); for (int offset = 0; offset < termBytes; offset += 1 + paddedTerms[offset]) { dictionary.prefetchTerm(paddedTerms, offset + 1, paddedTerms[offset]); }
         for (int offset = 0; offset < termBytes; offset += 1 + paddedTerms[offset]) {
             documentTermIds.add(dictionary.addTerm(paddedTerms, offset + 1, paddedTerms[offset]));
         }

@@ -48,18 +48,18 @@ final class MessageScanner extends MessageTokenizer {
     }
 
     @Override
-    void onWord(byte[] word, int length) {
+    void onWord(byte[] word, int offset, int length) {
         for (PhraseMatcher matcher : phraseMatchers) {
-            matcher.addWord(word, length);
+            matcher.addWord(word, offset, length);
         }
     }
 
     @Override
-    void onPairTail(byte[] word, int length) {
+    void onPairTail(byte[] word, int offset, int length) {
         // A compiled phrase has no tails, so only its own single characters can match one.
         for (PhraseMatcher matcher : phraseMatchers) {
             BitSet lengthsBefore = (BitSet) matcher.matchedLengths.clone();
-            matcher.addWord(word, length);
+            matcher.addWord(word, offset, length);
             matcher.matchedLengths.or(lengthsBefore);
         }
     }
@@ -81,7 +81,7 @@ final class MessageScanner extends MessageTokenizer {
             this.phrase = phrase;
         }
 
-        void addWord(byte[] word, int length) {
+        void addWord(byte[] word, int offset, int length) {
             if (!isInBody && !phrase.includesHeaders()) {
                 return;
             }
@@ -93,7 +93,7 @@ final class MessageScanner extends MessageTokenizer {
                 boolean isLast = index == phrase.words().size() - 1;
                 matchedLengths.clear(index);
                 if (Arrays.equals(
-                        word, 0, isLast ? Math.min(length, expected.length) : length, expected, 0, expected.length)) {
+                        word, offset, offset + (isLast ? Math.min(length, expected.length) : length), expected, 0, expected.length)) {
                     if (isLast) {
                         matches.set(conditionIndex);
                     } else {

@@ -23,6 +23,8 @@ final class TermDictionary {
     private byte[] bytes = new byte[1024];
     private int[] offsets = new int[128];
     private int termCount;
+@SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads of prefetchTerm.
+private long prefetchSum;
 
     /// Creates a dictionary; `slotCount` is a power of two.
     TermDictionary(int slotCount) {
@@ -44,7 +46,18 @@ final class TermDictionary {
         }
     }
 
-    int getTermCount() {
+    /// Loads the slot of a term into the cache. The misses of consecutive calls overlap, unlike those of [#addTerm].
+void prefetchTerm(byte[] source, int offset, int length) {
+   prefetchSum += slots[findFirstSlot(readWord(source, offset, length), source, offset, length)];
+}
+
+/// Copies a term between padded arrays. Most terms take one load and one store.
+static void copyTerm(byte[] source, int sourceOffset, byte[] target, int targetOffset, int length) {
+  LONG_VIEW.set(target, targetOffset, (long) LONG_VIEW.get(source, sourceOffset));
+  if (length > Long.BYTES) { System.arraycopy(source, sourceOffset, target, targetOffset, length); }
+}
+
+int getTermCount() {
         return termCount;
     }
 
@@ -105,10 +118,7 @@ final class TermDictionary {
         offsets = ArrayUtil.grow(offsets, termCount + 1);
         offsets[termCount] = offsets[termId] + length;
         bytes = ArrayUtil.grow(bytes, offsets[termCount] + PADDING_BYTES);
-        for (int position = 0; position < length; position += Long.BYTES) {
-            LONG_VIEW.set(bytes, offsets[termId] + position, (long) LONG_VIEW.get(source, offset + position));
-        }
-        slots[slot] = head;
+        copyTerm(source, offset, bytes, offsets[termId], length);slots[slot] = head;
         slots[slot + 1] = ((long) length << 32) | termId;
         if (3L * termCount > slots.length) {
             growTable();

@@ -8,7 +8,7 @@ package io.stageflow.mail.search;
  */
 abstract class WordTokenizer {
     /** The remainder of a longer word is ignored. */
-    private static final int MAX_WORD_BYTES = 256;
+    private static final int MAX_WORD_BYTES = 256; private static final int BLOCK_LENGTH = 1024;
     /** The folded form of each ASCII letter and digit, and 0 for separators. */
     private static final byte[] ASCII_LETTERS = new byte[128];
 
@@ -19,18 +19,20 @@ abstract class WordTokenizer {
         }
     }
 
-    private final byte[] word = new byte[MAX_WORD_BYTES];
+    /// The unfinished word, and behind it room for one block of folded text.
+private final byte[] word = new byte[MAX_WORD_BYTES + BLOCK_LENGTH + TermDictionary.PADDING_BYTES];
+private final int[] wordBounds = new int[BLOCK_LENGTH + 2];
     private int wordLength;
     private boolean isUnspaced;
     /** In an unspaced run, the offset of the second character in {@code word}, or 0 if there is only one. */
     private int secondOffset;
 
-    /** Receives {@code word[0, length)}, which is valid during the call. */
-    abstract void onWord(byte[] word, int length);
+    /** Receives a word, which is valid during the call and padded for a {@link TermDictionary}. */
+    abstract void onWord(byte[] word, int offset, int length);
 
     /** Receives the last character of an unspaced run, after the pair that ends with it. */
-    void onPairTail(byte[] word, int length) {
-        onWord(word, length);
+    void onPairTail(byte[] word, int offset, int length) {
+        onWord(word, offset, length);
     }
 
     /** Adds text, which must not end inside a surrogate pair. */
@@ -52,9 +54,9 @@ abstract class WordTokenizer {
     final void endWord() {
         if (secondOffset > 0) {
             emitPair();
-            onPairTail(word, wordLength);
+            onPairTail(word, 0, wordLength);
         } else if (wordLength > 0) {
-            onWord(word, wordLength);
+            onWord(word, 0, wordLength);
         }
         discardWord();
     }
@@ -65,26 +67,38 @@ abstract class WordTokenizer {
         isUnspaced = false;
     }
 
-    /** Returns the index of the first character that is not ASCII, or {@code end}. */
-    private int addAsciiText(char[] text, int start, int end) {
-        int length = wordLength;
-        int index = start;
-        for (; index < end && text[index] < ASCII_LETTERS.length; index++) {
-            byte letter = ASCII_LETTERS[text[index]];
-            if (letter != 0) {
-                if (length < MAX_WORD_BYTES) {
-                    word[length++] = letter;
-                }
-            } else if (length > 0) {
-                onWord(word, length);
-                length = 0;
-            }
-        }
-        wordLength = length;
-        return index;
+    /// Consumes up to a block of ASCII characters and returns the next index. It finds the bounds of the words without a
+/// branch, because the processor would mispredict about one for each word.
+private int addAsciiText(char[] text, int start, int end) {
+    int blockEnd = Math.min(end, start + BLOCK_LENGTH);
+    int shift = wordLength - start;
+    int previousLetterBit = Integer.signum(wordLength);
+    int boundCount = previousLetterBit;
+    wordBounds[0] = 0;
+    int index = start;
+    for (; index < blockEnd && text[index] < ASCII_LETTERS.length; index++) {
+        byte letter = ASCII_LETTERS[text[index]];
+        int letterBit = -letter >>> 31;
+        word[index + shift] = letter;
+        wordBounds[boundCount] = index + shift;
+        boundCount += letterBit ^ previousLetterBit;
+        previousLetterBit = letterBit;
     }
+    emitWords(boundCount, index + shift);
+    return index;
+}
 
-    private void addCodePoint(int codePoint) {
+/// Emits the complete words of a block that ends at `blockEnd`, and keeps the unfinished one.
+private void emitWords(int boundCount, int blockEnd) {
+    for (int bound = 0; bound + 1 < boundCount; bound += 2) {
+        onWord(word, wordBounds[bound], Math.min(wordBounds[bound + 1] - wordBounds[bound], MAX_WORD_BYTES));
+    }
+    int unfinishedStart = boundCount % 2 == 1 ? wordBounds[boundCount - 1] : blockEnd;
+    wordLength = Math.min(blockEnd - unfinishedStart, MAX_WORD_BYTES);
+    System.arraycopy(word, unfinishedStart, word, 0, wordLength);
+}
+
+private void addCodePoint(int codePoint) {
         TextFolding.Folded folded = TextFolding.foldCodePoint(codePoint);
         switch (folded.role()) {
             case SEPARATOR -> {
@@ -117,7 +131,7 @@ abstract class WordTokenizer {
     }
 
     private void emitPair() {
-        onWord(word, wordLength);
+        onWord(word, 0, wordLength);
         wordLength -= secondOffset;
         System.arraycopy(word, secondOffset, word, 0, wordLength);
     }

@@ -84,7 +84,7 @@ final class IndexBenchmark {
             }
             store.commit();
             double divisor = 1000.0 * messageCount;
-            return "per message: analysis %.1f us, addition %.1f us, flushes, merges, GC and JIT %.1f us, result %d B, written %d B"
+            return "per message: analysis %.1f us, addition %.1f us, flushes, merges and GC %.1f us, result %d B, written %d B"
                             .formatted(
                                     analysisNanos / divisor,
                                     additionNanos / divisor,
@@ -110,7 +110,8 @@ final class IndexBenchmark {
                 String lineStart = new String(message, index, 8, java.nio.charset.StandardCharsets.ISO_8859_1);
                 isStructural = lineStart.startsWith("--") || lineStart.equalsIgnoreCase("content-");
             }
-            if (message[index] >= '0'
+            isStructural |= message[index - 1] == '=' && message[index] == '?';
+ if (message[index] >= '0'
                     && message[index] <= '9'
                     && !isStructural
                     && message[index - 1] != '='
@@ -170,11 +171,22 @@ final class IndexBenchmark {
         return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     }
 
-    private static long getProcessCpuNanos() {
-        return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
-    }
+    /// Returns the CPU time of the process without its compiler threads, which must not be started on demand.
+private static long getProcessCpuNanos() throws IOException {
+ long cpuNanos = ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
+ try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
+   for (Path thread : threads.toList()) {
+     try {
+       if (Files.readString(thread.resolve("comm")).contains("Compiler")) { cpuNanos -= Long.parseLong(Files.readString(thread.resolve("schedstat")).split(" ", 2)[0]); }
+     } catch (IOException _) {
+       // The thread has ended.
+     }
+   }
+ }
+ return cpuNanos;
+}
 
-    private static long readWrittenBytes() throws IOException {
+private static long readWrittenBytes() throws IOException {
         return Long.parseLong(
                 Files.readAllLines(Path.of("/proc/self/io")).get(1).replace("wchar: ", ""));
     }
