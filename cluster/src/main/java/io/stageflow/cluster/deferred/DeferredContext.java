@@ -19,14 +19,16 @@ record DeferredContext(
         return environment.getEventLoop().getNanoTime();
     }
 
-    DeferredTarget createTarget(int partitionId) {
+    DeferredTarget createTarget(int partitionId, long lossGeneration) {
         return DeferredTarget.newBuilder()
                 .setStageName(vertex.name())
-                .setPartitionId(partitionId)
+                .setPartitionId(partitionId).setLossGeneration(lossGeneration)
                 .build();
     }
 
-    List<Integer> listMemberIds(int partitionId) {
+    boolean hasLocalGeneration(DeferredTarget target) { return outputs.getLossGeneration(target.getPartitionId()) == target.getLossGeneration(); }
+
+List<Integer> listMemberIds(int partitionId) {
         return membership.getMap().getGroupCopyset(partitionId).nodeIds();
     }
 

@@ -43,7 +43,7 @@ public final class DeferredRunner {
                 DeferredMethods.GET_COVERAGE,
                 (_, request) -> CompletableFuture.completedFuture(Packet.of(findDriver(request.message())
                         .store
-                        .getStatus(request.message().getPartitionId()))));
+                        .getStatus(request.message()))));
         rpc.registerHandler(
                 DeferredMethods.PROCESS_RANGE,
                 (_, request) -> findDriver(request.message().getTarget())

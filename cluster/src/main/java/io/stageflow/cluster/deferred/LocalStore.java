@@ -1,5 +1,7 @@
 package io.stageflow.cluster.deferred;
 
+import io.stageflow.core.util.SequenceSets;
+
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.proto.CoverageStatus;
@@ -51,7 +53,7 @@ final class LocalStore {
         long incarnation;
         long version;
         long committedVersion;
-        boolean isCommitting;
+        boolean isCommitting; boolean isChangingGeneration;
 
         Session(DeferredStore store) {
             this.store = store;
@@ -88,8 +90,7 @@ final class LocalStore {
         });
     }
 
-    CoverageStatus getStatus(int partitionId) {
-        Session session = requireSession();
+    CoverageStatus getStatus(DeferredTarget target) { Session session = requireGeneration(target); int partitionId = target.getPartitionId();
         return CoverageStatus.newBuilder()
                 .setIncarnation(session.incarnation)
                 .setVersion(session.version)
@@ -100,8 +101,7 @@ final class LocalStore {
                 .build();
     }
 
-    CompletableFuture<StoreResultsResponse> storeResults(StoreResultsRequest request, List<byte[]> values) {
-        Session session = requireSession();
+    CompletableFuture<StoreResultsResponse> storeResults(StoreResultsRequest request, List<byte[]> values) { Session session = requireGeneration(request.getTarget());
         if (pendingBytes > maxPendingBytes) {
             throw new UnavailableException(
                     "pendingBytes=" + pendingBytes + " exceeds maxPendingBytes=" + maxPendingBytes);
@@ -129,7 +129,7 @@ final class LocalStore {
                             .computeIfAbsent(partitionId, _ -> new SequenceSet())
                             .addRange(range.start(), range.end());
                     return StoreResultsResponse.newBuilder()
-                            .setStatus(getStatus(partitionId))
+                            .setStatus(getStatus(request.getTarget()))
                             .setCostNanos(
                                     elapsedNanos / environment.getWorkers().getThreadCount())
                             .build();
@@ -137,15 +137,15 @@ final class LocalStore {
     }
 
     CompletableFuture<Packet<ResultQueryResponse>> runQuery(ResultQueryRequest request) {
-        DeferredStore store = requireSession().store;
+        int partitionId = request.getTarget().getPartitionId();
+DeferredStore store = requireGeneration(context.createTarget(partitionId, Math.max(0, context.outputs().getLossGeneration(partitionId)))).store;
         if (pendingQueryCount >= MAX_PENDING_QUERY_COUNT) {
             throw new UnavailableException("pendingQueryCount=" + pendingQueryCount + " is at its bound");
         }
         pendingQueryCount++;
         return queryExecutor
                 .submit(Priority.INTERACTIVE, () -> {
-                    DeferredStore.Answer answer = store.runQuery(
-                            request.getTarget().getPartitionId(),
+                    DeferredStore.Answer answer = store.runQuery(partitionId,
                             request.getKey(),
                             request.getQuery().toByteArray());
                     return new Packet<>(
@@ -161,7 +161,7 @@ final class LocalStore {
     CompletableFuture<Void> removePartitions(java.util.function.IntPredicate filter) {
         Session session = requireSession();
         List<Integer> partitionIds =
-                session.coverage.keySet().stream().filter(filter::test).toList();
+                session.coverage.keySet().stream().filter(storedId -> filter.test(storedId < 0 ? ~storedId : storedId)).toList();
         if (partitionIds.isEmpty()) {
             return CompletableFuture.allOf();
         }
@@ -177,7 +177,35 @@ final class LocalStore {
                 });
     }
 
-    private Session requireSession() {
+    /// Returns the session if its results belong to the generation of `target`, and otherwise starts to discard them.
+/// The generation is stored as the coverage of the id `~partitionId`, so that it is committed with the results.
+private Session requireGeneration(DeferredTarget target) {
+  Session session = requireSession();
+  int partitionId = target.getPartitionId();
+  long generation = target.getLossGeneration();
+  SequenceSet marker = session.coverage.get(~partitionId);
+  if (context.hasLocalGeneration(target)) {
+    if (marker == null ? generation == 0 : marker.contains(generation)) { return session; }
+    if (!session.isChangingGeneration) { changeGeneration(session, partitionId, generation); }
+  }
+  throw new UnavailableException("partitionId=" + partitionId + " is not at lossGeneration=" + generation);
+}
+
+private void changeGeneration(Session session, int partitionId, long generation) {
+  session.isChangingGeneration = true;
+  Futures.handleResult(environment, submitUpdate(session, commitExecutor, Priority.DEFERRED, store -> {
+     store.removePartition(partitionId);
+     store.removePartition(~partitionId);
+     store.addResults(~partitionId, new SequenceSet.Range(generation, generation + 1), List.of());
+  }), _ -> {
+     session.coverage.remove(partitionId);
+     session.coverage.put(~partitionId, SequenceSets.createRange(generation, generation + 1));
+     session.incarnation = environment.getRandom().nextLong();
+     session.isChangingGeneration = false;
+  }, _ -> {});
+}
+
+private Session requireSession() {
         if (currentSession == null) {
             throw new UnavailableException(
                     "the store of stage=" + context.vertex().name() + " is not open");

@@ -39,7 +39,7 @@ final class MemberQuery {
     void start(String key, byte[] query) {
         int partitionId = context.membership().getMap().findPartitionId(key);
         Packet<ResultQueryRequest> request = Packet.of(ResultQueryRequest.newBuilder()
-                .setTarget(context.createTarget(partitionId))
+                .setTarget(context.createTarget(partitionId, 0))
                 .setKey(key)
                 .setQuery(ByteString.copyFrom(query))
                 .build());

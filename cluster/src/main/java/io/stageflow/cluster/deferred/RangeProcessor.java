@@ -1,5 +1,7 @@
 package io.stageflow.cluster.deferred;
 
+import io.stageflow.cluster.log.RecordLostException;
+
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.proto.HolderOutcome;
@@ -147,7 +149,7 @@ final class RangeProcessor {
         CompletableFuture<ProcessRangeResponse> start() {
             List<KeyedOutput> range =
                     context.outputs().readOutputs(partitionId, request.getStartSequence(), request.getEndSequence());
-            if (range.size() != request.getEndSequence() - request.getStartSequence()
+            if (!context.hasLocalGeneration(request.getTarget()) || range.size() != request.getEndSequence() - request.getStartSequence()
                     || context.getNanoTime() - arrivalNanos > RangeScheduler.PROCESS_TIMEOUT.toNanos()) {
                 return CompletableFuture.failedFuture(new UnavailableException(
                         "the range at startSequence=" + request.getStartSequence() + " has expired or left this node"));
@@ -190,7 +192,7 @@ final class RangeProcessor {
 
         private CompletableFuture<Item> readItem(KeyedOutput output) {
             return bodyReader.openBody(output.body(), priority).handle((body, failure) -> {
-                if (failure != null && !(Futures.unwrapFailure(failure) instanceof BodyReclaimedException)) {
+                if (failure != null && !RecordLostException.isPermanent(Futures.unwrapFailure(failure))) {
                     throw new java.util.concurrent.CompletionException(Futures.unwrapFailure(failure));
                 }
                 return new Item(output, body);
@@ -221,7 +223,7 @@ final class RangeProcessor {
             try {
                 return body == null ? stage.createFallback(item.output()) : stage.processOutput(item.output(), body);
             } catch (RuntimeException | StackOverflowError failure) {
-                if (Futures.isOperatingError(failure) && !(failure instanceof BodyReclaimedException)) {
+                if (Futures.isOperatingError(failure) && !RecordLostException.isPermanent(failure)) {
                     throw failure;
                 }
                 failures.add(failure);

@@ -1,5 +1,7 @@
 package io.stageflow.cluster.deferred;
 
+import io.stageflow.cluster.proto.DeferredTarget;
+
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.Mechanism;
 import io.stageflow.cluster.proto.HolderOutcome;
@@ -51,7 +53,7 @@ final class RangeScheduler {
     }
 
     private final DeferredContext context;
-    private final int partitionId;
+    private final DeferredTarget target;
     private final OutputHistory history;
     private final DeferralController deferral;
     /** The two preferred holders, then the spare. */
@@ -68,7 +70,7 @@ final class RangeScheduler {
             OutputHistory history,
             DeferralController deferral) {
         this.context = context;
-        this.partitionId = partitionId;
+        this.target = context.createTarget(partitionId, context.outputs().getLossGeneration(partitionId));
         this.history = history;
         this.deferral = deferral;
         this.members = memberIds.stream()
@@ -76,7 +78,9 @@ final class RangeScheduler {
                 .toList();
     }
 
-    List<Integer> listMemberIds() {
+    boolean isCurrent(List<Integer> memberIds) { return listMemberIds().equals(memberIds) && context.hasLocalGeneration(target); }
+
+private List<Integer> listMemberIds() {
         return members.stream().map(member -> member.nodeId).toList();
     }
 
@@ -166,7 +170,7 @@ final class RangeScheduler {
                         .call(
                                 member.nodeId,
                                 DeferredMethods.GET_COVERAGE,
-                                Packet.of(context.createTarget(partitionId)),
+                                Packet.of(target),
                                 POLL_TIMEOUT)
                         .whenComplete((reply, _) -> {
                             member.isPolling = false;
@@ -277,7 +281,7 @@ final class RangeScheduler {
             return false;
         }
         ProcessRangeRequest.Builder request = ProcessRangeRequest.newBuilder()
-                .setTarget(context.createTarget(partitionId))
+                .setTarget(target)
                 .setStartSequence(assignment.range.start())
                 .setEndSequence(assignment.range.end())
                 .setUrgency(assignment.urgency);

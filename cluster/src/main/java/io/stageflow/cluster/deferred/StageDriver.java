@@ -125,7 +125,7 @@ final class StageDriver implements DeferredClient {
         histories.keySet().retainAll(partitionIds);
         for (Map.Entry<Integer, RangeScheduler> entry : new TreeMap<>(schedulers).entrySet()) {
             if (!groups.isLocalLeader(entry.getKey())
-                    || !entry.getValue().listMemberIds().equals(holderOrders.get(entry.getKey()))) {
+                    || !entry.getValue().isCurrent(holderOrders.get(entry.getKey()))) {
                 entry.getValue().stop();
                 schedulers.remove(entry.getKey());
             }

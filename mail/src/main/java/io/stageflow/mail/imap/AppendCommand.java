@@ -60,13 +60,12 @@ final class AppendCommand {
                         upload.storeBody(account.mailbox()).join().encoded()))
                 .setSizeBytes(sizeBytes)
                 .setReceivedEpochSeconds(epochSeconds);
-        return "APPENDUID " + folderId + " "
-                + client.executeCommand(MailboxCommand.newBuilder()
+        MailboxReply reply = client.executeCommand(MailboxCommand.newBuilder()
                                 .setFolderId(folderId)
                                 .setAppend(MailboxCommand.Append.newBuilder()
                                         .setMessage(message)
                                         .setFlags(flags)))
-                        .getNewUids(0);
+                        ; return "APPENDUID " + reply.getNewUidValidity() + " " + reply.getNewUids(0);
     }
 
     /** A failure inside a literal ends the connection, because the rest of the literal is not a command. */

@@ -1,5 +1,7 @@
 package io.stageflow.mail.imap;
 
+import java.net.InetAddress;
+
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.buffer.ByteBuf;
@@ -29,7 +31,7 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private static final int FLUSH_SIZE_BYTES = 32 * 1024;
     private static final int WRITE_TIMEOUT_SECONDS = 120;
 
-    private final SocketChannel channel;
+    private final SocketChannel channel; private final InetAddress clientAddress;
     private final ConcurrentLinkedQueue<byte[]> receivedChunks = new ConcurrentLinkedQueue<>();
     private final Semaphore events = new Semaphore(0);
     private volatile boolean isInputClosed;
@@ -37,7 +39,7 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private java.io.ByteArrayOutputStream output = new java.io.ByteArrayOutputStream();
     private long deadlineNanos;
 
-    ImapConnection(SocketChannel channel) {
+    ImapConnection(SocketChannel channel, InetAddress clientAddress) { this.clientAddress = clientAddress;
         this.channel = channel;
     }
 
@@ -65,9 +67,11 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> {
         channel.close();
     }
 
-    java.net.InetAddress getClientAddress() {
-        return channel.remoteAddress().getAddress();
-    }
+    InetAddress getClientAddress() {
+        return clientAddress; }
+
+/// Whether no hop of the connection crosses a network.
+boolean isLoopback() { return clientAddress.isLoopbackAddress() && channel.remoteAddress().getAddress().isLoopbackAddress(); }
 
     boolean isEncrypted() {
         return channel.pipeline().get(SslHandler.class) != null;

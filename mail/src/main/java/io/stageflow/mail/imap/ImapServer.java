@@ -1,5 +1,10 @@
 package io.stageflow.mail.imap;
 
+import java.net.InetAddress;
+import java.util.Objects;
+import io.stageflow.mail.net.IpRange;
+import io.stageflow.mail.net.ProxyProtocol;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.bootstrap.ServerBootstrap;
@@ -62,7 +67,7 @@ public final class ImapServer implements AutoCloseable {
     }
 
     public void start() throws IOException {
-        ChannelFuture bound = new ServerBootstrap()
+        if (context.settings().usesImplicitTls() && context.tlsContext().get() == null) { throw new IOException("IMAP with implicit TLS needs a certificate"); } ChannelFuture bound = new ServerBootstrap()
                 .group(eventLoops)
                 .channel(EpollServerSocketChannel.class)
                 .childOption(ChannelOption.AUTO_READ, false)
@@ -70,7 +75,7 @@ public final class ImapServer implements AutoCloseable {
                 .childHandler(new ChannelInitializer<SocketChannel>() {
                     @Override
                     protected void initChannel(SocketChannel channel) {
-                        startSession(channel);
+                        admitConnection(channel);
                     }
                 })
                 .bind(localAddress)
@@ -98,15 +103,23 @@ public final class ImapServer implements AutoCloseable {
         return Math.max(0, channels.size() - 1);
     }
 
-    private void startSession(SocketChannel channel) {
+    private void admitConnection(SocketChannel channel) {
         if (getConnectionCount() >= context.settings().maxConnectionCount()) {
             channel.writeAndFlush(Unpooled.copiedBuffer("* BYE [UNAVAILABLE] Too many connections\r\n", UTF_8))
                     .addListener(ChannelFutureListener.CLOSE);
             return;
         }
         channels.add(channel);
-        ImapConnection connection = new ImapConnection(channel);
-        channel.pipeline().addLast(connection);
-        Thread.ofVirtual().name("imap-session").start(new ImapSession(context, connection));
+        InetAddress peerAddress = channel.remoteAddress().getAddress();
+IpRange peer = IpRange.fromAddress(peerAddress);
+if (IpRange.isInAnyRange(context.settings().loadBalancers(), peer.high(), peer.low())) { ProxyProtocol.readHeader(channel, clientAddress -> startSession(channel, clientAddress)); }
+else { startSession(channel, peerAddress); }
+}
+
+private void startSession(SocketChannel channel, InetAddress clientAddress) {
+if (context.settings().usesImplicitTls()) { channel.pipeline().addLast(Objects.requireNonNull(context.tlsContext().get()).newHandler(channel.alloc())); }
+ImapConnection connection = new ImapConnection(channel, clientAddress);
+channel.pipeline().addLast(connection);
+Thread.ofVirtual().name("imap-session").start(new ImapSession(context, connection));
     }
 }

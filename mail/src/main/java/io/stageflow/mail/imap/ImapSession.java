@@ -48,9 +48,6 @@ final class ImapSession implements Runnable {
     @Override
     public void run() {
         try {
-            if (context.settings().usesImplicitTls()) {
-                connection.startTls(requireTlsContext());
-            }
             connection.writeLine("* OK [CAPABILITY " + listCapabilities() + "] Stageflow is ready");
             runCommands();
             connection.flushOutput();
@@ -215,7 +212,7 @@ final class ImapSession implements Runnable {
                 selected.synchronize(mayExpunge);
             }
         } catch (MailboxException rejection) {
-            throw new IOException("The selected folder was deleted", rejection);
+            throw new IOException("The selected folder was deleted, or its UIDVALIDITY has changed", rejection);
         }
     }
 
@@ -283,7 +280,7 @@ final class ImapSession implements Runnable {
     }
 
     private boolean isLoginAllowed() {
-        return connection.isEncrypted() || connection.getClientAddress().isLoopbackAddress();
+        return connection.isEncrypted() || connection.isLoopback();
     }
 
     private String listCapabilities() {
@@ -342,7 +339,7 @@ final class ImapSession implements Runnable {
             case LIMIT_EXCEEDED ->
                 "[LIMIT] The limits are %d folders, %d characters per name and %d keywords per folder"
                         .formatted(Folders.MAX_FOLDER_COUNT, Folders.MAX_NAME_LENGTH, Keywords.MAX_COUNT);
-            case OK, UNSUPPORTED, UNRECOGNIZED -> "[SERVERBUG] The mailbox answered with status=" + status;
+            case UID_VALIDITY_CHANGED -> "The UIDVALIDITY has changed; select the folder again"; case OK, UNSUPPORTED, UNRECOGNIZED -> "[SERVERBUG] The mailbox answered with status=" + status;
         };
     }
 }

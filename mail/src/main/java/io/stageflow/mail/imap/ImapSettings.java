@@ -1,14 +1,17 @@
 package io.stageflow.mail.imap;
 
+import java.util.List;
+import io.stageflow.mail.net.IpRange;
+
 import io.stageflow.mail.smtp.SmtpSettings;
 import java.net.InetSocketAddress;
 
 /**
  * The settings of an {@link ImapServer}. {@code maxMessageSizeBytes} limits APPEND. With {@code usesImplicitTls}, as on
- * port 993, each connection starts with a TLS handshake.
+ * port 993, each connection starts with a TLS handshake. Connections from {@code loadBalancers} start with a PROXY header.
  */
 public record ImapSettings(
-        InetSocketAddress listenAddress, long maxMessageSizeBytes, int maxConnectionCount, boolean usesImplicitTls) {
+        InetSocketAddress listenAddress, long maxMessageSizeBytes, int maxConnectionCount, boolean usesImplicitTls, List<IpRange> loadBalancers) {
     public ImapSettings {
         if (maxMessageSizeBytes <= 0 || maxConnectionCount <= 0) {
             throw new IllegalArgumentException("maxMessageSizeBytes=%d and maxConnectionCount=%d must be positive"
@@ -21,6 +24,6 @@ public record ImapSettings(
                 listenAddress,
                 SmtpSettings.DEFAULT_MAX_MESSAGE_SIZE_BYTES,
                 SmtpSettings.DEFAULT_MAX_CONNECTION_COUNT,
-                false);
+                false, List.of());
     }
 }

@@ -34,18 +34,18 @@ final class SelectedFolder {
     SelectedFolder(ImapConnection connection, MailboxClient client, int folderId, boolean isReadOnly)
             throws IOException {
         this.connection = connection;
-        this.client = client;
+        
         this.folderId = folderId;
         this.isReadOnly = isReadOnly;
         MailboxReply snapshot = client.runQuery(createQuery().setSnapshot(true));
-        announceKeywords(snapshot.getState());
+        this.client = new MailboxClient(client.keyedClient(), client.mailbox(), snapshot.getUidValidity()); announceKeywords(snapshot.getState());
         addMessages(snapshot.getState(), MailboxClient.collectExpungedUids(snapshot));
         state = snapshot.getState();
         if (snapshot.getFirstUnseenUid() != 0) {
             connection.writeLine(
                     "* OK [UNSEEN " + view.findNumber(snapshot.getFirstUnseenUid()) + "] First unseen message");
         }
-        connection.writeLine("* OK [UIDVALIDITY " + folderId + "] UIDs are valid");
+        connection.writeLine("* OK [UIDVALIDITY " + snapshot.getUidValidity() + "] UIDs are valid");
         connection.writeLine("* OK [UIDNEXT " + (state.getLastUid() + 1) + "] Next UID");
     }
 

@@ -1,5 +1,7 @@
 package io.stageflow.mail.mailbox;
 
+import io.stageflow.core.graph.KeyedView;
+
 import com.google.protobuf.ByteString;
 import io.stageflow.core.graph.KeyValueReader;
 import io.stageflow.core.util.SequenceSet;
@@ -21,9 +23,9 @@ class FolderReader {
 
     final int folderId;
     final FolderState.Builder folder;
-    private final KeyValueReader reader;
+    private final KeyedView reader;
 
-    FolderReader(KeyValueReader reader, int folderId, MailboxReply.Status statusIfAbsent) {
+    FolderReader(KeyedView reader, int folderId, MailboxReply.Status statusIfAbsent) {
         byte[] value = reader.get(MailboxLayout.FOLDER.createKey(folderId, 0));
         if (value == null && folderId != Folders.INBOX.getFolderId() && folderId != Folders.JUNK.getFolderId()) {
             throw new MailboxException(statusIfAbsent);
@@ -33,7 +35,9 @@ class FolderReader {
         this.folder = MailboxLayout.parseValue(FolderState.parser(), value).toBuilder();
     }
 
-    final List<StoredMessage> readMessages(SequenceSet uids) {
+    final long getUidValidity() { return folderId + reader.getLossGeneration() + folder.getUidValidityOffset(); }
+
+final List<StoredMessage> readMessages(SequenceSet uids) {
         List<StoredMessage> messages = new ArrayList<>();
         for (SequenceSet.Range range : uids.listRanges()) {
             MailboxLayout.MESSAGE.scanEntries(
@@ -110,7 +114,7 @@ class FolderReader {
                         reply.addUids(MailboxLayout.getNumber(entryKey)).getUidsCount() < MailboxStage.BATCH_SIZE);
     }
 
-    /** Adds consecutive blocks, starting with the one that contains {@code startUid}. */
+    /** Adds ascending blocks, starting with the one that contains {@code startUid}. */
     final void readSequenceBlocks(long startUid, MailboxReply.Builder reply) {
         MailboxLayout.SEQUENCES.scanEntries(
                 reader,

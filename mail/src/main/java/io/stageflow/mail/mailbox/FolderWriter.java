@@ -1,5 +1,9 @@
 package io.stageflow.mail.mailbox;
 
+import io.stageflow.mail.proto.MailboxCommand;
+import io.stageflow.mail.search.IndexOutputs;
+import com.google.protobuf.ByteString;
+
 import io.stageflow.core.graph.KeyedState;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.mail.proto.FolderChange;
@@ -51,7 +55,45 @@ final class FolderWriter extends FolderReader {
         return uid;
     }
 
-    StoredMessage setFlags(StoredMessage message, int flagMask, long keywordMask) {
+    /// Marks the unassigned UIDs up to `uid` as expunged.
+void skipUids(long uid) {
+  long blockEnd = Math.ceilDiv(folder.getLastUid(), MailboxStage.BATCH_SIZE) * MailboxStage.BATCH_SIZE;
+  expungedUids.addRange(folder.getLastUid() + 1, uid + 1);
+  if (folder.getLastUid() < blockEnd && blockEnd <= uid) {
+    folder.setLastUid(blockEnd);
+    state.put(MailboxLayout.SEQUENCES.createKey(folderId, blockEnd), buildLastSequenceBlock().toByteArray());
+  }
+  folder.setLastUid(Math.max(folder.getLastUid(), uid));
+}
+
+/// Stores a new message and returns its UID.
+long appendMessage(MailboxCommand.Append append) {
+  long keywordMask = defineKeywords(append.getFlags().getKeywordsList());
+  return addMessage(append.getMessage().toBuilder().clearUid()
+     .setSequence(state.emitOutput(IndexOutputs.encodeStored(ByteString.EMPTY), MailboxStage.getBodyReference(append.getMessage())))
+     .setFlagMask(append.getFlags().getFlagMask()).setKeywordMask(keywordMask).build());
+}
+
+/// Adds the messages that earlier batches did not. An unused folder takes over the source's UIDVALIDITY, and gives it
+/// up if another message has taken an imported one's UID.
+void importMessages(MailboxCommand.Import batch, MailboxReply.Builder reply) {
+  long sourceValidity = batch.getSourceUidValidity();
+  if (folder.getSourceUidValidity() != 0 && folder.getSourceUidValidity() != sourceValidity) { throw new MailboxException(MailboxReply.Status.UID_VALIDITY_CHANGED); }
+  batch.getMessagesList().forEach(append -> defineKeywords(append.getFlags().getKeywordsList()));
+  folder.setSourceUidValidity(sourceValidity);
+  if (folder.getLastUid() == 0) { folder.setUidValidityOffset(folder.getUidValidityOffset() + sourceValidity - getUidValidity()); }
+  for (MailboxCommand.Append append : batch.getMessagesList()) {
+    long sourceUid = append.getMessage().getUid();
+    if (sourceUid <= folder.getLastSourceUid()) { state.releaseBody(MailboxStage.getBodyReference(append.getMessage())); continue; }
+    if (sourceUid <= folder.getLastUid() && getUidValidity() == sourceValidity) { folder.setUidValidityOffset(folder.getUidValidityOffset() + 1); }
+    skipUids(sourceUid - 1);
+    reply.addNewUids(appendMessage(append));
+    folder.setLastSourceUid(sourceUid).setLastClaimedUid(folder.getLastUid());
+  }
+  skipUids(batch.getLastSourceUid());
+}
+
+StoredMessage setFlags(StoredMessage message, int flagMask, long keywordMask) {
         StoredMessage changed = message.toBuilder()
                 .setFlagMask(flagMask)
                 .setKeywordMask(keywordMask)

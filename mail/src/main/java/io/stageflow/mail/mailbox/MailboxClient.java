@@ -19,11 +19,16 @@ import java.util.stream.Stream;
  * Commands and linearizable queries on one mailbox. The methods block, except {@link #awaitChange} and
  * {@link #readUsage}. They throw {@link MailboxException}, or a {@code CompletionException} with the cause
  * {@link UnavailableException}.
+ *
+ * @param uidValidity if not 0, operations on a folder's messages fail unless the folder has this UIDVALIDITY
  */
-public record MailboxClient(KeyedClient keyedClient, String mailbox) {
+public record MailboxClient(KeyedClient keyedClient, String mailbox, long uidValidity) {
+public MailboxClient(KeyedClient keyedClient, String mailbox) { this(keyedClient, mailbox, 0); }
+
+
     public MailboxReply executeCommand(MailboxCommand.Builder command) {
         return decodeReply(keyedClient
-                .executeCommand(mailbox, command.build().toByteArray())
+                .executeCommand(mailbox, command.setUidValidity(uidValidity).build().toByteArray())
                 .join());
     }
 
@@ -59,7 +64,7 @@ public record MailboxClient(KeyedClient keyedClient, String mailbox) {
                         .setState(true)
                         .build()
                         .toByteArray(),
-                MailboxReply.newBuilder().setState(knownState).build().toByteArray());
+                MailboxReply.newBuilder().setState(knownState).setUidValidity(uidValidity).build().toByteArray());
     }
 
     /** Expunges the messages among {@code uids} that have the Deleted flag. */
@@ -108,15 +113,14 @@ public record MailboxClient(KeyedClient keyedClient, String mailbox) {
                 SequenceSets.createRange(1, snapshot.getState().getLastUid() + 1), collectExpungedUids(snapshot));
     }
 
-    /** Returns the output sequences of at least the UIDs up to {@code lastUid}, which the folder has assigned. */
+    /** Returns the output sequences of at least the messages up to {@code lastUid}. */
     public List<SequenceBlock> readSequenceBlocks(int folderId, long lastUid) {
         List<SequenceBlock> blocks = new ArrayList<>();
-        for (long uid = 1; uid <= lastUid; uid = 1 + (long) blocks.size() * MailboxStage.BATCH_SIZE) {
+        for (long uid = 1; uid <= lastUid; uid = blocks.getLast().getFirstUid() + MailboxStage.BATCH_SIZE) {
             MailboxReply reply =
                     runQuery(StateQuery.newBuilder().setFolderId(folderId).setSequencesFromUid(uid));
             if (reply.getSequenceBlocksCount() == 0) {
-                throw new IllegalStateException("folderId=" + folderId + " has no sequence for uid=" + uid);
-            }
+                break;}
             reply.getSequenceBlocksList()
                     .forEach(
                             block -> blocks.add(MailboxLayout.parseValue(SequenceBlock.parser(), block.toByteArray())));
@@ -138,11 +142,10 @@ public record MailboxClient(KeyedClient keyedClient, String mailbox) {
                 .gather(java.util.stream.Gatherers.windowFixed(MailboxStage.BATCH_SIZE));
     }
 
-    private static MailboxReply decodeReply(byte[] encodedReply) {
+    private MailboxReply decodeReply(byte[] encodedReply) {
         MailboxReply reply = MailboxLayout.parseValue(MailboxReply.parser(), encodedReply);
         if (reply.getStatus() != MailboxReply.Status.OK) {
             throw new MailboxException(reply.getStatus());
-        }
-        return reply;
+        } if (uidValidity != 0 && reply.getUidValidity() != 0 && reply.getUidValidity() != uidValidity) { throw new MailboxException(MailboxReply.Status.UID_VALIDITY_CHANGED); } return reply;
     }
 }

@@ -98,7 +98,7 @@ public final class MailboxStage implements KeyedStage<Delivery> {
     }
 
     private static void readFolder(FolderReader reader, StateQuery query, MailboxReply.Builder reply) {
-        reply.setState(reader.folder);
+        reply.setState(reader.folder).setUidValidity(reader.getUidValidity());
         switch (query.getSubjectCase()) {
             case STATE -> {}
             case SNAPSHOT -> reader.readSnapshot(reply.setFirstUnseenUid(reader.findFirstUnseenUid()));
@@ -140,12 +140,11 @@ public final class MailboxStage implements KeyedStage<Delivery> {
     }
 
     private static void changeFolder(KeyedState state, MailboxCommand command, MailboxReply.Builder reply) {
-        if (command.hasAppend()) {
-            reply.addNewUids(appendMessage(state, command.getFolderId(), command.getAppend()));
-            return;
+        if (command.hasAppend() || command.hasImportMessages()) { addMessages(state, command, reply);return;
         }
         FolderWriter writer = new FolderWriter(state, command.getFolderId(), NO_SUCH_FOLDER);
-        reply.setState(writer.folder);
+        reply.setState(writer.folder).setUidValidity(writer.getUidValidity());
+if (command.getUidValidity() != 0 && command.getUidValidity() != reply.getUidValidity()) { throw new MailboxException(MailboxReply.Status.UID_VALIDITY_CHANGED); }
         SequenceSet uids = new SequenceSet();
         command.getUidsList().forEach(uids::add);
         List<StoredMessage> messages = writer.readMessages(uids);
@@ -184,25 +183,19 @@ public final class MailboxStage implements KeyedStage<Delivery> {
         writer.saveFolder();
     }
 
-    private static long appendMessage(KeyedState state, int folderId, MailboxCommand.Append append) {
-        BodyReference body = getBodyReference(append.getMessage());
-        try {
-            FolderWriter writer = new FolderWriter(state, folderId, MailboxReply.Status.NO_SUCH_TARGET);
-            long keywordMask = writer.defineKeywords(append.getFlags().getKeywordsList());
-            long uid = writer.addMessage(append.getMessage().toBuilder()
-                    .setSequence(state.emitOutput(IndexOutputs.encodeStored(ByteString.EMPTY), body))
-                    .setFlagMask(append.getFlags().getFlagMask())
-                    .setKeywordMask(keywordMask)
-                    .build());
-            writer.saveFolder();
-            return uid;
-        } catch (MailboxException rejection) {
-            state.releaseBody(body);
-            throw rejection;
-        }
-    }
+    private static void addMessages(KeyedState state, MailboxCommand command, MailboxReply.Builder reply) {
+ try {
+  FolderWriter writer = new FolderWriter(state, command.getFolderId(), MailboxReply.Status.NO_SUCH_TARGET);
+  if (command.hasAppend()) { reply.addNewUids(writer.appendMessage(command.getAppend())); } else { writer.importMessages(command.getImportMessages(), reply); }
+  reply.setNewUidValidity(writer.getUidValidity());
+  writer.saveFolder();
+ } catch (MailboxException rejection) {
+  for (MailboxCommand.Append append : command.hasAppend() ? List.of(command.getAppend()) : command.getImportMessages().getMessagesList()) { state.releaseBody(getBodyReference(append.getMessage())); }
+  throw rejection;
+ }
+}
 
-    private static void changeFlags(
+private static void changeFlags(
             FolderWriter writer,
             List<StoredMessage> messages,
             FlagSet flags,
@@ -236,7 +229,7 @@ public final class MailboxStage implements KeyedStage<Delivery> {
                                 target.defineKeywords(Keywords.listKeywords(source.folder, message.getKeywordMask())))
                         .build())
                 .toList();
-        messages.forEach(message -> reply.addUids(message.getUid()));
+        reply.setNewUidValidity(target.getUidValidity()); messages.forEach(message -> reply.addUids(message.getUid()));
         copies.forEach(copy -> reply.addNewUids(target.addMessage(copy)));
         if (targetId != source.folderId) {
             target.saveFolder();

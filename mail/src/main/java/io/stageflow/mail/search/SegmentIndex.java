@@ -33,7 +33,7 @@ final class SegmentIndex implements java.io.Closeable {
     private static final String VERSION = Integer.toString(IndexSchema.ANALYZER_VERSION);
     private static final String COVERAGE_PREFIX = "coverage.";
     /// Merges dominate the cost of the index, while a search pays one term lookup for a segment without its mailbox.
-    private static final int SEGMENTS_PER_TIER = Integer.getInteger("tier", 32);
+    private static final int SEGMENTS_PER_TIER = 32;
 
     private final Directory directory;
     private final IndexWriter writer;
@@ -122,7 +122,7 @@ final class SegmentIndex implements java.io.Closeable {
     }
 
     private static IndexWriterConfig createConfig() {
-        TieredMergePolicy mergePolicy = new TieredMergePolicy().setSegmentsPerTier(SEGMENTS_PER_TIER).setFloorSegmentMB(Double.parseDouble(System.getProperty("floor", "1")));
+        TieredMergePolicy mergePolicy = new TieredMergePolicy().setSegmentsPerTier(SEGMENTS_PER_TIER).setFloorSegmentMB(1);
         mergePolicy.setMaxMergeAtOnce(SEGMENTS_PER_TIER);
         mergePolicy.setNoCFSRatio(0);
         return new IndexWriterConfig(null)

@@ -1,5 +1,7 @@
 package io.stageflow.mail.imap;
 
+import io.stageflow.mail.net.IpRange;
+
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -41,7 +43,7 @@ final class ImapFixture implements AutoCloseable {
     private final ImapServer server;
     private final List<Client> clients = new ArrayList<>();
 
-    ImapFixture(Path indexDirectory) throws IOException {
+    ImapFixture(Path indexDirectory, IpRange... loadBalancers) throws IOException {
         runtime = new InMemoryRuntime<>(MailGraph.createGraph(
                 new StatelessStage<>() {
                     @Override
@@ -72,7 +74,7 @@ final class ImapFixture implements AutoCloseable {
             }
         };
         server = new ImapServer(
-                ImapSettings.createDefault(new java.net.InetSocketAddress(InetAddress.getLoopbackAddress(), 0)),
+                new ImapSettings(new java.net.InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1 << 20, 100, false, List.of(loadBalancers)),
                 eventLoops,
                 runtime,
                 directory,
@@ -97,9 +99,9 @@ final class ImapFixture implements AutoCloseable {
                 .join();
     }
 
-    Client connectClient() throws IOException {
+    Client connectClient(String... initialLines) throws IOException {
         clients.add(new Client(new Socket(InetAddress.getLoopbackAddress(), getPort())));
-        clients.getLast().readUntil("* OK");
+        for (String line : initialLines) { clients.getLast().sendLine(line); } clients.getLast().readUntil("* OK");
         return clients.getLast();
     }
 

@@ -139,8 +139,13 @@ class ImapServerTest {
         assertThat(client.tryCommand("EXPUNGE")).contains("NO [READ-ONLY]");
     }
 
-    @Test
-    void notifiesAnIdleClient() throws IOException {
+    @Test void refusesAPlaintextPasswordOfAProxiedRemoteClient(@TempDir Path directory) throws IOException {
+try (ImapFixture proxied = new ImapFixture(directory, io.stageflow.mail.net.IpRange.fromAddress(java.net.InetAddress.getLoopbackAddress()))) {
+ Client client = proxied.connectClient("PROXY TCP4 192.0.2.1 192.0.2.2 40000 143");
+ assertThat(client.runCommand("CAPABILITY")).contains("LOGINDISABLED").doesNotContain("AUTH=");
+ assertThat(client.tryCommand("LOGIN user secret")).startsWith("tag NO [PRIVACYREQUIRED]"); } }
+
+@Test void notifiesAnIdleClient() throws IOException {
         Client client = fixture.selectInbox();
         client.sendLine("tag IDLE");
         client.readUntil("+");

@@ -40,7 +40,7 @@ final class DeferredFixture {
     final List<Long> fallbackSequences = new ArrayList<>();
     final Map<Long, RuntimeException> readFailures = new HashMap<>();
     long poisonSequence;
-    long lastSequence;
+    long lastSequence; long lossGeneration;
     int leaderId;
     double sourceLoad;
 
@@ -140,8 +140,9 @@ final class DeferredFixture {
                     : CompletableFuture.failedFuture(failure);
         }
 
-        @Override
-        public long getLastSequence(int partitionId) {
+        @Override public long getLossGeneration(int partitionId) { return lossGeneration; }
+
+@Override public long getLastSequence(int partitionId) {
             return lastSequence;
         }
 
