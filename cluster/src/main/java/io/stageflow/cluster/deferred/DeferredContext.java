@@ -22,13 +22,16 @@ record DeferredContext(
     DeferredTarget createTarget(int partitionId, long lossGeneration) {
         return DeferredTarget.newBuilder()
                 .setStageName(vertex.name())
-                .setPartitionId(partitionId).setLossGeneration(lossGeneration)
+                .setPartitionId(partitionId)
+                .setLossGeneration(lossGeneration)
                 .build();
     }
 
-    boolean hasLocalGeneration(DeferredTarget target) { return outputs.getLossGeneration(target.getPartitionId()) == target.getLossGeneration(); }
+    boolean hasLocalGeneration(DeferredTarget target) {
+        return outputs.getLossGeneration(target.getPartitionId()) == target.getLossGeneration();
+    }
 
-List<Integer> listMemberIds(int partitionId) {
+    List<Integer> listMemberIds(int partitionId) {
         return membership.getMap().getGroupCopyset(partitionId).nodeIds();
     }
 

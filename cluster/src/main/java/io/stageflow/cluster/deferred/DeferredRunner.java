@@ -41,9 +41,8 @@ public final class DeferredRunner {
         }
         rpc.registerHandler(
                 DeferredMethods.GET_COVERAGE,
-                (_, request) -> CompletableFuture.completedFuture(Packet.of(findDriver(request.message())
-                        .store
-                        .getStatus(request.message()))));
+                (_, request) -> CompletableFuture.completedFuture(
+                        Packet.of(findDriver(request.message()).store.getStatus(request.message()))));
         rpc.registerHandler(
                 DeferredMethods.PROCESS_RANGE,
                 (_, request) -> findDriver(request.message().getTarget())

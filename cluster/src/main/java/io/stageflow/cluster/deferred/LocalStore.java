@@ -1,10 +1,9 @@
 package io.stageflow.cluster.deferred;
 
-import io.stageflow.core.util.SequenceSets;
-
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.proto.CoverageStatus;
+import io.stageflow.cluster.proto.DeferredTarget;
 import io.stageflow.cluster.proto.ProcessRangeRequest;
 import io.stageflow.cluster.proto.ResultQueryRequest;
 import io.stageflow.cluster.proto.ResultQueryResponse;
@@ -16,6 +15,7 @@ import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.Priority;
 import io.stageflow.core.scheduler.TaskExecutor;
 import io.stageflow.core.util.SequenceSet;
+import io.stageflow.core.util.SequenceSets;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -53,7 +53,8 @@ final class LocalStore {
         long incarnation;
         long version;
         long committedVersion;
-        boolean isCommitting; boolean isChangingGeneration;
+        boolean isCommitting;
+        boolean isChangingGeneration;
 
         Session(DeferredStore store) {
             this.store = store;
@@ -90,7 +91,9 @@ final class LocalStore {
         });
     }
 
-    CoverageStatus getStatus(DeferredTarget target) { Session session = requireGeneration(target); int partitionId = target.getPartitionId();
+    CoverageStatus getStatus(DeferredTarget target) {
+        Session session = requireGeneration(target);
+        int partitionId = target.getPartitionId();
         return CoverageStatus.newBuilder()
                 .setIncarnation(session.incarnation)
                 .setVersion(session.version)
@@ -101,7 +104,8 @@ final class LocalStore {
                 .build();
     }
 
-    CompletableFuture<StoreResultsResponse> storeResults(StoreResultsRequest request, List<byte[]> values) { Session session = requireGeneration(request.getTarget());
+    CompletableFuture<StoreResultsResponse> storeResults(StoreResultsRequest request, List<byte[]> values) {
+        Session session = requireGeneration(request.getTarget());
         if (pendingBytes > maxPendingBytes) {
             throw new UnavailableException(
                     "pendingBytes=" + pendingBytes + " exceeds maxPendingBytes=" + maxPendingBytes);
@@ -138,16 +142,17 @@ final class LocalStore {
 
     CompletableFuture<Packet<ResultQueryResponse>> runQuery(ResultQueryRequest request) {
         int partitionId = request.getTarget().getPartitionId();
-DeferredStore store = requireGeneration(context.createTarget(partitionId, Math.max(0, context.outputs().getLossGeneration(partitionId)))).store;
+        DeferredStore store = requireGeneration(context.createTarget(
+                        partitionId, Math.max(0, context.outputs().getLossGeneration(partitionId))))
+                .store;
         if (pendingQueryCount >= MAX_PENDING_QUERY_COUNT) {
             throw new UnavailableException("pendingQueryCount=" + pendingQueryCount + " is at its bound");
         }
         pendingQueryCount++;
         return queryExecutor
                 .submit(Priority.INTERACTIVE, () -> {
-                    DeferredStore.Answer answer = store.runQuery(partitionId,
-                            request.getKey(),
-                            request.getQuery().toByteArray());
+                    DeferredStore.Answer answer = store.runQuery(
+                            partitionId, request.getKey(), request.getQuery().toByteArray());
                     return new Packet<>(
                             ResultQueryResponse.newBuilder()
                                     .addAllCoverage(answer.coverage().toDeltas())
@@ -160,8 +165,9 @@ DeferredStore store = requireGeneration(context.createTarget(partitionId, Math.m
     /** Removes the partitions that {@code filter} selects. */
     CompletableFuture<Void> removePartitions(java.util.function.IntPredicate filter) {
         Session session = requireSession();
-        List<Integer> partitionIds =
-                session.coverage.keySet().stream().filter(storedId -> filter.test(storedId < 0 ? ~storedId : storedId)).toList();
+        List<Integer> partitionIds = session.coverage.keySet().stream()
+                .filter(storedId -> filter.test(storedId < 0 ? ~storedId : storedId))
+                .toList();
         if (partitionIds.isEmpty()) {
             return CompletableFuture.allOf();
         }
@@ -177,35 +183,46 @@ DeferredStore store = requireGeneration(context.createTarget(partitionId, Math.m
                 });
     }
 
-    /// Returns the session if its results belong to the generation of `target`, and otherwise starts to discard them.
-/// The generation is stored as the coverage of the id `~partitionId`, so that it is committed with the results.
-private Session requireGeneration(DeferredTarget target) {
-  Session session = requireSession();
-  int partitionId = target.getPartitionId();
-  long generation = target.getLossGeneration();
-  SequenceSet marker = session.coverage.get(~partitionId);
-  if (context.hasLocalGeneration(target)) {
-    if (marker == null ? generation == 0 : marker.contains(generation)) { return session; }
-    if (!session.isChangingGeneration) { changeGeneration(session, partitionId, generation); }
-  }
-  throw new UnavailableException("partitionId=" + partitionId + " is not at lossGeneration=" + generation);
-}
+    /**
+     * Returns the session if its results belong to the generation of {@code target}, and otherwise starts to discard
+     * them. The generation is stored as the coverage of the id {@code ~partitionId}, so that it is committed with the
+     * results.
+     */
+    private Session requireGeneration(DeferredTarget target) {
+        Session session = requireSession();
+        int partitionId = target.getPartitionId();
+        long generation = target.getLossGeneration();
+        SequenceSet marker = session.coverage.get(~partitionId);
+        if (context.hasLocalGeneration(target)) {
+            if (marker == null ? generation == 0 : marker.contains(generation)) {
+                return session;
+            }
+            if (!session.isChangingGeneration) {
+                changeGeneration(session, partitionId, generation);
+            }
+        }
+        throw new UnavailableException("partitionId=" + partitionId + " is not at lossGeneration=" + generation);
+    }
 
-private void changeGeneration(Session session, int partitionId, long generation) {
-  session.isChangingGeneration = true;
-  Futures.handleResult(environment, submitUpdate(session, commitExecutor, Priority.DEFERRED, store -> {
-     store.removePartition(partitionId);
-     store.removePartition(~partitionId);
-     store.addResults(~partitionId, new SequenceSet.Range(generation, generation + 1), List.of());
-  }), _ -> {
-     session.coverage.remove(partitionId);
-     session.coverage.put(~partitionId, SequenceSets.createRange(generation, generation + 1));
-     session.incarnation = environment.getRandom().nextLong();
-     session.isChangingGeneration = false;
-  }, _ -> {});
-}
+    private void changeGeneration(Session session, int partitionId, long generation) {
+        session.isChangingGeneration = true;
+        Futures.handleResult(
+                environment,
+                submitUpdate(session, commitExecutor, Priority.DEFERRED, store -> {
+                    store.removePartition(partitionId);
+                    store.removePartition(~partitionId);
+                    store.addResults(~partitionId, new SequenceSet.Range(generation, generation + 1), List.of());
+                }),
+                _ -> {
+                    session.coverage.remove(partitionId);
+                    session.coverage.put(~partitionId, SequenceSets.createRange(generation, generation + 1));
+                    session.incarnation = environment.getRandom().nextLong();
+                    session.isChangingGeneration = false;
+                },
+                _ -> {});
+    }
 
-private Session requireSession() {
+    private Session requireSession() {
         if (currentSession == null) {
             throw new UnavailableException(
                     "the store of stage=" + context.vertex().name() + " is not open");

@@ -1,9 +1,8 @@
 package io.stageflow.cluster.deferred;
 
-import io.stageflow.cluster.log.RecordLostException;
-
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.log.RecordLostException;
 import io.stageflow.cluster.proto.HolderOutcome;
 import io.stageflow.cluster.proto.ProcessRangeRequest;
 import io.stageflow.cluster.proto.ProcessRangeResponse;
@@ -11,7 +10,6 @@ import io.stageflow.cluster.proto.StoreResultsRequest;
 import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.BodyReader;
-import io.stageflow.core.graph.BodyReclaimedException;
 import io.stageflow.core.graph.DeferredStage;
 import io.stageflow.core.graph.KeyedOutput;
 import io.stageflow.core.graph.UnavailableException;
@@ -149,7 +147,8 @@ final class RangeProcessor {
         CompletableFuture<ProcessRangeResponse> start() {
             List<KeyedOutput> range =
                     context.outputs().readOutputs(partitionId, request.getStartSequence(), request.getEndSequence());
-            if (!context.hasLocalGeneration(request.getTarget()) || range.size() != request.getEndSequence() - request.getStartSequence()
+            if (!context.hasLocalGeneration(request.getTarget())
+                    || range.size() != request.getEndSequence() - request.getStartSequence()
                     || context.getNanoTime() - arrivalNanos > RangeScheduler.PROCESS_TIMEOUT.toNanos()) {
                 return CompletableFuture.failedFuture(new UnavailableException(
                         "the range at startSequence=" + request.getStartSequence() + " has expired or left this node"));

@@ -1,9 +1,8 @@
 package io.stageflow.cluster.deferred;
 
-import io.stageflow.cluster.proto.DeferredTarget;
-
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.Mechanism;
+import io.stageflow.cluster.proto.DeferredTarget;
 import io.stageflow.cluster.proto.HolderOutcome;
 import io.stageflow.cluster.proto.ProcessRangeRequest;
 import io.stageflow.cluster.proto.ProcessRangeRequest.Urgency;
@@ -78,9 +77,11 @@ final class RangeScheduler {
                 .toList();
     }
 
-    boolean isCurrent(List<Integer> memberIds) { return listMemberIds().equals(memberIds) && context.hasLocalGeneration(target); }
+    boolean isCurrent(List<Integer> memberIds) {
+        return listMemberIds().equals(memberIds) && context.hasLocalGeneration(target);
+    }
 
-private List<Integer> listMemberIds() {
+    private List<Integer> listMemberIds() {
         return members.stream().map(member -> member.nodeId).toList();
     }
 
@@ -167,11 +168,7 @@ private List<Integer> listMemberIds() {
         Futures.handleResult(
                 context.environment(),
                 context.rpc()
-                        .call(
-                                member.nodeId,
-                                DeferredMethods.GET_COVERAGE,
-                                Packet.of(target),
-                                POLL_TIMEOUT)
+                        .call(member.nodeId, DeferredMethods.GET_COVERAGE, Packet.of(target), POLL_TIMEOUT)
                         .whenComplete((reply, _) -> {
                             member.isPolling = false;
                             member.wasPolled = true;

@@ -24,10 +24,14 @@ public final class LocalPartitionOutputs implements PartitionOutputs {
         return state == null ? 0 : PartitionLayout.readNumber(state, PartitionLayout.LAST_OUTPUT_KEY);
     }
 
-    @Override public long getLossGeneration(int partitionId) { KeyValueReader state = groups.getLocalState(partitionId);
-return state == null ? -1 : PartitionLayout.readNumber(state, PartitionLayout.LOSS_GENERATION_KEY); }
+    @Override
+    public long getLossGeneration(int partitionId) {
+        KeyValueReader state = groups.getLocalState(partitionId);
+        return state == null ? -1 : PartitionLayout.readNumber(state, PartitionLayout.LOSS_GENERATION_KEY);
+    }
 
-@Override public List<KeyedOutput> readOutputs(int partitionId, long startSequence, long endSequence) {
+    @Override
+    public List<KeyedOutput> readOutputs(int partitionId, long startSequence, long endSequence) {
         List<KeyedOutput> outputs = new ArrayList<>();
         KeyValueReader state = groups.getLocalState(partitionId);
         if (state == null) {

@@ -11,9 +11,11 @@ public interface PartitionOutputs {
     /** Returns the highest local output sequence, or 0 if there is none or this node has no complete replica. */
     long getLastSequence(int partitionId);
 
-/// Returns a number that changes when output sequences may have been reassigned after a loss of committed operations,
-/// or -1 if this node has no complete replica.
-long getLossGeneration(int partitionId);
+    /**
+     * Returns a number that changes when output sequences may have been reassigned after a loss of committed
+     * operations, or -1 if this node has no complete replica.
+     */
+    long getLossGeneration(int partitionId);
 
     /**
      * Returns the local outputs in {@code [startSequence, endSequence)}. The caller keeps the range to a few hundred.

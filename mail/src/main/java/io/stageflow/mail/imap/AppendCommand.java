@@ -61,11 +61,10 @@ final class AppendCommand {
                 .setSizeBytes(sizeBytes)
                 .setReceivedEpochSeconds(epochSeconds);
         MailboxReply reply = client.executeCommand(MailboxCommand.newBuilder()
-                                .setFolderId(folderId)
-                                .setAppend(MailboxCommand.Append.newBuilder()
-                                        .setMessage(message)
-                                        .setFlags(flags)))
-                        ; return "APPENDUID " + reply.getNewUidValidity() + " " + reply.getNewUids(0);
+                .setFolderId(folderId)
+                .setAppend(
+                        MailboxCommand.Append.newBuilder().setMessage(message).setFlags(flags)));
+        return "APPENDUID " + reply.getNewUidValidity() + " " + reply.getNewUids(0);
     }
 
     /** A failure inside a literal ends the connection, because the rest of the literal is not a command. */

@@ -1,7 +1,5 @@
 package io.stageflow.mail.imap;
 
-import java.net.InetAddress;
-
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.buffer.ByteBuf;
@@ -16,6 +14,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.io.EOFException;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -31,7 +30,8 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private static final int FLUSH_SIZE_BYTES = 32 * 1024;
     private static final int WRITE_TIMEOUT_SECONDS = 120;
 
-    private final SocketChannel channel; private final InetAddress clientAddress;
+    private final SocketChannel channel;
+    private final InetAddress clientAddress;
     private final ConcurrentLinkedQueue<byte[]> receivedChunks = new ConcurrentLinkedQueue<>();
     private final Semaphore events = new Semaphore(0);
     private volatile boolean isInputClosed;
@@ -39,7 +39,8 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private java.io.ByteArrayOutputStream output = new java.io.ByteArrayOutputStream();
     private long deadlineNanos;
 
-    ImapConnection(SocketChannel channel, InetAddress clientAddress) { this.clientAddress = clientAddress;
+    ImapConnection(SocketChannel channel, InetAddress clientAddress) {
+        this.clientAddress = clientAddress;
         this.channel = channel;
     }
 
@@ -68,10 +69,14 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     InetAddress getClientAddress() {
-        return clientAddress; }
+        return clientAddress;
+    }
 
-/// Whether no hop of the connection crosses a network.
-boolean isLoopback() { return clientAddress.isLoopbackAddress() && channel.remoteAddress().getAddress().isLoopbackAddress(); }
+    /** Whether no hop of the connection crosses a network. */
+    boolean isLoopback() {
+        return clientAddress.isLoopbackAddress()
+                && channel.remoteAddress().getAddress().isLoopbackAddress();
+    }
 
     boolean isEncrypted() {
         return channel.pipeline().get(SslHandler.class) != null;

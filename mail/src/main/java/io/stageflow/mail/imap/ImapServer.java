@@ -1,10 +1,5 @@
 package io.stageflow.mail.imap;
 
-import java.net.InetAddress;
-import java.util.Objects;
-import io.stageflow.mail.net.IpRange;
-import io.stageflow.mail.net.ProxyProtocol;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.bootstrap.ServerBootstrap;
@@ -24,11 +19,15 @@ import io.stageflow.core.graph.GraphRuntime;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.mail.MailGraph;
 import io.stageflow.mail.directory.UserDirectory;
+import io.stageflow.mail.net.IpRange;
+import io.stageflow.mail.net.ProxyProtocol;
 import io.stageflow.mail.proto.Envelope;
 import io.stageflow.mail.search.IndexedMailSearch;
 import io.stageflow.mail.search.MailSearch;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -67,7 +66,10 @@ public final class ImapServer implements AutoCloseable {
     }
 
     public void start() throws IOException {
-        if (context.settings().usesImplicitTls() && context.tlsContext().get() == null) { throw new IOException("IMAP with implicit TLS needs a certificate"); } ChannelFuture bound = new ServerBootstrap()
+        if (context.settings().usesImplicitTls() && context.tlsContext().get() == null) {
+            throw new IOException("IMAP with implicit TLS needs a certificate");
+        }
+        ChannelFuture bound = new ServerBootstrap()
                 .group(eventLoops)
                 .channel(EpollServerSocketChannel.class)
                 .childOption(ChannelOption.AUTO_READ, false)
@@ -111,15 +113,21 @@ public final class ImapServer implements AutoCloseable {
         }
         channels.add(channel);
         InetAddress peerAddress = channel.remoteAddress().getAddress();
-IpRange peer = IpRange.fromAddress(peerAddress);
-if (IpRange.isInAnyRange(context.settings().loadBalancers(), peer.high(), peer.low())) { ProxyProtocol.readHeader(channel, clientAddress -> startSession(channel, clientAddress)); }
-else { startSession(channel, peerAddress); }
-}
+        IpRange peer = IpRange.fromAddress(peerAddress);
+        if (IpRange.isInAnyRange(context.settings().loadBalancers(), peer.high(), peer.low())) {
+            ProxyProtocol.readHeader(channel, clientAddress -> startSession(channel, clientAddress));
+        } else {
+            startSession(channel, peerAddress);
+        }
+    }
 
-private void startSession(SocketChannel channel, InetAddress clientAddress) {
-if (context.settings().usesImplicitTls()) { channel.pipeline().addLast(Objects.requireNonNull(context.tlsContext().get()).newHandler(channel.alloc())); }
-ImapConnection connection = new ImapConnection(channel, clientAddress);
-channel.pipeline().addLast(connection);
-Thread.ofVirtual().name("imap-session").start(new ImapSession(context, connection));
+    private void startSession(SocketChannel channel, InetAddress clientAddress) {
+        if (context.settings().usesImplicitTls()) {
+            channel.pipeline()
+                    .addLast(Objects.requireNonNull(context.tlsContext().get()).newHandler(channel.alloc()));
+        }
+        ImapConnection connection = new ImapConnection(channel, clientAddress);
+        channel.pipeline().addLast(connection);
+        Thread.ofVirtual().name("imap-session").start(new ImapSession(context, connection));
     }
 }

@@ -339,7 +339,8 @@ final class ImapSession implements Runnable {
             case LIMIT_EXCEEDED ->
                 "[LIMIT] The limits are %d folders, %d characters per name and %d keywords per folder"
                         .formatted(Folders.MAX_FOLDER_COUNT, Folders.MAX_NAME_LENGTH, Keywords.MAX_COUNT);
-            case UID_VALIDITY_CHANGED -> "The UIDVALIDITY has changed; select the folder again"; case OK, UNSUPPORTED, UNRECOGNIZED -> "[SERVERBUG] The mailbox answered with status=" + status;
+            case UID_VALIDITY_CHANGED -> "The UIDVALIDITY has changed; select the folder again";
+            case OK, UNSUPPORTED, UNRECOGNIZED -> "[SERVERBUG] The mailbox answered with status=" + status;
         };
     }
 }

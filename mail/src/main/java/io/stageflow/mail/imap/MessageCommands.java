@@ -79,23 +79,30 @@ record MessageCommands(
         }
         SequenceSet sourceUids = new SequenceSet();
         SequenceSet newUids = new SequenceSet();
-        long targetValidity = 0; try { for (var batches = MailboxClient.splitBatches(uids).iterator(); batches.hasNext(); ) { MailboxCommand.Builder command = folder.createCommand(batches.next());
+        long targetValidity = 0;
+        try {
+            for (var batches = MailboxClient.splitBatches(uids).iterator(); batches.hasNext(); ) {
+                MailboxCommand.Builder command = folder.createCommand(batches.next());
                 MailboxReply reply = client.executeCommand(
                         isMove ? command.setMoveToFolderId(targetId) : command.setCopyToFolderId(targetId));
                 reply.getUidsList().forEach(sourceUids::add);
-                reply.getNewUidsList().forEach(newUids::add); targetValidity = reply.getNewUidValidity(); }
+                reply.getNewUidsList().forEach(newUids::add);
+                targetValidity = reply.getNewUidValidity();
+            }
             if (!isMove && !usesUids && !sourceUids.equals(uids)) {
                 throw ImapException.createNo("[EXPUNGEISSUED] Another session expunged some of the messages");
             }
         } catch (RuntimeException failure) {
             // RFC 3501 6.4.7: a failed COPY leaves no copies. Each message of a MOVE is in exactly one folder.
-            MailboxClient targetClient = new MailboxClient(client.keyedClient(), client.mailbox(), targetValidity); MailboxClient.splitBatches(isMove ? new SequenceSet() : newUids)
+            MailboxClient targetClient = new MailboxClient(client.keyedClient(), client.mailbox(), targetValidity);
+            MailboxClient.splitBatches(isMove ? new SequenceSet() : newUids)
                     .forEach(batch -> targetClient.executeCommand(
                             folder.createCommand(batch).setFolderId(targetId).setExpungeIfDeleted(false)));
             throw failure;
         }
         return newUids.isEmpty()
                 ? ""
-                : "COPYUID " + targetValidity + " " + ImapSyntax.formatSet(sourceUids) + " " + ImapSyntax.formatSet(newUids);
+                : "COPYUID " + targetValidity + " " + ImapSyntax.formatSet(sourceUids) + " "
+                        + ImapSyntax.formatSet(newUids);
     }
 }

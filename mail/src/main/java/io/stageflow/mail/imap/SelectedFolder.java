@@ -34,11 +34,12 @@ final class SelectedFolder {
     SelectedFolder(ImapConnection connection, MailboxClient client, int folderId, boolean isReadOnly)
             throws IOException {
         this.connection = connection;
-        
+
         this.folderId = folderId;
         this.isReadOnly = isReadOnly;
         MailboxReply snapshot = client.runQuery(createQuery().setSnapshot(true));
-        this.client = new MailboxClient(client.keyedClient(), client.mailbox(), snapshot.getUidValidity()); announceKeywords(snapshot.getState());
+        this.client = new MailboxClient(client.keyedClient(), client.mailbox(), snapshot.getUidValidity());
+        announceKeywords(snapshot.getState());
         addMessages(snapshot.getState(), MailboxClient.collectExpungedUids(snapshot));
         state = snapshot.getState();
         if (snapshot.getFirstUnseenUid() != 0) {

@@ -1,9 +1,8 @@
 package io.stageflow.mail.mailbox;
 
-import io.stageflow.core.graph.KeyedView;
-
 import com.google.protobuf.ByteString;
 import io.stageflow.core.graph.KeyValueReader;
+import io.stageflow.core.graph.KeyedView;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
 import io.stageflow.mail.proto.FolderChange;
@@ -35,9 +34,11 @@ class FolderReader {
         this.folder = MailboxLayout.parseValue(FolderState.parser(), value).toBuilder();
     }
 
-    final long getUidValidity() { return folderId + reader.getLossGeneration() + folder.getUidValidityOffset(); }
+    final long getUidValidity() {
+        return folderId + reader.getLossGeneration() + folder.getUidValidityOffset();
+    }
 
-final List<StoredMessage> readMessages(SequenceSet uids) {
+    final List<StoredMessage> readMessages(SequenceSet uids) {
         List<StoredMessage> messages = new ArrayList<>();
         for (SequenceSet.Range range : uids.listRanges()) {
             MailboxLayout.MESSAGE.scanEntries(

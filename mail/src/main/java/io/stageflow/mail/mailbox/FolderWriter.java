@@ -1,14 +1,13 @@
 package io.stageflow.mail.mailbox;
 
-import io.stageflow.mail.proto.MailboxCommand;
-import io.stageflow.mail.search.IndexOutputs;
 import com.google.protobuf.ByteString;
-
 import io.stageflow.core.graph.KeyedState;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.mail.proto.FolderChange;
+import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.mail.proto.MailboxReply;
 import io.stageflow.mail.proto.StoredMessage;
+import io.stageflow.mail.search.IndexOutputs;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -55,45 +54,72 @@ final class FolderWriter extends FolderReader {
         return uid;
     }
 
-    /// Marks the unassigned UIDs up to `uid` as expunged.
-void skipUids(long uid) {
-  long blockEnd = Math.ceilDiv(folder.getLastUid(), MailboxStage.BATCH_SIZE) * MailboxStage.BATCH_SIZE;
-  expungedUids.addRange(folder.getLastUid() + 1, uid + 1);
-  if (folder.getLastUid() < blockEnd && blockEnd <= uid) {
-    folder.setLastUid(blockEnd);
-    state.put(MailboxLayout.SEQUENCES.createKey(folderId, blockEnd), buildLastSequenceBlock().toByteArray());
-  }
-  folder.setLastUid(Math.max(folder.getLastUid(), uid));
-}
+    /** Marks the unassigned UIDs up to {@code uid} as expunged. */
+    void skipUids(long uid) {
+        long blockEnd = Math.ceilDiv(folder.getLastUid(), MailboxStage.BATCH_SIZE) * MailboxStage.BATCH_SIZE;
+        expungedUids.addRange(folder.getLastUid() + 1, uid + 1);
+        if (folder.getLastUid() < blockEnd && blockEnd <= uid) {
+            folder.setLastUid(blockEnd);
+            state.put(
+                    MailboxLayout.SEQUENCES.createKey(folderId, blockEnd),
+                    buildLastSequenceBlock().toByteArray());
+        }
+        folder.setLastUid(Math.max(folder.getLastUid(), uid));
+    }
 
-/// Stores a new message and returns its UID.
-long appendMessage(MailboxCommand.Append append) {
-  long keywordMask = defineKeywords(append.getFlags().getKeywordsList());
-  return addMessage(append.getMessage().toBuilder().clearUid()
-     .setSequence(state.emitOutput(IndexOutputs.encodeStored(ByteString.EMPTY), MailboxStage.getBodyReference(append.getMessage())))
-     .setFlagMask(append.getFlags().getFlagMask()).setKeywordMask(keywordMask).build());
-}
+    /** Stores a new message and returns its UID. */
+    long appendMessage(MailboxCommand.Append append) {
+        long keywordMask = defineKeywords(append.getFlags().getKeywordsList());
+        return addMessage(append.getMessage().toBuilder()
+                .clearUid()
+                .setSequence(state.emitOutput(
+                        IndexOutputs.encodeStored(ByteString.EMPTY),
+                        MailboxStage.getBodyReference(append.getMessage())))
+                .setFlagMask(append.getFlags().getFlagMask())
+                .setKeywordMask(keywordMask)
+                .build());
+    }
 
-/// Adds the messages that earlier batches did not. An unused folder takes over the source's UIDVALIDITY, and gives it
-/// up if another message has taken an imported one's UID.
-void importMessages(MailboxCommand.Import batch, MailboxReply.Builder reply) {
-  long sourceValidity = batch.getSourceUidValidity();
-  if (folder.getSourceUidValidity() != 0 && folder.getSourceUidValidity() != sourceValidity) { throw new MailboxException(MailboxReply.Status.UID_VALIDITY_CHANGED); }
-  batch.getMessagesList().forEach(append -> defineKeywords(append.getFlags().getKeywordsList()));
-  folder.setSourceUidValidity(sourceValidity);
-  if (folder.getLastUid() == 0) { folder.setUidValidityOffset(folder.getUidValidityOffset() + sourceValidity - getUidValidity()); }
-  for (MailboxCommand.Append append : batch.getMessagesList()) {
-    long sourceUid = append.getMessage().getUid();
-    if (sourceUid <= folder.getLastSourceUid()) { state.releaseBody(MailboxStage.getBodyReference(append.getMessage())); continue; }
-    if (sourceUid <= folder.getLastUid() && getUidValidity() == sourceValidity) { folder.setUidValidityOffset(folder.getUidValidityOffset() + 1); }
-    skipUids(sourceUid - 1);
-    reply.addNewUids(appendMessage(append));
-    folder.setLastSourceUid(sourceUid).setLastClaimedUid(folder.getLastUid());
-  }
-  skipUids(batch.getLastSourceUid());
-}
+    /**
+     * Adds the messages that earlier batches did not. An unused folder takes over the source's UIDVALIDITY, and gives
+     * it up if another message has taken a UID that the source has used.
+     */
+    void importMessages(MailboxCommand.Import batch, MailboxReply.Builder reply) {
+        long sourceValidity = batch.getSourceUidValidity();
+        if (folder.getSourceUidValidity() != 0 && folder.getSourceUidValidity() != sourceValidity) {
+            throw new MailboxException(MailboxReply.Status.UID_VALIDITY_CHANGED);
+        }
+        batch.getMessagesList()
+                .forEach(append -> defineKeywords(append.getFlags().getKeywordsList()));
+        folder.setSourceUidValidity(sourceValidity);
+        if (folder.getLastUid() == 0) {
+            folder.setUidValidityOffset(folder.getUidValidityOffset() + sourceValidity - getUidValidity());
+        }
+        for (MailboxCommand.Append append : batch.getMessagesList()) {
+            long sourceUid = append.getMessage().getUid();
+            if (sourceUid <= folder.getLastSourceUid()) {
+                state.releaseBody(MailboxStage.getBodyReference(append.getMessage()));
+                continue;
+            }
+            advanceSourceUid(sourceUid);
+            skipUids(sourceUid - 1);
+            reply.addNewUids(appendMessage(append));
+            folder.setLastClaimedUid(folder.getLastUid());
+        }
+        if (batch.getLastSourceUid() > folder.getLastSourceUid()) {
+            advanceSourceUid(batch.getLastSourceUid());
+            skipUids(batch.getLastSourceUid());
+        }
+    }
 
-StoredMessage setFlags(StoredMessage message, int flagMask, long keywordMask) {
+    private void advanceSourceUid(long sourceUid) {
+        if (folder.getLastUid() > folder.getLastSourceUid() && getUidValidity() == folder.getSourceUidValidity()) {
+            folder.setUidValidityOffset(folder.getUidValidityOffset() + 1);
+        }
+        folder.setLastSourceUid(sourceUid);
+    }
+
+    StoredMessage setFlags(StoredMessage message, int flagMask, long keywordMask) {
         StoredMessage changed = message.toBuilder()
                 .setFlagMask(flagMask)
                 .setKeywordMask(keywordMask)

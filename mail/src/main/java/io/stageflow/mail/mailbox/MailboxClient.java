@@ -23,12 +23,14 @@ import java.util.stream.Stream;
  * @param uidValidity if not 0, operations on a folder's messages fail unless the folder has this UIDVALIDITY
  */
 public record MailboxClient(KeyedClient keyedClient, String mailbox, long uidValidity) {
-public MailboxClient(KeyedClient keyedClient, String mailbox) { this(keyedClient, mailbox, 0); }
-
+    public MailboxClient(KeyedClient keyedClient, String mailbox) {
+        this(keyedClient, mailbox, 0);
+    }
 
     public MailboxReply executeCommand(MailboxCommand.Builder command) {
         return decodeReply(keyedClient
-                .executeCommand(mailbox, command.setUidValidity(uidValidity).build().toByteArray())
+                .executeCommand(
+                        mailbox, command.setUidValidity(uidValidity).build().toByteArray())
                 .join());
     }
 
@@ -64,7 +66,11 @@ public MailboxClient(KeyedClient keyedClient, String mailbox) { this(keyedClient
                         .setState(true)
                         .build()
                         .toByteArray(),
-                MailboxReply.newBuilder().setState(knownState).setUidValidity(uidValidity).build().toByteArray());
+                MailboxReply.newBuilder()
+                        .setState(knownState)
+                        .setUidValidity(uidValidity)
+                        .build()
+                        .toByteArray());
     }
 
     /** Expunges the messages among {@code uids} that have the Deleted flag. */
@@ -120,7 +126,8 @@ public MailboxClient(KeyedClient keyedClient, String mailbox) { this(keyedClient
             MailboxReply reply =
                     runQuery(StateQuery.newBuilder().setFolderId(folderId).setSequencesFromUid(uid));
             if (reply.getSequenceBlocksCount() == 0) {
-                break;}
+                break;
+            }
             reply.getSequenceBlocksList()
                     .forEach(
                             block -> blocks.add(MailboxLayout.parseValue(SequenceBlock.parser(), block.toByteArray())));
@@ -146,6 +153,10 @@ public MailboxClient(KeyedClient keyedClient, String mailbox) { this(keyedClient
         MailboxReply reply = MailboxLayout.parseValue(MailboxReply.parser(), encodedReply);
         if (reply.getStatus() != MailboxReply.Status.OK) {
             throw new MailboxException(reply.getStatus());
-        } if (uidValidity != 0 && reply.getUidValidity() != 0 && reply.getUidValidity() != uidValidity) { throw new MailboxException(MailboxReply.Status.UID_VALIDITY_CHANGED); } return reply;
+        }
+        if (uidValidity != 0 && reply.getUidValidity() != 0 && reply.getUidValidity() != uidValidity) {
+            throw new MailboxException(MailboxReply.Status.UID_VALIDITY_CHANGED);
+        }
+        return reply;
     }
 }

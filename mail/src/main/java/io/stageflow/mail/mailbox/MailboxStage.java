@@ -140,11 +140,15 @@ public final class MailboxStage implements KeyedStage<Delivery> {
     }
 
     private static void changeFolder(KeyedState state, MailboxCommand command, MailboxReply.Builder reply) {
-        if (command.hasAppend() || command.hasImportMessages()) { addMessages(state, command, reply);return;
+        if (command.hasAppend() || command.hasImportMessages()) {
+            addMessages(state, command, reply);
+            return;
         }
         FolderWriter writer = new FolderWriter(state, command.getFolderId(), NO_SUCH_FOLDER);
         reply.setState(writer.folder).setUidValidity(writer.getUidValidity());
-if (command.getUidValidity() != 0 && command.getUidValidity() != reply.getUidValidity()) { throw new MailboxException(MailboxReply.Status.UID_VALIDITY_CHANGED); }
+        if (command.getUidValidity() != 0 && command.getUidValidity() != reply.getUidValidity()) {
+            throw new MailboxException(MailboxReply.Status.UID_VALIDITY_CHANGED);
+        }
         SequenceSet uids = new SequenceSet();
         command.getUidsList().forEach(uids::add);
         List<StoredMessage> messages = writer.readMessages(uids);
@@ -184,18 +188,26 @@ if (command.getUidValidity() != 0 && command.getUidValidity() != reply.getUidVal
     }
 
     private static void addMessages(KeyedState state, MailboxCommand command, MailboxReply.Builder reply) {
- try {
-  FolderWriter writer = new FolderWriter(state, command.getFolderId(), MailboxReply.Status.NO_SUCH_TARGET);
-  if (command.hasAppend()) { reply.addNewUids(writer.appendMessage(command.getAppend())); } else { writer.importMessages(command.getImportMessages(), reply); }
-  reply.setNewUidValidity(writer.getUidValidity());
-  writer.saveFolder();
- } catch (MailboxException rejection) {
-  for (MailboxCommand.Append append : command.hasAppend() ? List.of(command.getAppend()) : command.getImportMessages().getMessagesList()) { state.releaseBody(getBodyReference(append.getMessage())); }
-  throw rejection;
- }
-}
+        try {
+            FolderWriter writer = new FolderWriter(state, command.getFolderId(), MailboxReply.Status.NO_SUCH_TARGET);
+            if (command.hasAppend()) {
+                reply.addNewUids(writer.appendMessage(command.getAppend()));
+            } else {
+                writer.importMessages(command.getImportMessages(), reply);
+            }
+            reply.setNewUidValidity(writer.getUidValidity());
+            writer.saveFolder();
+        } catch (MailboxException rejection) {
+            for (MailboxCommand.Append append : command.hasAppend()
+                    ? List.of(command.getAppend())
+                    : command.getImportMessages().getMessagesList()) {
+                state.releaseBody(getBodyReference(append.getMessage()));
+            }
+            throw rejection;
+        }
+    }
 
-private static void changeFlags(
+    private static void changeFlags(
             FolderWriter writer,
             List<StoredMessage> messages,
             FlagSet flags,
@@ -229,7 +241,8 @@ private static void changeFlags(
                                 target.defineKeywords(Keywords.listKeywords(source.folder, message.getKeywordMask())))
                         .build())
                 .toList();
-        reply.setNewUidValidity(target.getUidValidity()); messages.forEach(message -> reply.addUids(message.getUid()));
+        reply.setNewUidValidity(target.getUidValidity());
+        messages.forEach(message -> reply.addUids(message.getUid()));
         copies.forEach(copy -> reply.addNewUids(target.addMessage(copy)));
         if (targetId != source.folderId) {
             target.saveFolder();

@@ -18,8 +18,10 @@ import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
-/// Presents a [DocumentBuffer] that no longer changes as a segment, to queries and to `IndexWriter.addIndexes`. The
-/// empty reader that it wraps supplies the parts that the index does not use.
+/**
+ * Presents a {@link DocumentBuffer} that no longer changes as a segment, to queries and to
+ * {@code IndexWriter.addIndexes}. The empty reader that it wraps supplies the parts that the index does not use.
+ */
 final class BufferReader extends FilterLeafReader {
     private final DocumentBuffer buffer;
     private final BufferTerms terms;
@@ -48,12 +50,35 @@ final class BufferReader extends FilterLeafReader {
     public NumericDocValues getNumericDocValues(String field) {
         DocIdSetIterator documents = DocIdSetIterator.all(maxDoc());
         return new NumericDocValues() {
-            @Override public long longValue() { return buffer.sequences.getLong(docID()); }
-            @Override public boolean advanceExact(int target) throws IOException { return advance(target) == target; }
-            @Override public int docID() { return documents.docID(); }
-            @Override public int nextDoc() throws IOException { return documents.nextDoc(); }
-            @Override public int advance(int target) throws IOException { return documents.advance(target); }
-            @Override public long cost() { return documents.cost(); }
+            @Override
+            public long longValue() {
+                return buffer.sequences.getLong(docID());
+            }
+
+            @Override
+            public boolean advanceExact(int target) throws IOException {
+                return advance(target) == target;
+            }
+
+            @Override
+            public int docID() {
+                return documents.docID();
+            }
+
+            @Override
+            public int nextDoc() throws IOException {
+                return documents.nextDoc();
+            }
+
+            @Override
+            public int advance(int target) throws IOException {
+                return documents.advance(target);
+            }
+
+            @Override
+            public long cost() {
+                return documents.cost();
+            }
         };
     }
 
@@ -61,23 +86,78 @@ final class BufferReader extends FilterLeafReader {
     public BinaryDocValues getBinaryDocValues(String field) {
         DocIdSetIterator documents = DocIdSetIterator.all(maxDoc());
         return new BinaryDocValues() {
-            @Override public BytesRef binaryValue() { return new BytesRef(buffer.summaries.get(docID())); }
-            @Override public boolean advanceExact(int target) throws IOException { return advance(target) == target; }
-            @Override public int docID() { return documents.docID(); }
-            @Override public int nextDoc() throws IOException { return documents.nextDoc(); }
-            @Override public int advance(int target) throws IOException { return documents.advance(target); }
-            @Override public long cost() { return documents.cost(); }
+            @Override
+            public BytesRef binaryValue() {
+                return new BytesRef(buffer.summaries.get(docID()));
+            }
+
+            @Override
+            public boolean advanceExact(int target) throws IOException {
+                return advance(target) == target;
+            }
+
+            @Override
+            public int docID() {
+                return documents.docID();
+            }
+
+            @Override
+            public int nextDoc() throws IOException {
+                return documents.nextDoc();
+            }
+
+            @Override
+            public int advance(int target) throws IOException {
+                return documents.advance(target);
+            }
+
+            @Override
+            public long cost() {
+                return documents.cost();
+            }
         };
     }
 
-    @Override public int numDocs() { return maxDoc(); }
-    @Override public int maxDoc() { return buffer.getDocumentCount(); }
-    @Override public @Nullable CacheHelper getCoreCacheHelper() { return null; }
-    @Override public @Nullable CacheHelper getReaderCacheHelper() { return null; }
+    @Override
+    public int numDocs() {
+        return maxDoc();
+    }
+
+    @Override
+    public int maxDoc() {
+        return buffer.getDocumentCount();
+    }
+
+    @Override
+    public @Nullable CacheHelper getCoreCacheHelper() {
+        return null;
+    }
+
+    @Override
+    public @Nullable CacheHelper getReaderCacheHelper() {
+        return null;
+    }
 
     private static FieldInfo createField(String name, int number, IndexOptions options, DocValuesType docValuesType) {
         boolean omitsNorms = options != IndexOptions.NONE;
-        return new FieldInfo(name, number, false, omitsNorms, false, options, docValuesType, DocValuesSkipIndexType.NONE, -1, new HashMap<>(),
-                0, 0, 0, 0, VectorEncoding.FLOAT32, VectorSimilarityFunction.EUCLIDEAN, false, false);
+        return new FieldInfo(
+                name,
+                number,
+                false,
+                omitsNorms,
+                false,
+                options,
+                docValuesType,
+                DocValuesSkipIndexType.NONE,
+                -1,
+                new HashMap<>(),
+                0,
+                0,
+                0,
+                0,
+                VectorEncoding.FLOAT32,
+                VectorSimilarityFunction.EUCLIDEAN,
+                false,
+                false);
     }
 }

@@ -6,12 +6,12 @@ import io.stageflow.mail.proto.IndexDocument;
 import java.io.IOException;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.BytesRefBuilder;
 
-/// Reduces a message to its distinct terms and its [HeaderSummary]. One thread owns it and reuses its buffers.
+/** Reduces a message to its distinct terms and its {@link HeaderSummary}. One thread owns it and reuses its buffers. */
 final class DocumentAnalyzer extends MessageTokenizer {
-    /// A message with this many distinct words is scanned by each search instead.
+    /** A message with this many distinct words is scanned by each search instead. */
     private static final int MAX_WORD_COUNT = 40_000;
+
     private static final int INITIAL_SLOT_COUNT = 1024;
 
     private final HeaderSummary summary = new HeaderSummary();
@@ -19,7 +19,7 @@ final class DocumentAnalyzer extends MessageTokenizer {
     private final TermDictionary words = new TermDictionary(INITIAL_SLOT_COUNT);
     private final byte[] kindsByWordId = new byte[MAX_WORD_COUNT];
 
-    /// Returns an encoded IndexDocument.
+    /** Returns an encoded IndexDocument. */
     byte[] analyzeMessage(byte[] headerPrefix, Body body) throws IOException {
         words.clear(INITIAL_SLOT_COUNT);
         summary.clear();
@@ -50,15 +50,15 @@ final class DocumentAnalyzer extends MessageTokenizer {
 
     private ByteString encodeTerms() {
         int encodedLength = 0;
-BytesRef word = new BytesRef();
-for (int wordId = 0; wordId < words.getTermCount(); wordId++) {
-  words.getTerm(wordId, word);
-  encodedTerms = ArrayUtil.grow(encodedTerms, encodedLength + 2 + word.length + TermDictionary.PADDING_BYTES);
-  encodedTerms[encodedLength++] = (byte) (1 + word.length);
-  encodedTerms[encodedLength++] = kindsByWordId[wordId];
-  TermDictionary.copyTerm(word.bytes, word.offset, encodedTerms, encodedLength, word.length);
-  encodedLength += word.length;
-}
-return com.google.protobuf.UnsafeByteOperations.unsafeWrap(encodedTerms, 0, encodedLength);
+        BytesRef word = new BytesRef();
+        for (int wordId = 0; wordId < words.getTermCount(); wordId++) {
+            words.getTerm(wordId, word);
+            encodedTerms = ArrayUtil.grow(encodedTerms, encodedLength + 2 + word.length + TermDictionary.PADDING_BYTES);
+            encodedTerms[encodedLength++] = (byte) (1 + word.length);
+            encodedTerms[encodedLength++] = kindsByWordId[wordId];
+            TermDictionary.copyTerm(word.bytes, word.offset, encodedTerms, encodedLength, word.length);
+            encodedLength += word.length;
+        }
+        return com.google.protobuf.UnsafeByteOperations.unsafeWrap(encodedTerms, 0, encodedLength);
     }
 }

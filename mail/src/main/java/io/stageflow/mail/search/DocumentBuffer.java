@@ -13,11 +13,14 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.apache.lucene.util.BytesRef;
 
-/// The documents since the last commit, each as a list of term ids. Adding one costs a dictionary lookup per term; the
-/// postings come from one counting sort in [BufferReader]. Not thread-safe while documents are added.
+/**
+ * The documents since the last commit, each as a list of term ids. Adding one costs a dictionary lookup per term; the
+ * postings come from one counting sort in {@link BufferReader}. Not thread-safe while documents are added.
+ */
 final class DocumentBuffer {
-    /// Estimated heap bytes, with what [BufferReader] needs to invert the buffer.
+    /** Estimated heap bytes, with what {@link BufferReader} needs to invert the buffer. */
     private static final int BYTES_PER_POSTING = 8;
+
     private static final int BYTES_PER_TERM = 16;
     private static final int BYTES_PER_DOCUMENT = 64;
 
@@ -32,20 +35,35 @@ final class DocumentBuffer {
 
     void addDocument(int partitionId, DeferredStore.Result result) throws IOException {
         IndexDocument document = IndexDocument.parseFrom(result.value());
-        ByteString terms = document.getAnalyzerVersion() == IndexSchema.ANALYZER_VERSION ? document.getTerms() : IndexSchema.UNANALYZED_TERMS;
+        ByteString terms = document.getAnalyzerVersion() == IndexSchema.ANALYZER_VERSION
+                ? document.getTerms()
+                : IndexSchema.UNANALYZED_TERMS;
         int termBytes = terms.size();
-        paddedTerms = org.apache.lucene.util.ArrayUtil.growNoCopy(paddedTerms, termBytes + TermDictionary.PADDING_BYTES);
-        terms.copyTo(paddedTerms, 0); for (int offset = 0; offset < termBytes; offset += 1 + paddedTerms[offset]) { dictionary.prefetchTerm(paddedTerms, offset + 1, paddedTerms[offset]); }
+        paddedTerms =
+                org.apache.lucene.util.ArrayUtil.growNoCopy(paddedTerms, termBytes + TermDictionary.PADDING_BYTES);
+        terms.copyTo(paddedTerms, 0);
+        for (int offset = 0; offset < termBytes; offset += 1 + paddedTerms[offset]) {
+            dictionary.prefetchTerm(paddedTerms, offset + 1, paddedTerms[offset]);
+        }
         for (int offset = 0; offset < termBytes; offset += 1 + paddedTerms[offset]) {
             documentTermIds.add(dictionary.addTerm(paddedTerms, offset + 1, paddedTerms[offset]));
         }
-        for (BytesRef term : List.of(IndexSchema.createMailboxTerm(result.key()), IndexSchema.createIdentifierTerm(partitionId, result.sequence()))) {
-            documentTermIds.add(dictionary.addTerm(Arrays.copyOf(term.bytes, term.length + TermDictionary.PADDING_BYTES), 0, term.length));
+        for (BytesRef term : List.of(
+                IndexSchema.createMailboxTerm(result.key()),
+                IndexSchema.createIdentifierTerm(partitionId, result.sequence()))) {
+            documentTermIds.add(dictionary.addTerm(
+                    Arrays.copyOf(term.bytes, term.length + TermDictionary.PADDING_BYTES), 0, term.length));
         }
-        endDocument(result.key().hashCode(), result.sequence(), document.getHeaderSummary().toByteArray());
+        endDocument(
+                result.key().hashCode(),
+                result.sequence(),
+                document.getHeaderSummary().toByteArray());
     }
 
-    /// Returns a copy for one query: at least the documents of `mailbox`, with the terms that `filter` accepts.
+    /**
+     * Returns a copy for one query: at least the documents of {@code mailbox}, with the terms that {@code filter}
+     * accepts.
+     */
     DocumentBuffer selectDocuments(String mailbox, Predicate<BytesRef> filter) {
         DocumentBuffer selection = new DocumentBuffer();
         BitSet rejectedTermIds = new BitSet();

@@ -17,8 +17,11 @@ import org.apache.lucene.search.Query;
 import org.apache.lucene.search.TermQuery;
 import org.jspecify.annotations.Nullable;
 
-/// The index of one node: the committed [SegmentIndex] and a [DocumentBuffer]. Queries read both, so a document is
-/// searchable at once and no query causes a flush. This object's monitor guards the coverage and the buffers.
+/**
+ * The index of one node: the committed {@link SegmentIndex} and a {@link DocumentBuffer}. Queries read both, so a
+ * document is searchable at once and no query causes a flush. This object's monitor guards the coverage and the
+ * buffers.
+ */
 final class IndexStore implements DeferredStore {
     private static final int BYTES_PER_DELETION = 256;
 
@@ -28,8 +31,9 @@ final class IndexStore implements DeferredStore {
     private final Map<Integer, SequenceSet> coverage;
     private final List<Query> deletions = new ArrayList<>();
     private DocumentBuffer activeBuffer = new DocumentBuffer();
-    /// Kept until the segments' reader has its documents, which after a failed commit is never.
+    /** Kept until the segments' reader has its documents, which after a failed commit is never. */
     private @Nullable DocumentBuffer committingBuffer;
+
     private volatile boolean isCommitNeeded;
 
     IndexStore(Path directory, long memoryBytes) throws IOException {
@@ -46,7 +50,8 @@ final class IndexStore implements DeferredStore {
     }
 
     @Override
-    public synchronized void addResults(int partitionId, SequenceSet.Range sequences, List<DeferredStore.Result> results) throws IOException {
+    public synchronized void addResults(
+            int partitionId, SequenceSet.Range sequences, List<DeferredStore.Result> results) throws IOException {
         if (sequences.start() < sequences.end()) {
             SequenceSet covered = coverage.getOrDefault(partitionId, new SequenceSet());
             for (DeferredStore.Result result : results) {
@@ -63,7 +68,8 @@ final class IndexStore implements DeferredStore {
     @Override
     public synchronized void removeResults(int partitionId, List<Long> sequences) {
         for (long sequence : sequences) {
-            deletions.add(new TermQuery(new Term(IndexSchema.TERMS_FIELD, IndexSchema.createIdentifierTerm(partitionId, sequence))));
+            deletions.add(new TermQuery(
+                    new Term(IndexSchema.TERMS_FIELD, IndexSchema.createIdentifierTerm(partitionId, sequence))));
         }
         updateCommitNeed();
     }
@@ -72,7 +78,8 @@ final class IndexStore implements DeferredStore {
     public void removePartition(int partitionId) throws IOException {
         synchronized (this) {
             coverage.remove(partitionId);
-            deletions.add(new PrefixQuery(new Term(IndexSchema.TERMS_FIELD, IndexSchema.createPartitionPrefix(partitionId))));
+            deletions.add(
+                    new PrefixQuery(new Term(IndexSchema.TERMS_FIELD, IndexSchema.createPartitionPrefix(partitionId))));
         }
         // The deletion must not apply to documents that are added later.
         commit();
@@ -91,7 +98,8 @@ final class IndexStore implements DeferredStore {
             Map<Integer, SequenceSet> committedCoverage;
             synchronized (this) {
                 if (committingBuffer != null) {
-                    throw new IOException("an earlier commit failed, so the coverage includes documents that no segment has");
+                    throw new IOException(
+                            "an earlier commit failed, so the coverage includes documents that no segment has");
                 }
                 documents = activeBuffer;
                 committingBuffer = documents;
@@ -144,10 +152,12 @@ final class IndexStore implements DeferredStore {
 
     @Override
     public void close() throws IOException {
-        segments.close(); }
+        segments.close();
+    }
 
     private void updateCommitNeed() {
         long committingBytes = committingBuffer == null ? 0 : committingBuffer.getSizeBytes();
-        isCommitNeeded = activeBuffer.getSizeBytes() + committingBytes + (long) BYTES_PER_DELETION * deletions.size() > memoryBytes;
+        isCommitNeeded = activeBuffer.getSizeBytes() + committingBytes + (long) BYTES_PER_DELETION * deletions.size()
+                > memoryBytes;
     }
 }

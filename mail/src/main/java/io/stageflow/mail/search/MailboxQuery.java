@@ -1,7 +1,5 @@
 package io.stageflow.mail.search;
 
-import java.util.ArrayList;
-
 import static org.apache.lucene.search.DocIdSetIterator.NO_MORE_DOCS;
 
 import io.stageflow.mail.proto.IndexAnswer;
@@ -9,6 +7,7 @@ import io.stageflow.mail.proto.IndexCondition;
 import io.stageflow.mail.proto.IndexHits;
 import io.stageflow.mail.proto.IndexQuery;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.index.BinaryDocValues;
@@ -25,7 +24,8 @@ import org.apache.lucene.util.StringHelper;
 /** Evaluates an IndexQuery on the documents of one mailbox, one segment at a time. */
 final class MailboxQuery {
     private final BytesRef mailboxTerm;
-    private final List<Hits> hitsByCondition; private final List<byte[]> indexedWords = new ArrayList<>();
+    private final List<Hits> hitsByCondition;
+    private final List<byte[]> indexedWords = new ArrayList<>();
 
     private static final class Hits {
         final CompiledCondition condition;
@@ -51,7 +51,11 @@ final class MailboxQuery {
     MailboxQuery(String mailbox, IndexQuery query) {
         this.mailboxTerm = IndexSchema.createMailboxTerm(mailbox);
         this.hitsByCondition = query.getConditionsList().stream().map(Hits::new).toList();
-for (Hits hits : hitsByCondition) { if (hits.condition instanceof CompiledCondition.Phrase phrase) { phrase.words().forEach(word -> indexedWords.add(truncateWord(word))); } }
+        for (Hits hits : hitsByCondition) {
+            if (hits.condition instanceof CompiledCondition.Phrase phrase) {
+                phrase.words().forEach(word -> indexedWords.add(truncateWord(word)));
+            }
+        }
     }
 
     byte[] encodeAnswer() {
@@ -60,10 +64,12 @@ for (Hits hits : hitsByCondition) { if (hits.condition instanceof CompiledCondit
         return answer.build().toByteArray();
     }
 
-    /// Whether the answer may depend on `term`.
+    /** Whether the answer may depend on {@code term}. */
     boolean usesTerm(BytesRef term) {
         for (byte[] word : indexedWords) {
-            if (term.length > word.length && Arrays.equals(term.bytes, term.offset + 1, term.offset + 1 + word.length, word, 0, word.length)) {
+            if (term.length > word.length
+                    && Arrays.equals(
+                            term.bytes, term.offset + 1, term.offset + 1 + word.length, word, 0, word.length)) {
                 return true;
             }
         }
@@ -132,7 +138,8 @@ for (Hits hits : hitsByCondition) { if (hits.condition instanceof CompiledCondit
             throws IOException {
         FixedBitSet remaining = phrase.words().isEmpty() ? new FixedBitSet(documents.length()) : documents;
         for (int index = 0; index < phrase.words().size() && !remaining.scanIsEmpty(); index++) {
-            byte[] indexedWord = truncateWord(phrase.words().get(index));boolean isPrefix = index == phrase.words().size() - 1;
+            byte[] indexedWord = truncateWord(phrase.words().get(index));
+            boolean isPrefix = index == phrase.words().size() - 1;
             FixedBitSet matches = filterByTerm(
                     terms, IndexSchema.createTerm(IndexSchema.BODY_WORD, indexedWord), isPrefix, remaining);
             if (phrase.includesHeaders()) {

@@ -93,7 +93,12 @@ final class MessageScanner extends MessageTokenizer {
                 boolean isLast = index == phrase.words().size() - 1;
                 matchedLengths.clear(index);
                 if (Arrays.equals(
-                        word, offset, offset + (isLast ? Math.min(length, expected.length) : length), expected, 0, expected.length)) {
+                        word,
+                        offset,
+                        offset + (isLast ? Math.min(length, expected.length) : length),
+                        expected,
+                        0,
+                        expected.length)) {
                     if (isLast) {
                         matches.set(conditionIndex);
                     } else {

@@ -14,7 +14,6 @@ import org.apache.lucene.index.IndexFormatTooNewException;
 import org.apache.lucene.index.IndexFormatTooOldException;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
-import org.apache.lucene.index.LogByteSizeMergePolicy;
 import org.apache.lucene.index.ReaderManager;
 import org.apache.lucene.index.SlowCodecReaderWrapper;
 import org.apache.lucene.index.TieredMergePolicy;
@@ -26,13 +25,13 @@ import org.apache.lucene.util.IOUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// The committed part of a node's index: Lucene segments, with the coverage in the commit's user data.
+/** The committed part of a node's index: Lucene segments, with the coverage in the commit's user data. */
 final class SegmentIndex implements java.io.Closeable {
     private static final Logger LOGGER = LoggerFactory.getLogger(SegmentIndex.class);
     private static final String VERSION_KEY = "analyzer_version";
     private static final String VERSION = Integer.toString(IndexSchema.ANALYZER_VERSION);
     private static final String COVERAGE_PREFIX = "coverage.";
-    /// Merges dominate the cost of the index, while a search pays one term lookup for a segment without its mailbox.
+    /** Merges dominate the cost of the index, while a search pays one term lookup for a segment without its mailbox. */
     private static final int SEGMENTS_PER_TIER = 32;
 
     private final Directory directory;
@@ -55,13 +54,16 @@ final class SegmentIndex implements java.io.Closeable {
         }
     }
 
-    /// Opens the index in `path`, or an empty one if that is corrupt or has another version.
+    /** Opens the index in {@code path}, or an empty one if that is corrupt or has another version. */
     static SegmentIndex openIndex(Path path) throws IOException {
         Directory directory = FSDirectory.open(path);
         try {
             return new SegmentIndex(directory);
-        } catch (CorruptIndexException | IndexFormatTooOldException | IndexFormatTooNewException
-                | java.nio.file.NoSuchFileException | java.io.EOFException failure) {
+        } catch (CorruptIndexException
+                | IndexFormatTooOldException
+                | IndexFormatTooNewException
+                | java.nio.file.NoSuchFileException
+                | java.io.EOFException failure) {
             LOGGER.warn("The index in directory={} is unusable and will be rebuilt: {}", path, failure.toString());
             deleteFiles(directory);
             return new SegmentIndex(directory);
@@ -72,17 +74,25 @@ final class SegmentIndex implements java.io.Closeable {
         Map<Integer, SequenceSet> coverage = new TreeMap<>();
         for (Map.Entry<String, String> entry : writer.getLiveCommitData()) {
             if (entry.getKey().startsWith(COVERAGE_PREFIX)) {
-                coverage.put(Integer.valueOf(entry.getKey().substring(COVERAGE_PREFIX.length())),
-                        SequenceSet.fromDeltas(Stream.of(entry.getValue().split(",")).map(Long::valueOf).toList()));
+                coverage.put(
+                        Integer.valueOf(entry.getKey().substring(COVERAGE_PREFIX.length())),
+                        SequenceSet.fromDeltas(Stream.of(entry.getValue().split(","))
+                                .map(Long::valueOf)
+                                .toList()));
             }
         }
         return coverage;
     }
 
-    /// Adds `documents` as one segment, applies `deletions` and commits both with `coverage`. One call at a time.
-    void commitChanges(DocumentBuffer documents, List<Query> deletions, Map<Integer, SequenceSet> coverage) throws IOException {
+    /**
+     * Adds {@code documents} as one segment, applies {@code deletions} and commits both with {@code coverage}. One call
+     * at a time.
+     */
+    void commitChanges(DocumentBuffer documents, List<Query> deletions, Map<Integer, SequenceSet> coverage)
+            throws IOException {
         Map<String, String> userData = new TreeMap<>(Map.of(VERSION_KEY, VERSION));
-        coverage.forEach((partitionId, sequences) -> userData.put(COVERAGE_PREFIX + partitionId,
+        coverage.forEach((partitionId, sequences) -> userData.put(
+                COVERAGE_PREFIX + partitionId,
                 sequences.toDeltas().stream().map(String::valueOf).collect(java.util.stream.Collectors.joining(","))));
         try {
             if (documents.getDocumentCount() > 0) {
@@ -101,7 +111,7 @@ final class SegmentIndex implements java.io.Closeable {
         }
     }
 
-    /// Returns a reader of the last commit, on which the caller must call `decRef`.
+    /** Returns a reader of the last commit, on which the caller must call {@code decRef}. */
     DirectoryReader acquireReader() throws IOException {
         try {
             return readers.acquire();
@@ -122,7 +132,8 @@ final class SegmentIndex implements java.io.Closeable {
     }
 
     private static IndexWriterConfig createConfig() {
-        TieredMergePolicy mergePolicy = new TieredMergePolicy().setSegmentsPerTier(SEGMENTS_PER_TIER).setFloorSegmentMB(1);
+        TieredMergePolicy mergePolicy =
+                new TieredMergePolicy().setSegmentsPerTier(SEGMENTS_PER_TIER).setFloorSegmentMB(1);
         mergePolicy.setMaxMergeAtOnce(SEGMENTS_PER_TIER);
         mergePolicy.setNoCFSRatio(0);
         return new IndexWriterConfig(null)

@@ -7,31 +7,38 @@ import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.MSBRadixSorter;
 
-/// Assigns consecutive ids to distinct terms. Not thread-safe.
-///
-/// This lookup is the largest cost of indexing. A slot holds a term's first eight bytes and its length beside the id,
-/// so most lookups touch one cache line; Lucene's `BytesRefHash` touches three (`journal/index-inversion.md`).
+/**
+ * Assigns consecutive ids to distinct terms. Not thread-safe.
+ *
+ * <p>This lookup is the largest cost of indexing. A slot holds a term's first eight bytes and its length beside the id,
+ * so most lookups touch one cache line; Lucene's {@code BytesRefHash} touches three
+ * ({@code journal/index-inversion.md}).
+ */
 final class TermDictionary {
-    /// Terms are read a word at a time, so an array must have this many bytes after its last term.
+    /** Terms are read a word at a time, so an array must have this many bytes after its last term. */
     static final int PADDING_BYTES = Long.BYTES;
+
     private static final VarHandle LONG_VIEW = BitUtil.VH_BE_LONG;
 
-    /// Random, so that a sender cannot choose terms that collide.
-    private final long hashMultiplier = java.util.concurrent.ThreadLocalRandom.current().nextLong() | 1;
-    /// Pairs of head and `length << 32 | id`. A length of 0 is a free slot.
+    /** Random, so that a sender cannot choose terms that collide. */
+    private final long hashMultiplier =
+            java.util.concurrent.ThreadLocalRandom.current().nextLong() | 1;
+    /** Pairs of head and {@code length << 32 | id}. A length of 0 is a free slot. */
     private long[] slots;
+
     private byte[] bytes = new byte[1024];
     private int[] offsets = new int[128];
     private int termCount;
-@SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads of prefetchTerm.
-private long prefetchSum;
 
-    /// Creates a dictionary; `slotCount` is a power of two.
+    @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads of prefetchTerm.
+    private long prefetchSum;
+
+    /** Creates a dictionary; {@code slotCount} is a power of two. */
     TermDictionary(int slotCount) {
         slots = new long[2 * slotCount];
     }
 
-    /// Returns the id of a term that is not empty.
+    /** Returns the id of a term that is not empty. */
     int addTerm(byte[] source, int offset, int length) {
         long head = readWord(source, offset, length);
         int mask = slots.length - 2;
@@ -40,28 +47,35 @@ private long prefetchSum;
             if (entry == 0) {
                 return insertTerm(slot, head, source, offset, length);
             }
-            if (slots[slot] == head && (entry >>> 32) == length && (length <= Long.BYTES || hasTail((int) entry, source, offset, length))) {
+            if (slots[slot] == head
+                    && (entry >>> 32) == length
+                    && (length <= Long.BYTES || hasTail((int) entry, source, offset, length))) {
                 return (int) entry;
             }
         }
     }
 
-    /// Loads the slot of a term into the cache. The misses of consecutive calls overlap, unlike those of [#addTerm].
-void prefetchTerm(byte[] source, int offset, int length) {
-   prefetchSum += slots[findFirstSlot(readWord(source, offset, length), source, offset, length)];
-}
+    /**
+     * Loads the slot of a term into the cache. The misses of consecutive calls overlap, unlike those of
+     * {@link #addTerm}.
+     */
+    void prefetchTerm(byte[] source, int offset, int length) {
+        prefetchSum += slots[findFirstSlot(readWord(source, offset, length), source, offset, length)];
+    }
 
-/// Copies a term between padded arrays. Most terms take one load and one store.
-static void copyTerm(byte[] source, int sourceOffset, byte[] target, int targetOffset, int length) {
-  LONG_VIEW.set(target, targetOffset, (long) LONG_VIEW.get(source, sourceOffset));
-  if (length > Long.BYTES) { System.arraycopy(source, sourceOffset, target, targetOffset, length); }
-}
+    /** Copies a term between padded arrays. Most terms take one load and one store. */
+    static void copyTerm(byte[] source, int sourceOffset, byte[] target, int targetOffset, int length) {
+        LONG_VIEW.set(target, targetOffset, (long) LONG_VIEW.get(source, sourceOffset));
+        if (length > Long.BYTES) {
+            System.arraycopy(source, sourceOffset, target, targetOffset, length);
+        }
+    }
 
-int getTermCount() {
+    int getTermCount() {
         return termCount;
     }
 
-    /// Points `term` at the bytes of `termId` and returns it.
+    /** Points {@code term} at the bytes of {@code termId} and returns it. */
     BytesRef getTerm(int termId, BytesRef term) {
         term.bytes = bytes;
         term.offset = offsets[termId];
@@ -73,13 +87,17 @@ int getTermCount() {
         return (long) Long.BYTES * slots.length + bytes.length + (long) Integer.BYTES * offsets.length;
     }
 
-    /// Removes all terms and shrinks the table to `slotCount`.
+    /** Removes all terms and shrinks the table to {@code slotCount}. */
     void clear(int slotCount) {
-        if (slots.length == 2 * slotCount) { Arrays.fill(slots, 0); } else { slots = new long[2 * slotCount]; }
+        if (slots.length == 2 * slotCount) {
+            Arrays.fill(slots, 0);
+        } else {
+            slots = new long[2 * slotCount];
+        }
         termCount = 0;
     }
 
-    /// Returns the ids in the order of their terms.
+    /** Returns the ids in the order of their terms. */
     int[] sortTermIds() {
         int[] termIds = java.util.stream.IntStream.range(0, termCount).toArray();
         long[] heads = new long[termCount];
@@ -106,7 +124,8 @@ int getTermCount() {
 
     private boolean hasTail(int termId, byte[] source, int offset, int length) {
         for (int position = Long.BYTES; position < length; position += Long.BYTES) {
-            if (readWord(bytes, offsets[termId] + position, length - position) != readWord(source, offset + position, length - position)) {
+            if (readWord(bytes, offsets[termId] + position, length - position)
+                    != readWord(source, offset + position, length - position)) {
                 return false;
             }
         }
@@ -118,7 +137,8 @@ int getTermCount() {
         offsets = ArrayUtil.grow(offsets, termCount + 1);
         offsets[termCount] = offsets[termId] + length;
         bytes = ArrayUtil.grow(bytes, offsets[termCount] + PADDING_BYTES);
-        copyTerm(source, offset, bytes, offsets[termId], length);slots[slot] = head;
+        copyTerm(source, offset, bytes, offsets[termId], length);
+        slots[slot] = head;
         slots[slot + 1] = ((long) length << 32) | termId;
         if (3L * termCount > slots.length) {
             growTable();
@@ -152,7 +172,7 @@ int getTermCount() {
         return Math.multiplyHigh(value, hashMultiplier) ^ (value * hashMultiplier);
     }
 
-    /// Returns the first `length` bytes at `offset`, at most eight, followed by zeros.
+    /** Returns the first {@code length} bytes at {@code offset}, at most eight, followed by zeros. */
     private static long readWord(byte[] source, int offset, int length) {
         return (long) LONG_VIEW.get(source, offset) & (-1L << (Long.SIZE - Byte.SIZE * Math.min(length, Long.BYTES)));
     }

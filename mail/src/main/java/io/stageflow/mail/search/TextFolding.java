@@ -1,7 +1,5 @@
 package io.stageflow.mail.search;
 
-import org.apache.lucene.util.ArrayUtil;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.lang.Character.UnicodeScript;
@@ -10,6 +8,7 @@ import java.util.Arrays;
 import java.util.Locale;
 import java.util.Set;
 import org.apache.lucene.analysis.miscellaneous.ASCIIFoldingFilter;
+import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,19 +68,23 @@ final class TextFolding {
     /** Returns {@code text} folded, in UTF-8, with each run of white space as one space. */
     static byte[] foldText(String text) {
         byte[] folded = new byte[text.length()];
-int length = 0;
-for (int index = 0; index < text.length(); ) {
-  int codePoint = text.codePointAt(index);
-  index += Character.charCount(codePoint);
-  byte[] bytes = foldCodePoint(Math.max(codePoint, ' ')).bytes();
-  folded = ArrayUtil.grow(folded, length + bytes.length);
-  if (bytes.length != 1) { System.arraycopy(bytes, 0, folded, length, bytes.length); length += bytes.length; }
-  else if (bytes[0] != ' ' || length == 0 || folded[length - 1] != ' ') { folded[length++] = bytes[0]; }
-}
-return Arrays.copyOf(folded, length);
-}
+        int length = 0;
+        for (int index = 0; index < text.length(); ) {
+            int codePoint = text.codePointAt(index);
+            index += Character.charCount(codePoint);
+            byte[] bytes = foldCodePoint(Math.max(codePoint, ' ')).bytes();
+            folded = ArrayUtil.grow(folded, length + bytes.length);
+            if (bytes.length != 1) {
+                System.arraycopy(bytes, 0, folded, length, bytes.length);
+                length += bytes.length;
+            } else if (bytes[0] != ' ' || length == 0 || folded[length - 1] != ' ') {
+                folded[length++] = bytes[0];
+            }
+        }
+        return Arrays.copyOf(folded, length);
+    }
 
-private static Folded computeFolding(int codePoint) {
+    private static Folded computeFolding(int codePoint) {
         String decomposed = Normalizer.normalize(Character.toString(codePoint), Normalizer.Form.NFKD);
         // The round trip through upper case maps the final sigma to sigma.
         char[] lowerCase = IGNORABLE

@@ -8,7 +8,9 @@ package io.stageflow.mail.search;
  */
 abstract class WordTokenizer {
     /** The remainder of a longer word is ignored. */
-    private static final int MAX_WORD_BYTES = 256; private static final int BLOCK_LENGTH = 1024;
+    private static final int MAX_WORD_BYTES = 256;
+
+    private static final int BLOCK_LENGTH = 1024;
     /** The folded form of each ASCII letter and digit, and 0 for separators. */
     private static final byte[] ASCII_LETTERS = new byte[128];
 
@@ -19,9 +21,10 @@ abstract class WordTokenizer {
         }
     }
 
-    /// The unfinished word, and behind it room for one block of folded text.
-private final byte[] word = new byte[MAX_WORD_BYTES + BLOCK_LENGTH + TermDictionary.PADDING_BYTES];
-private final int[] wordBounds = new int[BLOCK_LENGTH + 2];
+    /** The unfinished word, and behind it room for one block of folded text. */
+    private final byte[] word = new byte[MAX_WORD_BYTES + BLOCK_LENGTH + TermDictionary.PADDING_BYTES];
+
+    private final int[] wordBounds = new int[BLOCK_LENGTH + 2];
     private int wordLength;
     private boolean isUnspaced;
     /** In an unspaced run, the offset of the second character in {@code word}, or 0 if there is only one. */
@@ -67,38 +70,40 @@ private final int[] wordBounds = new int[BLOCK_LENGTH + 2];
         isUnspaced = false;
     }
 
-    /// Consumes up to a block of ASCII characters and returns the next index. It finds the bounds of the words without a
-/// branch, because the processor would mispredict about one for each word.
-private int addAsciiText(char[] text, int start, int end) {
-    int blockEnd = Math.min(end, start + BLOCK_LENGTH);
-    int shift = wordLength - start;
-    int previousLetterBit = Integer.signum(wordLength);
-    int boundCount = previousLetterBit;
-    wordBounds[0] = 0;
-    int index = start;
-    for (; index < blockEnd && text[index] < ASCII_LETTERS.length; index++) {
-        byte letter = ASCII_LETTERS[text[index]];
-        int letterBit = -letter >>> 31;
-        word[index + shift] = letter;
-        wordBounds[boundCount] = index + shift;
-        boundCount += letterBit ^ previousLetterBit;
-        previousLetterBit = letterBit;
+    /**
+     * Consumes up to a block of ASCII characters and returns the next index. It finds the bounds of the words without a
+     * branch, because the processor would mispredict about one for each word.
+     */
+    private int addAsciiText(char[] text, int start, int end) {
+        int blockEnd = Math.min(end, start + BLOCK_LENGTH);
+        int shift = wordLength - start;
+        int previousLetterBit = Integer.signum(wordLength);
+        int boundCount = previousLetterBit;
+        wordBounds[0] = 0;
+        int index = start;
+        for (; index < blockEnd && text[index] < ASCII_LETTERS.length; index++) {
+            byte letter = ASCII_LETTERS[text[index]];
+            int letterBit = -letter >>> 31;
+            word[index + shift] = letter;
+            wordBounds[boundCount] = index + shift;
+            boundCount += letterBit ^ previousLetterBit;
+            previousLetterBit = letterBit;
+        }
+        emitWords(boundCount, index + shift);
+        return index;
     }
-    emitWords(boundCount, index + shift);
-    return index;
-}
 
-/// Emits the complete words of a block that ends at `blockEnd`, and keeps the unfinished one.
-private void emitWords(int boundCount, int blockEnd) {
-    for (int bound = 0; bound + 1 < boundCount; bound += 2) {
-        onWord(word, wordBounds[bound], Math.min(wordBounds[bound + 1] - wordBounds[bound], MAX_WORD_BYTES));
+    /** Emits the complete words of a block that ends at {@code blockEnd}, and keeps the unfinished one. */
+    private void emitWords(int boundCount, int blockEnd) {
+        for (int bound = 0; bound + 1 < boundCount; bound += 2) {
+            onWord(word, wordBounds[bound], Math.min(wordBounds[bound + 1] - wordBounds[bound], MAX_WORD_BYTES));
+        }
+        int unfinishedStart = boundCount % 2 == 1 ? wordBounds[boundCount - 1] : blockEnd;
+        wordLength = Math.min(blockEnd - unfinishedStart, MAX_WORD_BYTES);
+        System.arraycopy(word, unfinishedStart, word, 0, wordLength);
     }
-    int unfinishedStart = boundCount % 2 == 1 ? wordBounds[boundCount - 1] : blockEnd;
-    wordLength = Math.min(blockEnd - unfinishedStart, MAX_WORD_BYTES);
-    System.arraycopy(word, unfinishedStart, word, 0, wordLength);
-}
 
-private void addCodePoint(int codePoint) {
+    private void addCodePoint(int codePoint) {
         TextFolding.Folded folded = TextFolding.foldCodePoint(codePoint);
         switch (folded.role()) {
             case SEPARATOR -> {

@@ -1,7 +1,5 @@
 package io.stageflow.mail.imap;
 
-import io.stageflow.mail.net.IpRange;
-
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,6 +15,7 @@ import io.stageflow.core.testing.InMemoryRuntime;
 import io.stageflow.mail.MailGraph;
 import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.mailbox.MailboxStage;
+import io.stageflow.mail.net.IpRange;
 import io.stageflow.mail.proto.Delivery;
 import io.stageflow.mail.proto.Envelope;
 import io.stageflow.mail.search.IndexStage;
@@ -74,7 +73,12 @@ final class ImapFixture implements AutoCloseable {
             }
         };
         server = new ImapServer(
-                new ImapSettings(new java.net.InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1 << 20, 100, false, List.of(loadBalancers)),
+                new ImapSettings(
+                        new java.net.InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                        1 << 20,
+                        100,
+                        false,
+                        List.of(loadBalancers)),
                 eventLoops,
                 runtime,
                 directory,
@@ -101,7 +105,10 @@ final class ImapFixture implements AutoCloseable {
 
     Client connectClient(String... initialLines) throws IOException {
         clients.add(new Client(new Socket(InetAddress.getLoopbackAddress(), getPort())));
-        for (String line : initialLines) { clients.getLast().sendLine(line); } clients.getLast().readUntil("* OK");
+        for (String line : initialLines) {
+            clients.getLast().sendLine(line);
+        }
+        clients.getLast().readUntil("* OK");
         return clients.getLast();
     }
 

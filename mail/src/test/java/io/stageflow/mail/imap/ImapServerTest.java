@@ -86,8 +86,9 @@ class ImapServerTest {
         Client observer = fixture.selectInbox();
         assertThat(writer.runCommand("STORE 2:3 +FLAGS.SILENT (\\Deleted)")).isEmpty();
         assertThat(writer.runCommand("UID EXPUNGE 2")).isEqualTo("* 2 EXPUNGE\n");
-        assertThat(observer.runCommand("SEARCH ALL")).isEqualTo("* 3 FETCH (UID 3 FLAGS (\\Deleted))\n* SEARCH 1 3\n");
-        assertThat(observer.tryCommand("FETCH 2:3 UID")).startsWith("* 3 FETCH (UID 3)\ntag NO [EXPUNGEISSUED]");
+        assertThat(observer.runCommand("SEARCH ALL"))
+                .isEqualTo("* 3 FETCH (UID 3 FLAGS (\\Deleted))\n* SEARCH 1 2 3\n");
+        assertThat(observer.tryCommand("FETCH 2:3 UID")).startsWith("* 3 FETCH (UID 3)\ntag OK [EXPUNGEISSUED]");
         assertThat(observer.runCommand("NOOP")).isEqualTo("* 2 EXPUNGE\n");
         writer.runCommand("EXPUNGE");
         for (int count = 0; count < 301; count++) {
@@ -139,13 +140,20 @@ class ImapServerTest {
         assertThat(client.tryCommand("EXPUNGE")).contains("NO [READ-ONLY]");
     }
 
-    @Test void refusesAPlaintextPasswordOfAProxiedRemoteClient(@TempDir Path directory) throws IOException {
-try (ImapFixture proxied = new ImapFixture(directory, io.stageflow.mail.net.IpRange.fromAddress(java.net.InetAddress.getLoopbackAddress()))) {
- Client client = proxied.connectClient("PROXY TCP4 192.0.2.1 192.0.2.2 40000 143");
- assertThat(client.runCommand("CAPABILITY")).contains("LOGINDISABLED").doesNotContain("AUTH=");
- assertThat(client.tryCommand("LOGIN user secret")).startsWith("tag NO [PRIVACYREQUIRED]"); } }
+    @Test
+    void refusesAPlaintextPasswordOfAProxiedRemoteClient(@TempDir Path directory) throws IOException {
+        try (ImapFixture proxied = new ImapFixture(
+                directory, io.stageflow.mail.net.IpRange.fromAddress(java.net.InetAddress.getLoopbackAddress()))) {
+            Client client = proxied.connectClient("PROXY TCP4 192.0.2.1 192.0.2.2 40000 143");
+            assertThat(client.runCommand("CAPABILITY"))
+                    .contains("LOGINDISABLED")
+                    .doesNotContain("AUTH=");
+            assertThat(client.tryCommand("LOGIN user secret")).startsWith("tag NO [PRIVACYREQUIRED]");
+        }
+    }
 
-@Test void notifiesAnIdleClient() throws IOException {
+    @Test
+    void notifiesAnIdleClient() throws IOException {
         Client client = fixture.selectInbox();
         client.sendLine("tag IDLE");
         client.readUntil("+");

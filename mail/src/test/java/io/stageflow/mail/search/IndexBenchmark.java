@@ -111,7 +111,7 @@ final class IndexBenchmark {
                 isStructural = lineStart.startsWith("--") || lineStart.equalsIgnoreCase("content-");
             }
             isStructural |= message[index - 1] == '=' && message[index] == '?';
- if (message[index] >= '0'
+            if (message[index] >= '0'
                     && message[index] <= '9'
                     && !isStructural
                     && message[index - 1] != '='
@@ -171,22 +171,26 @@ final class IndexBenchmark {
         return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     }
 
-    /// Returns the CPU time of the process without its compiler threads, which must not be started on demand.
-private static long getProcessCpuNanos() throws IOException {
- long cpuNanos = ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
- try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
-   for (Path thread : threads.toList()) {
-     try {
-       if (Files.readString(thread.resolve("comm")).contains("Compiler")) { cpuNanos -= Long.parseLong(Files.readString(thread.resolve("schedstat")).split(" ", 2)[0]); }
-     } catch (IOException _) {
-       // The thread has ended.
-     }
-   }
- }
- return cpuNanos;
-}
+    /** Returns the CPU time of the process without its compiler threads, which must not be started on demand. */
+    private static long getProcessCpuNanos() throws IOException {
+        long cpuNanos =
+                ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
+        try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
+            for (Path thread : threads.toList()) {
+                try {
+                    if (Files.readString(thread.resolve("comm")).contains("Compiler")) {
+                        cpuNanos -= Long.parseLong(
+                                Files.readString(thread.resolve("schedstat")).split(" ", 2)[0]);
+                    }
+                } catch (IOException _) {
+                    // The thread has ended.
+                }
+            }
+        }
+        return cpuNanos;
+    }
 
-private static long readWrittenBytes() throws IOException {
+    private static long readWrittenBytes() throws IOException {
         return Long.parseLong(
                 Files.readAllLines(Path.of("/proc/self/io")).get(1).replace("wchar: ", ""));
     }

@@ -17,13 +17,16 @@ import io.stageflow.mail.score.SignatureSet;
 import io.stageflow.mail.score.SpamModel;
 import io.stageflow.mail.search.IndexStage;
 import io.stageflow.mail.smtp.SmtpServer;
+import io.stageflow.mail.smtp.SmtpSettings;
 import io.stageflow.server.admin.AdminServer;
 import io.stageflow.server.config.Settings;
 import io.stageflow.server.node.Application;
 import io.stageflow.server.node.ControlRoutes;
 import io.stageflow.server.node.NodeSettings;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -34,7 +37,8 @@ import org.jspecify.annotations.Nullable;
 public final class MailApplication implements Application<Envelope> {
     private final NodeSettings nodeSettings;
     private final ReceiverConfiguration receiver;
-    private final ImapSettings imapSettings;
+    private final List<ImapSettings> imapListeners = new ArrayList<>();
+    private final Path migrationDirectory;
     private final DirectoryConfiguration directoryConfiguration;
 
     private final StatelessStage<Envelope, Delivery> scoreAndScanStage;
@@ -44,8 +48,11 @@ public final class MailApplication implements Application<Envelope> {
     public MailApplication(Settings settings, NodeSettings nodeSettings) throws IOException {
         this.nodeSettings = nodeSettings;
         receiver = ReceiverConfiguration.readSettings(settings, nodeSettings);
-        imapSettings = settings.require(
-                "imap.listen", value -> ImapSettings.createDefault(Settings.resolveListenAddress(value)));
+        imapListeners.add(settings.require("imap.listen", value -> createImapSettings(value, false)));
+        settings.find("imap.tls_listen", value -> createImapSettings(value, true))
+                .ifPresent(imapListeners::add);
+        migrationDirectory = settings.find("migration.directory", settings::resolvePath)
+                .orElse(nodeSettings.dataDirectory().resolve("migration"));
         directoryConfiguration = new DirectoryConfiguration(settings, nodeSettings.dataDirectory());
         scoreAndScanStage = ScannerConfiguration.addScanners(settings, createScoreStage(settings));
         Optional<Supplier<SslContext>> reloadableContext = settings.findReloadable(
@@ -59,6 +66,16 @@ public final class MailApplication implements Application<Envelope> {
                         .sslProvider(SslProvider.OPENSSL_REFCNT)
                         .build());
         tlsContext = () -> reloadableContext.map(Supplier::get).orElse(null);
+    }
+
+    private ImapSettings createImapSettings(String address, boolean usesImplicitTls) throws IOException {
+        SmtpSettings smtp = receiver.smtpSettings();
+        return new ImapSettings(
+                Settings.resolveListenAddress(address),
+                smtp.maxMessageSizeBytes(),
+                smtp.maxConnectionCount(),
+                usesImplicitTls,
+                smtp.loadBalancers());
     }
 
     private static ScoreStage createScoreStage(Settings settings) throws IOException {
@@ -86,14 +103,17 @@ public final class MailApplication implements Application<Envelope> {
         addReindexRoute(services);
         UserDirectory directory = directoryConfiguration.startDirectory(services.metrics());
         smtpServer = receiver.startServer(services, directory, tlsContext);
-        new ImapServer(
-                        imapSettings,
-                        services.eventLoopGroup(),
-                        services.runtime(),
-                        directory,
-                        tlsContext,
-                        services.metrics())
-                .start();
+        new MigrationRoutes(migrationDirectory, services.runtime(), directory).addRoutes(services.adminServer());
+        for (ImapSettings imapSettings : imapListeners) {
+            new ImapServer(
+                            imapSettings,
+                            services.eventLoopGroup(),
+                            services.runtime(),
+                            directory,
+                            tlsContext,
+                            services.metrics())
+                    .start();
+        }
     }
 
     @Override

@@ -40,7 +40,8 @@ final class DeferredFixture {
     final List<Long> fallbackSequences = new ArrayList<>();
     final Map<Long, RuntimeException> readFailures = new HashMap<>();
     long poisonSequence;
-    long lastSequence; long lossGeneration;
+    long lastSequence;
+    long lossGeneration;
     int leaderId;
     double sourceLoad;
 
@@ -140,9 +141,13 @@ final class DeferredFixture {
                     : CompletableFuture.failedFuture(failure);
         }
 
-        @Override public long getLossGeneration(int partitionId) { return lossGeneration; }
+        @Override
+        public long getLossGeneration(int partitionId) {
+            return lossGeneration;
+        }
 
-@Override public long getLastSequence(int partitionId) {
+        @Override
+        public long getLastSequence(int partitionId) {
             return lastSequence;
         }
 

@@ -21,13 +21,21 @@ class DeferredRunnerTest {
         assertThat(fixture.getLeaderMetric("deferred_backlog_items")).isZero();
     }
 
-    @Test void processesReassignedSequencesAgainAfterALoss() {
-fixture.emitOutputs(500, 2); fixture.awaitTwoCopies(Duration.ofSeconds(3));
-fixture.lossGeneration = 7; fixture.simulation.advanceTime(Duration.ofSeconds(70));
-fixture.cluster.getMachine(1).cutPower(); fixture.cluster.getMachine(1).start(); fixture.simulation.advanceTime(Duration.ofSeconds(10));
-assertThat(Arrays.stream(fixture.processedCounts).sum()).isEqualTo(2000); assertThat(fixture.findQueryGaps(1)).isEmpty(); }
+    @Test
+    void processesReassignedSequencesAgainAfterALoss() {
+        fixture.emitOutputs(500, 2);
+        fixture.awaitTwoCopies(Duration.ofSeconds(3));
+        fixture.lossGeneration = 7;
+        fixture.simulation.advanceTime(Duration.ofSeconds(70));
+        fixture.cluster.getMachine(1).cutPower();
+        fixture.cluster.getMachine(1).start();
+        fixture.simulation.advanceTime(Duration.ofSeconds(10));
+        assertThat(Arrays.stream(fixture.processedCounts).sum()).isEqualTo(2000);
+        assertThat(fixture.findQueryGaps(1)).isEmpty();
+    }
 
-@Test void givesASlowMemberASmallShare() {
+    @Test
+    void givesASlowMemberASmallShare() {
         fixture.cluster.getMachine(1).setCpuSlowdown(10);
         fixture.emitOutputs(1800, 20);
         fixture.awaitTwoCopies(Duration.ofSeconds(4));

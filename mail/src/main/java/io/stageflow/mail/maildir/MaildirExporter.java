@@ -1,0 +1,136 @@
+package io.stageflow.mail.maildir;
+
+import io.stageflow.core.graph.Body;
+import io.stageflow.core.graph.BodyReader;
+import io.stageflow.core.graph.GraphRuntime;
+import io.stageflow.core.scheduler.Priority;
+import io.stageflow.mail.mailbox.Folders;
+import io.stageflow.mail.mailbox.MailboxClient;
+import io.stageflow.mail.mailbox.MailboxStage;
+import io.stageflow.mail.proto.Envelope;
+import io.stageflow.mail.proto.FolderCatalog;
+import io.stageflow.mail.proto.FolderEntry;
+import io.stageflow.mail.proto.MailboxReply;
+import io.stageflow.mail.proto.StateQuery;
+import io.stageflow.mail.proto.StoredMessage;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** One call of an export. Only the owner of the node's process can read the directories that it creates. */
+public final class MaildirExporter {
+    private static final int READ_AHEAD_COUNT = 16;
+
+    private final BodyReader bodyReader;
+    private final MailboxClient client;
+    private final java.util.function.BooleanSupplier mayContinue;
+    private long messageCount;
+
+    /** Creates an exporter that stops between batches once {@code mayContinue} returns false. */
+    public MaildirExporter(
+            GraphRuntime<Envelope> runtime, String mailbox, java.util.function.BooleanSupplier mayContinue) {
+        this.bodyReader = runtime.getBodyReader();
+        this.client = new MailboxClient(runtime.getKeyedClient(), mailbox);
+        this.mayContinue = mayContinue;
+    }
+
+    /** Writes the messages that {@code root} lacks, and updates the flags of the others. */
+    public TransferProgress exportMailbox(Path root) throws IOException {
+        claimDirectory(root);
+        FolderCatalog catalog = client.readCatalog();
+        for (FolderEntry folder : Folders.listFolders(catalog)) {
+            if (!exportFolder(folder.getFolderId(), MaildirFolder.resolveFolder(root, folder.getName()))) {
+                return new TransferProgress(messageCount, false);
+            }
+        }
+        Files.write(
+                root.resolve(MaildirFolder.SUBSCRIPTIONS_FILE),
+                MaildirFolder.formatSubscriptions(Folders.listSubscriptions(catalog)));
+        return new TransferProgress(messageCount, true);
+    }
+
+    private void claimDirectory(Path root) throws IOException {
+        Path marker = root.resolve("stageflow-export");
+        if (!Files.exists(root)) {
+            Files.createDirectories(
+                    root, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+            Files.writeString(marker, client.mailbox());
+        } else if (!Files.exists(marker) || !Files.readString(marker).equals(client.mailbox())) {
+            throw new IOException("directory=" + root + " exists and is not an earlier export of this mailbox");
+        }
+    }
+
+    private boolean exportFolder(int folderId, MaildirFolder folder) throws IOException {
+        for (String name : List.of("cur", "new", "tmp")) {
+            Files.createDirectories(folder.directory().resolve(name));
+        }
+        Map<String, Path> existingFiles = folder.listFiles();
+        List<String> uidList = new ArrayList<>();
+        for (var batches = MailboxClient.splitBatches(client.readUids(folderId)).iterator(); batches.hasNext(); ) {
+            if (messageCount > 0 && !mayContinue.getAsBoolean()) {
+                return false;
+            }
+            MailboxReply reply = client.readMessages(folderId, batches.next());
+            List<Map.Entry<Path, StoredMessage>> missingFiles = new ArrayList<>();
+            for (StoredMessage message : reply.getMessagesList()) {
+                if (message.getKeywordMask() >>> MaildirFolder.MAX_KEYWORD_COUNT != 0) {
+                    throw new IOException("folder=" + folder.name() + " uses more than the "
+                            + MaildirFolder.MAX_KEYWORD_COUNT + " keywords that a Maildir can hold");
+                }
+                String baseName = message.getReceivedEpochSeconds() + ".V" + reply.getUidValidity() + "U"
+                        + message.getUid() + ".stageflow";
+                Path file = folder.directory().resolve("cur", baseName + MaildirFolder.formatFlags(message));
+                uidList.add(message.getUid() + " :" + baseName);
+                Path existingFile = existingFiles.get(baseName);
+                if (existingFile == null) {
+                    missingFiles.add(Map.entry(file, message));
+                } else {
+                    Files.move(existingFile, file);
+                }
+            }
+            writeFiles(missingFiles, folder.directory().resolve("tmp", "message"));
+        }
+        MailboxReply reply =
+                client.runQuery(StateQuery.newBuilder().setFolderId(folderId).setState(true));
+        uidList.addFirst(
+                "3 V" + reply.getUidValidity() + " N" + (reply.getState().getLastUid() + 1));
+        Files.write(folder.directory().resolve(MaildirFolder.UID_LIST_FILE), uidList);
+        List<String> keywords = reply.getState().getKeywordsList();
+        Files.write(
+                folder.directory().resolve(MaildirFolder.KEYWORDS_FILE),
+                keywords.stream()
+                        .limit(MaildirFolder.MAX_KEYWORD_COUNT)
+                        .map(keyword -> keywords.indexOf(keyword) + " " + keyword)
+                        .toList());
+        return true;
+    }
+
+    private void writeFiles(List<Map.Entry<Path, StoredMessage>> files, Path temporaryFile) throws IOException {
+        ArrayDeque<CompletableFuture<Body>> bodies = new ArrayDeque<>();
+        var unopenedFiles = files.iterator();
+        for (Map.Entry<Path, StoredMessage> file : files) {
+            while (bodies.size() < READ_AHEAD_COUNT && unopenedFiles.hasNext()) {
+                bodies.add(bodyReader.openBody(
+                        MailboxStage.getBodyReference(unopenedFiles.next().getValue()), Priority.DEFERRED));
+            }
+            try (InputStream content = new java.io.SequenceInputStream(
+                    file.getValue().getHeaderPrefix().newInput(),
+                    bodies.remove().join().openStream())) {
+                Files.copy(content, temporaryFile, java.nio.file.StandardCopyOption.REPLACE_EXISTING);
+            }
+            Files.setLastModifiedTime(
+                    temporaryFile,
+                    java.nio.file.attribute.FileTime.from(
+                            java.time.Instant.ofEpochSecond(file.getValue().getReceivedEpochSeconds())));
+            Files.move(temporaryFile, file.getKey());
+            messageCount++;
+        }
+    }
+}

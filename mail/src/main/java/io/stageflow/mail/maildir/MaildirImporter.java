@@ -1,0 +1,163 @@
+package io.stageflow.mail.maildir;
+
+import com.google.protobuf.ByteString;
+import io.stageflow.core.graph.Admission;
+import io.stageflow.core.graph.Body;
+import io.stageflow.core.graph.BodyReference;
+import io.stageflow.core.graph.GraphRuntime;
+import io.stageflow.core.graph.Source;
+import io.stageflow.core.graph.Upload;
+import io.stageflow.mail.mailbox.Folders;
+import io.stageflow.mail.mailbox.MailboxClient;
+import io.stageflow.mail.mailbox.MailboxException;
+import io.stageflow.mail.proto.Envelope;
+import io.stageflow.mail.proto.MailboxCommand;
+import io.stageflow.mail.proto.MailboxReply;
+import io.stageflow.mail.proto.StateQuery;
+import io.stageflow.mail.proto.StoredMessage;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** One call of an import. It uses only the lower half of the node's admission window, so inbound mail comes first. */
+public final class MaildirImporter {
+    private static final double MAX_LOAD = 0.5;
+    private static final int BATCH_SIZE = 64;
+    private static final Duration ADMISSION_RETRY_DELAY = Duration.ofMillis(20);
+
+    private final Source<Envelope> source;
+    private final MailboxClient client;
+    private final java.util.function.BooleanSupplier mayContinue;
+    private long messageCount;
+
+    /** Creates an importer that stops between messages once {@code mayContinue} returns false. */
+    public MaildirImporter(
+            GraphRuntime<Envelope> runtime, String mailbox, java.util.function.BooleanSupplier mayContinue) {
+        this.source = runtime.getSource();
+        this.client = new MailboxClient(runtime.getKeyedClient(), mailbox);
+        this.mayContinue = mayContinue;
+    }
+
+    public TransferProgress importMailbox(Path root) throws IOException, InterruptedException {
+        for (MaildirFolder folder : MaildirFolder.listFolders(root)) {
+            try {
+                if (!importFolder(folder)) {
+                    return new TransferProgress(messageCount, false);
+                }
+            } catch (MailboxException rejection) {
+                throw new IOException(
+                        "directory=" + folder.directory() + " was rejected with " + rejection.getMessage(), rejection);
+            }
+        }
+        MaildirFolder.readSubscriptions(root)
+                .forEach(name ->
+                        client.executeCommand(MailboxCommand.newBuilder().setSubscribe(name)));
+        return new TransferProgress(messageCount, true);
+    }
+
+    private boolean importFolder(MaildirFolder folder) throws IOException, InterruptedException {
+        MaildirFolder.Listing listing = folder.readListing();
+        Map<Integer, String> keywords = folder.readKeywords();
+        if (Folders.findFolder(client.readCatalog(), folder.name()).isEmpty()) {
+            client.executeCommand(MailboxCommand.newBuilder().setCreateFolder(folder.name()));
+        }
+        int folderId = client.findFolderId(folder.name(), MailboxReply.Status.NO_SUCH_TARGET);
+        long lastSourceUid = client.runQuery(
+                        StateQuery.newBuilder().setFolderId(folderId).setState(true))
+                .getState()
+                .getLastSourceUid();
+        ArrayDeque<Map.Entry<Long, Path>> remainingFiles =
+                new ArrayDeque<>(listing.files().tailMap(lastSourceUid, false).entrySet());
+        do {
+            MailboxCommand.Import.Builder batch = uploadBatch(remainingFiles, keywords)
+                    .setSourceUidValidity(listing.uidValidity())
+                    .setLastSourceUid(remainingFiles.isEmpty() ? listing.lastUid() : 0);
+            messageCount += client.executeCommand(
+                            MailboxCommand.newBuilder().setFolderId(folderId).setImportMessages(batch))
+                    .getNewUidsCount();
+        } while (!remainingFiles.isEmpty() && mayContinue.getAsBoolean());
+        return remainingFiles.isEmpty();
+    }
+
+    /** Uploads the next files concurrently, so that they share the message log's group commits. */
+    private MailboxCommand.Import.Builder uploadBatch(
+            ArrayDeque<Map.Entry<Long, Path>> files, Map<Integer, String> keywords)
+            throws IOException, InterruptedException {
+        MailboxCommand.Import.Builder batch = MailboxCommand.Import.newBuilder();
+        List<CompletableFuture<BodyReference>> bodies = new ArrayList<>();
+        while (!files.isEmpty() && bodies.size() < BATCH_SIZE && mayContinue.getAsBoolean()) {
+            Path file = files.element().getValue();
+            StoredMessage.Builder message = StoredMessage.newBuilder()
+                    .setReceivedEpochSeconds(
+                            Files.getLastModifiedTime(file).toInstant().getEpochSecond());
+            if (!(source.openSession().admitRequest(Files.size(file), MAX_LOAD)
+                    instanceof Admission.Admitted<Envelope>(Upload<Envelope> upload))) {
+                Thread.sleep(ADMISSION_RETRY_DELAY);
+                continue;
+            }
+            try {
+                message.setUid(files.remove().getKey()).setSizeBytes(uploadFile(file, upload));
+            } catch (IOException | RuntimeException failure) {
+                upload.abort();
+                throw failure;
+            }
+            bodies.add(upload.storeBody(client.mailbox()));
+            batch.addMessagesBuilder().setMessage(message).setFlags(MaildirFolder.parseFlags(file, keywords));
+        }
+        for (int index = 0; index < bodies.size(); index++) {
+            batch.getMessagesBuilder(index)
+                    .getMessageBuilder()
+                    .setBodyReference(
+                            ByteString.copyFrom(bodies.get(index).join().encoded()));
+        }
+        return batch;
+    }
+
+    /** Returns the uploaded size. A file whose first line ends with a bare LF gets CRLF line breaks. */
+    private static long uploadFile(Path file, Upload<Envelope> upload) throws IOException {
+        long sizeBytes = 0;
+        Boolean convertsBreaks = null;
+        byte previous = 0;
+        try (InputStream stream = Files.newInputStream(file)) {
+            for (byte[] chunk = stream.readNBytes(Body.CHUNK_SIZE_BYTES / 4);
+                    chunk.length > 0;
+                    chunk = stream.readNBytes(Body.CHUNK_SIZE_BYTES / 4)) {
+                if (sizeBytes == 0 && isCompressed(chunk)) {
+                    throw new IOException(
+                            "file=" + file + " is compressed or encrypted; convert the Maildir to plain files first");
+                }
+                ByteBuffer converted = ByteBuffer.allocate(2 * chunk.length);
+                for (byte value : chunk) {
+                    if (value == '\n') {
+                        convertsBreaks = Objects.requireNonNullElse(convertsBreaks, previous != '\r');
+                        if (convertsBreaks && previous != '\r') {
+                            converted.put((byte) '\r');
+                        }
+                    }
+                    converted.put(value);
+                    previous = value;
+                }
+                sizeBytes += converted.position();
+                upload.writeBody(converted.flip()).join();
+            }
+        }
+        return sizeBytes;
+    }
+
+    /** Recognizes gzip, zstd, bzip2, xz, and Dovecot's LZ4 and encrypted formats. */
+    private static boolean isCompressed(byte[] start) {
+        return Stream.of("1f8b", "28b52ffd", "425a68", "fd377a58", "446f7665636f742d4c5a34", "43525950544544")
+                .anyMatch(java.util.HexFormat.of().formatHex(Arrays.copyOf(start, 11))::startsWith);
+    }
+}

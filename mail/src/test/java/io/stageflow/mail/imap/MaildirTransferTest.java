@@ -1,0 +1,81 @@
+package io.stageflow.mail.imap;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stageflow.mail.maildir.MaildirExporter;
+import io.stageflow.mail.maildir.MaildirImporter;
+import io.stageflow.mail.maildir.TransferProgress;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MaildirTransferTest {
+    private static final String FETCH_ALL = "FETCH 1:* (UID FLAGS INTERNALDATE BODY.PEEK[])";
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void keepsUidsFlagsAndDatesThroughAnInterruptedImportAndAnExport() throws Exception {
+        Path maildir = createMaildir();
+        try (ImapFixture first = new ImapFixture(directory.resolve("a"));
+                ImapFixture second = new ImapFixture(directory.resolve("b"))) {
+            int[] remainingChecks = {1};
+            assertThat(new MaildirImporter(first.runtime, ImapFixture.USER, () -> remainingChecks[0]-- > 0)
+                            .importMailbox(maildir))
+                    .isEqualTo(new TransferProgress(1, false));
+            assertThat(importAll(first, maildir)).isEqualTo(3);
+            assertThat(importAll(first, maildir)).isZero();
+            new MaildirExporter(first.runtime, ImapFixture.USER, () -> true).exportMailbox(directory.resolve("export"));
+            assertThat(importAll(second, directory.resolve("export"))).isEqualTo(4);
+
+            ImapFixture.Client client = second.selectInbox();
+            assertThat(client.runCommand("SELECT INBOX"))
+                    .contains("* 3 EXISTS", "[UIDVALIDITY 1700000000]", "[UIDNEXT 3000000011]");
+            assertThat(client.runCommand(FETCH_ALL))
+                    .isEqualTo(first.selectInbox().runCommand(FETCH_ALL))
+                    .startsWith(
+                            "* 1 FETCH (UID 7 FLAGS (\\Seen \\Flagged $Work) INTERNALDATE \"01-Jan-1970 00:16:40 +0000\" BODY[] {21}\n");
+            assertThat(client.runCommand("UID SEARCH BODY apple")).isEqualTo("* SEARCH 7 3000000010\n");
+            assertThat(client.runCommand("STATUS Work/2026 (MESSAGES)")).contains("MESSAGES 1");
+            assertThat(client.runCommand("LSUB \"\" W*")).contains("Work/2026");
+        }
+    }
+
+    @Test
+    void renumbersMessagesThatAFolderInUseCannotKeep() throws Exception {
+        try (ImapFixture fixture = new ImapFixture(directory.resolve("a"))) {
+            java.util.Collections.nCopies(8, "\nearlier").forEach(fixture::deliverMessage);
+            importAll(fixture, createMaildir());
+            assertThat(fixture.selectInbox().runCommand("SELECT INBOX")).contains("* 11 EXISTS", "[UIDVALIDITY 1]");
+        }
+    }
+
+    private static long importAll(ImapFixture fixture, Path maildir) throws Exception {
+        return new MaildirImporter(fixture.runtime, ImapFixture.USER, () -> true)
+                .importMailbox(maildir)
+                .messageCount();
+    }
+
+    private Path createMaildir() throws IOException {
+        Path maildir = directory.resolve("source");
+        for (Map.Entry<String, String> file : Map.of(
+                        "dovecot-uidlist", "3 V1700000000 N3000000010 Gabc\n5 :gone\n7 W21 :1.a\n3000000000 :2.b:2,\n",
+                        "dovecot-keywords", "0 $Work\n",
+                        "subscriptions", "V\t2\n\nWork\t2026\n",
+                        "cur/1.a:2,FSa", "Subject: a\n\napple\n",
+                        "cur/2.b:2,R", "Subject: b\r\n\r\npear\r\n",
+                        "new/3.c", "\napple\n",
+                        ".Work.2026/cur/4.d:2,", "\nplum\n")
+                .entrySet()) {
+            Files.createDirectories(maildir.resolve(file.getKey()).getParent());
+            Files.setLastModifiedTime(
+                    Files.writeString(maildir.resolve(file.getKey()), file.getValue()),
+                    java.nio.file.attribute.FileTime.fromMillis(1_000_000));
+        }
+        return maildir;
+    }
+}
