@@ -170,6 +170,10 @@
         <version>3.11.0</version>
         <configuration>
           <java>
+            <includes>
+              <include>src/*/java/**/*.java</include>
+              <include>examples/*/src/*/java/**/*.java</include>
+            </includes>
             <palantirJavaFormat>
               <version>2.103.0</version>
               <formatJavadoc>true</formatJavadoc>
@@ -181,6 +185,13 @@
   </build>
 
   <profiles>
+    <profile>
+      <!-- The examples have no parent; this profile only builds them against the current sources. -->
+      <id>examples</id>
+      <modules>
+        <module>examples/event-totals</module>
+      </modules>
+    </profile>
     <profile>
       <!-- Collects the jars that bin/stageflow runs. -->
       <id>libraries</id>

@@ -214,6 +214,7 @@ final class RangeProcessor {
                     && mayBlock(readItems.element()) == isBlocking
                     && resultBytes < MAX_RESULT_BYTES
                     && context.getNanoTime() - startNanos < TASK_NANOS);
+            stage.flushOutputs();
             return context.getNanoTime() - startNanos;
         }
 

@@ -24,6 +24,12 @@ public interface DeferredStage {
      */
     byte[] processOutput(KeyedOutput output, Body body) throws IOException;
 
+    /**
+     * Makes the side effects of this node's {@link #processOutput} calls durable. It runs after each batch, before the
+     * batch counts as processed.
+     */
+    default void flushOutputs() throws IOException {}
+
     /** Returns the result of an output whose body has been reclaimed, or that {@link #processOutput} cannot process. */
     default byte[] createFallback(KeyedOutput output) {
         return new byte[0];

@@ -1,5 +1,7 @@
 package io.stageflow.core.graph;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 /** The mutable entries of one key of a keyed stage. Valid during one call of the stage. */
 public interface KeyedState extends KeyedView, KeyValueTransaction {
     /**
@@ -13,4 +15,8 @@ public interface KeyedState extends KeyedView, KeyValueTransaction {
      * it.
      */
     void releaseBody(BodyReference body);
+
+    default <T> void putValue(String name, Codec<T> codec, T value) {
+        put(name.getBytes(UTF_8), codec.encode(value));
+    }
 }

@@ -56,6 +56,7 @@ public final class InMemoryDeferredStage implements DeferredClient, java.io.Clos
             }
             processedCount++;
         }
+        stage.flushOutputs();
     }
 
     public synchronized void commitStore() throws IOException {

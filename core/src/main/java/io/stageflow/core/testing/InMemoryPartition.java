@@ -77,6 +77,12 @@ public final class InMemoryPartition<T> implements KeyedClient {
         }
     }
 
+    Map<byte[], byte[]> copyEntries(String key) {
+        synchronized (lock) {
+            return new TreeMap<>(states.computeIfAbsent(key, State::new).entries);
+        }
+    }
+
     /** The caller holds the lock. */
     void applyItem(String key, byte[] item, BodyReference body) throws IOException {
         State state = states.computeIfAbsent(key, State::new);

@@ -3,11 +3,13 @@ package io.stageflow.server.cli;
 import io.stageflow.cluster.membership.NodeInfo;
 import io.stageflow.server.local.ClusterFile;
 import io.stageflow.server.local.LocalCluster;
+import io.stageflow.server.node.ApplicationLoader;
 import io.stageflow.server.node.ClusterStatus;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -47,12 +49,29 @@ final class ClusterCommand {
                             description =
                                     "A setting of every node. It is kept for later starts; an empty value removes it.")
                     @Nullable
-                    Map<String, String> settings)
+                    Map<String, String> settings,
+            @Option(
+                            names = "--application",
+                            paramLabel = "JAR",
+                            description = "Run the application in JAR instead of the mail server.")
+                    @Nullable
+                    Path applicationJar)
             throws IOException, InterruptedException {
-        ClusterFile cluster = new LocalCluster(option.directory)
-                .start(new LocalCluster.StartOptions(
-                        nodeCount, basePort, coresPerNode, heapMib, Objects.requireNonNullElse(settings, Map.of())));
+        Map<String, String> allSettings = new TreeMap<>(Objects.requireNonNullElse(settings, Map.of()));
+        if (applicationJar != null) {
+            allSettings.put(
+                    ApplicationLoader.JAR_KEY, applicationJar.toRealPath().toString());
+        }
+        LocalCluster localCluster = new LocalCluster(option.directory);
+        ClusterFile cluster = localCluster.start(
+                new LocalCluster.StartOptions(nodeCount, basePort, coresPerNode, heapMib, allSettings));
         ClusterFile.Node first = cluster.nodes().getFirst();
+        if (!localCluster.isMailCluster()) {
+            System.out.printf(
+                    "%d nodes are ready. Node 0: application %s, dashboard http://%s/%n",
+                    cluster.nodes().size(), first.smtp(), first.http());
+            return;
+        }
         System.out.printf(
                 "%d nodes are ready. Node 0: SMTP %s, IMAP %s, http://%s/%nAll addresses and the IMAP password are in %s%n",
                 cluster.nodes().size(),

@@ -2,6 +2,7 @@ package io.stageflow.server.cli;
 
 import io.stageflow.server.admin.NodeOperations;
 import io.stageflow.server.mail.MailApplication;
+import io.stageflow.server.node.ApplicationLoader;
 import io.stageflow.server.node.NodeProcess;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -33,7 +34,7 @@ final class NodeCommand implements Callable<Integer> {
         if (configurationFile == null) {
             throw new CommandLine.ParameterException(new CommandLine(this), "Missing --config=FILE or a subcommand");
         }
-        NodeProcess.run(configurationFile, MailApplication::new);
+        NodeProcess.run(configurationFile, new ApplicationLoader(MailApplication::new));
         return 0;
     }
 

@@ -5,6 +5,7 @@ import io.stageflow.server.admin.AdminClient;
 import io.stageflow.server.config.Json;
 import io.stageflow.server.config.PrivateFiles;
 import io.stageflow.server.config.UserError;
+import io.stageflow.server.node.ApplicationLoader;
 import io.stageflow.server.node.NodeStatus;
 import io.stageflow.server.tls.Certificates;
 import java.io.IOException;
@@ -108,6 +109,10 @@ public final class LocalCluster {
         return processes.size();
     }
 
+    public boolean isMailCluster() {
+        return !readLayout().settings().containsKey(ApplicationLoader.JAR_KEY);
+    }
+
     private Path getLayoutPath() {
         return directory.resolve("layout.json");
     }
@@ -135,6 +140,9 @@ public final class LocalCluster {
         Map<String, String> settings = new TreeMap<>(stored.settings());
         settings.putAll(options.settings());
         settings.values().removeIf(String::isEmpty);
+        if (Files.exists(getLayoutPath()) && isMailCluster() == settings.containsKey(ApplicationLoader.JAR_KEY)) {
+            throw new UserError(directory + " holds the data of another application; use another --dir");
+        }
         return new LocalLayout(
                 stored.formatVersion(),
                 stored.clusterId(),

@@ -1,5 +1,6 @@
 package io.stageflow.server.local;
 
+import io.stageflow.server.node.ApplicationLoader;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.net.InetAddress;
@@ -66,18 +67,23 @@ public record LocalLayout(
         properties.put("node_id", String.valueOf(nodeId));
         properties.put("cluster_id", clusterId);
         properties.put("data_directory", "node-" + nodeId);
-        properties.put("hostname", "mx" + nodeId + "." + DOMAIN);
-        properties.put("smtp.listen", getAddress(nodeId, SMTP));
-        properties.put("imap.listen", getAddress(nodeId, IMAP));
+
         properties.put("http.listen", getAddress(nodeId, HTTP));
         properties.put("transport.listen", getAddress(nodeId, TRANSPORT));
-        properties.put("tls.certificate_file", CERTIFICATE_FILE);
-        properties.put("tls.key_file", KEY_FILE);
-        if (!settings.containsKey("directory.type")) {
-            properties.put("directory.type", "synthetic");
-            properties.put("directory.domain", DOMAIN);
-            properties.put("directory.mailbox_count", String.valueOf(MAILBOX_COUNT));
-            properties.put("directory.password", password);
+        if (settings.containsKey(ApplicationLoader.JAR_KEY)) {
+            properties.put("application.listen", getAddress(nodeId, SMTP));
+        } else {
+            properties.put("hostname", "mx" + nodeId + "." + DOMAIN);
+            properties.put("smtp.listen", getAddress(nodeId, SMTP));
+            properties.put("imap.listen", getAddress(nodeId, IMAP));
+            properties.put("tls.certificate_file", CERTIFICATE_FILE);
+            properties.put("tls.key_file", KEY_FILE);
+            if (!settings.containsKey("directory.type")) {
+                properties.put("directory.type", "synthetic");
+                properties.put("directory.domain", DOMAIN);
+                properties.put("directory.mailbox_count", String.valueOf(MAILBOX_COUNT));
+                properties.put("directory.password", password);
+            }
         }
         for (int memberId = 0; memberId < nodeCount; memberId++) {
             properties.put("nodes." + memberId, getAddress(memberId, TRANSPORT) + " process-" + memberId);

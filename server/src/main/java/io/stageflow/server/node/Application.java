@@ -12,8 +12,8 @@ import java.io.IOException;
 /** What a program adds to a node: a graph, and the front ends that feed and read it. */
 public interface Application<I> {
     /** Creates the application. It must read all its settings here; the node then rejects unread keys. */
-    interface Factory<I> {
-        Application<I> createApplication(Settings settings, NodeSettings nodeSettings) throws IOException;
+    interface Factory {
+        Application<?> createApplication(Settings settings, NodeSettings nodeSettings) throws IOException;
     }
 
     /** What the front ends of a running node use. */

@@ -26,11 +26,11 @@ public final class NodeProcess {
     private NodeProcess() {}
 
     /** Starts the node and blocks. It may be killed at any time: all that it acknowledged is durable. */
-    public static <I> void run(Path configurationFile, Application.Factory<I> factory)
+    public static void run(Path configurationFile, Application.Factory factory)
             throws IOException, InterruptedException {
         Settings settings = Settings.readFile(configurationFile);
         NodeSettings nodeSettings = NodeSettings.readSettings(settings);
-        Application<I> application = factory.createApplication(settings, nodeSettings);
+        Application<?> application = factory.createApplication(settings, nodeSettings);
         settings.rejectUnusedKeys();
         checkDataIdentity(settings, nodeSettings);
         startNode(settings, nodeSettings, application);

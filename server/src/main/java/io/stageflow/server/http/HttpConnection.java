@@ -1,0 +1,139 @@
+package io.stageflow.server.http;
+
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.stageflow.core.graph.SourceSession;
+import io.stageflow.server.http.HttpFrontEnd.Response;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.LoggerFactory;
+
+/** Answers the requests of one connection in their order. Owned by the channel's event loop. */
+final class HttpConnection<I> extends SimpleChannelInboundHandler<FullHttpRequest> {
+    private record PendingResponse(CompletableFuture<Response> future, boolean keepsAlive) {}
+
+    private static final int MAX_PENDING_RESPONSE_COUNT = 256;
+
+    private final Map<String, HttpFrontEnd.SessionRoute<I>> routes;
+    private final SourceSession<I> session;
+    private final Queue<PendingResponse> pendingResponses = new ArrayDeque<>();
+    private boolean isClosing;
+
+    HttpConnection(Map<String, HttpFrontEnd.SessionRoute<I>> routes, SourceSession<I> session) {
+        this.routes = routes;
+        this.session = session;
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
+        if (!isClosing) {
+            // No route has the method HEAD, whose client would take the error's body for the next response.
+            boolean keepsAlive = request.decoderResult().isSuccess()
+                    && HttpUtil.isKeepAlive(request)
+                    && !request.method().equals(HttpMethod.HEAD);
+            addResponse(context, runRoute(request), keepsAlive);
+        }
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        updateAutoRead(context);
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof Response response) {
+            addResponse(context, CompletableFuture.completedFuture(response), false);
+        } else if (event instanceof IdleStateEvent) {
+            context.close();
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (!(cause instanceof IOException || cause instanceof io.netty.handler.codec.CodecException)) {
+            LoggerFactory.getLogger(HttpConnection.class).error("An HTTP route failed", cause);
+        }
+        addResponse(context, CompletableFuture.failedFuture(cause), false);
+    }
+
+    private CompletableFuture<Response> runRoute(FullHttpRequest request) {
+        try {
+            if (request.decoderResult().isFailure()) {
+                throw new IOException("the request is not valid HTTP");
+            }
+            QueryStringDecoder target = new QueryStringDecoder(request.uri());
+            String name = request.method() + " " + target.path();
+            HttpFrontEnd.SessionRoute<I> route = routes.get(name);
+            return route == null
+                    ? CompletableFuture.completedFuture(Response.createObject(404, "error", "no such route: " + name))
+                    : route.handleRequest(
+                            session,
+                            new HttpFrontEnd.Request(target.parameters(), ByteBufUtil.getBytes(request.content())));
+        } catch (IOException | IllegalArgumentException failure) {
+            return CompletableFuture.completedFuture(
+                    Response.createObject(400, "error", String.valueOf(failure.getMessage())));
+        }
+    }
+
+    private void addResponse(ChannelHandlerContext context, CompletableFuture<Response> future, boolean keepsAlive) {
+        isClosing |= !keepsAlive;
+        pendingResponses.add(new PendingResponse(future, keepsAlive));
+        updateAutoRead(context);
+        future.whenCompleteAsync((_, _) -> writeResponses(context), context.executor());
+    }
+
+    private void writeResponses(ChannelHandlerContext context) {
+        while (!pendingResponses.isEmpty()
+                && pendingResponses.element().future().isDone()) {
+            PendingResponse pending = pendingResponses.remove();
+            // A request whose commit failed may still be applied, so it gets no response at all.
+            boolean hasFailed = pending.future().isCompletedExceptionally();
+            if (!hasFailed) {
+                context.writeAndFlush(encodeResponse(pending.future().resultNow(), pending.keepsAlive()));
+            }
+            if (hasFailed || !pending.keepsAlive()) {
+                isClosing = true;
+                pendingResponses.clear();
+                context.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+            }
+        }
+        updateAutoRead(context);
+    }
+
+    private void updateAutoRead(ChannelHandlerContext context) {
+        context.channel()
+                .config()
+                .setAutoRead(context.channel().isWritable() && pendingResponses.size() < MAX_PENDING_RESPONSE_COUNT);
+    }
+
+    private static DefaultFullHttpResponse encodeResponse(Response response, boolean keepsAlive) {
+        var message = new DefaultFullHttpResponse(
+                HttpVersion.HTTP_1_1,
+                HttpResponseStatus.valueOf(response.statusCode()),
+                Unpooled.wrappedBuffer(response.json()));
+        message.headers().set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON);
+        if (response.statusCode() == 429 || response.statusCode() == 503) {
+            message.headers().setInt(HttpHeaderNames.RETRY_AFTER, 1);
+        }
+        HttpUtil.setContentLength(message, response.json().length);
+        HttpUtil.setKeepAlive(message, keepsAlive);
+        return message;
+    }
+}

@@ -1,0 +1,165 @@
+package io.stageflow.server.http;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.handler.flush.FlushConsolidationHandler;
+import io.netty.handler.timeout.IdleStateHandler;
+import io.stageflow.cluster.io.Futures;
+import io.stageflow.core.graph.Admission;
+import io.stageflow.core.graph.OverloadReason;
+import io.stageflow.core.graph.Source;
+import io.stageflow.core.graph.SourceSession;
+import io.stageflow.core.graph.Upload;
+import io.stageflow.server.config.Json;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+
+/**
+ * An HTTP/1.1 front end for any graph, with JSON responses. Each connection is one ordering key, and may pipeline.
+ *
+ * <p>Routes run on an event loop and must not block. An {@code IOException} or {@code IllegalArgumentException} from a
+ * route is answered with 400.
+ */
+public final class HttpFrontEnd<I> {
+    /** The query parameters and the body of a request. */
+    public record Request(Map<String, List<String>> parameters, byte[] body) {
+        public String requireParameter(String name) {
+            List<String> values = parameters.getOrDefault(name, List.of());
+            if (values.size() != 1) {
+                throw new IllegalArgumentException("expected one value of the parameter " + name);
+            }
+            return values.getFirst();
+        }
+    }
+
+    /** Converts a request to a graph input or to a response. */
+    public interface Route<T> {
+        T handleRequest(Request request) throws IOException;
+    }
+
+    record Response(int statusCode, byte[] json) {
+        static Response createObject(int statusCode, String name, String value) {
+            return new Response(statusCode, Json.encodeCompactly(Map.of(name, value)));
+        }
+    }
+
+    /** A route with the session of the request's connection. A failed future closes the connection. */
+    interface SessionRoute<I> {
+        CompletableFuture<Response> handleRequest(SourceSession<I> session, Request request) throws IOException;
+    }
+
+    private static final int MAX_BODY_SIZE_BYTES = 64 * 1024;
+    private static final int MAX_CONNECTION_COUNT = 1024;
+    private static final int IDLE_TIMEOUT_SECONDS = 60;
+
+    private final Source<I> source;
+    private final Map<String, SessionRoute<I>> routes = new ConcurrentHashMap<>();
+    private final AtomicInteger connectionCount = new AtomicInteger();
+
+    public HttpFrontEnd(Source<I> source) {
+        this.source = source;
+    }
+
+    /**
+     * Adds {@code POST path}, which feeds the graph: 202 once the request is on two disks, or 429 with
+     * {@code Retry-After}.
+     */
+    public HttpFrontEnd<I> addSourceRoute(String path, Route<I> parser, Function<I, String> keyFunction) {
+        routes.put("POST " + path, (session, request) -> {
+            I input = parser.handleRequest(request);
+            return submitRequest(session, keyFunction.apply(input), input, request.body());
+        });
+        return this;
+    }
+
+    /** Adds {@code GET path}: 200 with the JSON that {@code route} returns, or 503 if its future fails. */
+    public HttpFrontEnd<I> addQueryRoute(String path, Route<CompletableFuture<byte[]>> route) {
+        routes.put(
+                "GET " + path,
+                (_, request) -> route.handleRequest(request)
+                        .handle((json, failure) -> failure == null
+                                ? new Response(200, json)
+                                : Response.createObject(
+                                        503,
+                                        "error",
+                                        String.valueOf(
+                                                Futures.unwrapFailure(failure).getMessage()))));
+        return this;
+    }
+
+    /** Listens on {@code address} and returns the bound address. */
+    public InetSocketAddress start(EventLoopGroup eventLoopGroup, InetSocketAddress address) {
+        return (InetSocketAddress) new ServerBootstrap()
+                .group(eventLoopGroup)
+                .channel(EpollServerSocketChannel.class)
+                .childHandler(new ChannelInitializer<Channel>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        addHandlers(channel);
+                    }
+                })
+                .bind(address)
+                .syncUninterruptibly()
+                .channel()
+                .localAddress();
+    }
+
+    void addHandlers(Channel channel) {
+        channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
+        if (connectionCount.incrementAndGet() > MAX_CONNECTION_COUNT) {
+            channel.close();
+            return;
+        }
+        channel.pipeline()
+                .addLast(
+                        new FlushConsolidationHandler(
+                                FlushConsolidationHandler.DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES, true),
+                        new IdleStateHandler(0, IDLE_TIMEOUT_SECONDS, 0),
+                        new HttpRequestDecoder(),
+                        new HttpResponseEncoder(),
+                        new HttpObjectAggregator(MAX_BODY_SIZE_BYTES) {
+                            /** The default response would overtake those of earlier pipelined requests. */
+                            @Override
+                            protected void handleOversizedMessage(
+                                    io.netty.channel.ChannelHandlerContext context,
+                                    io.netty.handler.codec.http.HttpMessage message) {
+                                context.fireUserEventTriggered(Response.createObject(
+                                        413, "error", "the body exceeds " + MAX_BODY_SIZE_BYTES + " bytes"));
+                            }
+                        },
+                        new HttpConnection<>(routes, source.openSession()));
+    }
+
+    private CompletableFuture<Response> submitRequest(SourceSession<I> session, String key, I input, byte[] body) {
+        OverloadReason keyRefusal = source.checkKey(key);
+        Admission<I> admission =
+                keyRefusal == null ? session.admitRequest(body.length, 1) : new Admission.Refused<>(keyRefusal);
+        return switch (admission) {
+            case Admission.Refused<I>(OverloadReason reason) ->
+                CompletableFuture.completedFuture(Response.createObject(429, "error", reason.name()));
+            case Admission.Admitted<I>(Upload<I> upload) -> {
+                try {
+                    yield upload.writeBody(ByteBuffer.wrap(body)).isCompletedExceptionally()
+                            ? CompletableFuture.completedFuture(
+                                    Response.createObject(429, "error", OverloadReason.MEMORY_FULL.name()))
+                            : upload.commit(List.of(key), input).thenApply(id -> Response.createObject(202, "id", id));
+                } finally {
+                    upload.abort();
+                }
+            }
+        };
+    }
+}

@@ -1,0 +1,116 @@
+package io.stageflow.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.stageflow.core.graph.BodyReference;
+import io.stageflow.core.graph.Codec;
+import io.stageflow.core.graph.Graph;
+import io.stageflow.core.graph.KeyedStage;
+import io.stageflow.core.graph.KeyedState;
+import io.stageflow.core.graph.KeyedView;
+import io.stageflow.core.graph.OverloadReason;
+import io.stageflow.core.graph.UnavailableException;
+import io.stageflow.core.testing.InMemoryRuntime;
+import io.stageflow.server.config.Json;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class HttpFrontEndTest {
+    private static final Codec<Integer> NUMBER = Json.createCodec(Integer.class);
+
+    private final InMemoryRuntime<Integer> runtime =
+            new InMemoryRuntime<>(Graph.fromSource("source", NUMBER).addKeyedStage("last", new KeyedStage<>() {
+                @Override
+                public void applyItem(KeyedState state, Integer item, BodyReference body) {
+                    state.putValue("last", NUMBER, item);
+                }
+
+                @Override
+                public byte[] runQuery(KeyedView state, byte[] query) {
+                    return NUMBER.encode(state.findValue("last", NUMBER).orElse(0));
+                }
+            }));
+    private final EmbeddedChannel channel = new EmbeddedChannel();
+
+    HttpFrontEndTest() {
+        new HttpFrontEnd<>(runtime.getSource())
+                .addSourceRoute("/numbers", request -> NUMBER.decode(request.body()), _ -> "key")
+                .addQueryRoute(
+                        "/last",
+                        request -> runtime.getKeyedClient().runQuery(request.requireParameter("key"), new byte[0]))
+                .addHandlers(channel);
+    }
+
+    @Test
+    void answersPipelinedRequestsInOrderAfterCommit() {
+        runtime.getSource().holdCommits();
+        assertThat(exchangeText(formatPost("1")
+                        + formatPost("1.5")
+                        + formatPost("2")
+                        + formatPost("1".repeat(70_000))
+                        + formatPost("3")))
+                .isEmpty();
+        runtime.getSource().releaseCommits();
+        assertThat(exchangeText("")).containsSubsequence("1.1 202", "1.1 400", "1.1 202", "1.1 413");
+        assertThat(runtime.listRequests())
+                .extracting(InMemoryRuntime.Request::input)
+                .containsExactly(1, 2);
+        assertThat(channel.isOpen()).isFalse();
+    }
+
+    @Test
+    void refusesWithRetryAfterUnderOverload() {
+        runtime.getSource().setLoad(1);
+        assertThat(exchangeText(formatPost("1"))).startsWith("HTTP/1.1 429").contains("retry-after: 1", "WINDOW_FULL");
+        runtime.getSource().setLoad(0);
+        runtime.getSource().setWriteResult(CompletableFuture.failedFuture(new UnavailableException("memory")));
+        assertThat(exchangeText(formatPost("1"))).startsWith("HTTP/1.1 429").contains("MEMORY_FULL");
+        runtime.getSource().setKeyRefusal("key", OverloadReason.KEY_FLOODED);
+        assertThat(exchangeText(formatPost("1"))).startsWith("HTTP/1.1 429").contains("KEY_FLOODED");
+        assertThat(runtime.listRequests()).isEmpty();
+        assertThat(runtime.getSource().getOpenUploadCount()).isZero();
+    }
+
+    @Test
+    void closesWithoutResponseWhenCommitFails() {
+        runtime.getSource().holdCommits();
+        exchangeText(formatPost("1"));
+        runtime.getSource().failCommits();
+        assertThat(exchangeText("")).isEmpty();
+        assertThat(channel.isOpen()).isFalse();
+    }
+
+    @Test
+    void answersQueriesAndNamesErrors() {
+        exchangeText(formatPost("7"));
+        assertThat(exchangeText("GET /last?key=key HTTP/1.1\r\n\r\n"))
+                .startsWith("HTTP/1.1 200")
+                .endsWith("\r\n7");
+        assertThat(exchangeText(formatPost("null"))).startsWith("HTTP/1.1 400");
+        assertThat(exchangeText("GET /last HTTP/1.1\r\n\r\n"))
+                .startsWith("HTTP/1.1 400")
+                .contains("parameter key");
+        assertThat(exchangeText("GET /other HTTP/1.1\r\n\r\n")).startsWith("HTTP/1.1 404");
+        runtime.getKeyedClient().setAvailable(false);
+        assertThat(exchangeText("GET /last?key=key HTTP/1.1\r\n\r\n")).startsWith("HTTP/1.1 503");
+    }
+
+    private static String formatPost(String body) {
+        return "POST /numbers HTTP/1.1\r\nContent-Length: " + body.length() + "\r\n\r\n" + body;
+    }
+
+    private String exchangeText(String requests) {
+        channel.writeInbound(Unpooled.copiedBuffer(requests, UTF_8));
+        channel.runPendingTasks();
+        StringBuilder responses = new StringBuilder();
+        for (ByteBuf bytes = channel.readOutbound(); bytes != null; bytes = channel.readOutbound()) {
+            responses.append(bytes.toString(UTF_8));
+            bytes.release();
+        }
+        return responses.toString();
+    }
+}
