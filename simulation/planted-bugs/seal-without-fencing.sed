@@ -1,2 +1,2 @@
-# cluster/src/main/java/io/stageflow/cluster/log/LogReplica.java
-s/stream != null && stream\.isFenced/false/
+# cluster/src/main/java/io/stageflow/cluster/log/StreamTable.java
+/stream\.isFenced \|= /d

@@ -112,9 +112,14 @@ final class RequestWriter<I> {
                             environment,
                             next.body(),
                             body -> appendRecord(next, body),
-                            next.acknowledgment()::completeExceptionally);
+                            failure -> failCommit(next, failure));
                 }
             });
+        }
+
+        private void failCommit(Commit<I> commit, Throwable failure) {
+            lastAcknowledgment = commit.acknowledgment();
+            commit.acknowledgment().completeExceptionally(failure);
         }
 
         private void appendRecord(Commit<I> commit, CompleteBody body) {
@@ -126,7 +131,7 @@ final class RequestWriter<I> {
                     || (predecessor != null && !predecessor.messageId.streamId().equals(streamId))) {
                 memory.addBytes(-body.tail().length);
                 log.discardChunks(body.chunks());
-                commit.acknowledgment().completeExceptionally(createNoStreamException());
+                failCommit(commit, createNoStreamException());
                 return;
             }
             long predecessorSequence = predecessor == null ? 0 : predecessor.messageId.sequence();

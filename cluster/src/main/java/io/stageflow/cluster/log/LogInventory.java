@@ -183,9 +183,10 @@ public final class LogInventory {
                 }
                 RecordContent content = new RecordContent(
                         stored.predecessorSequence(), keys, stored.input(), stored.chunks(), stored.tail());
-                boolean hasPartner = context.getMap().listPartners(context.getNodeId()).stream()
-                        .anyMatch(nodeId -> !context.isLost(nodeId));
-                CompletableFuture<RecordLocation> copied = hasPartner
+                // A drained leader has no partner at all. Its append fails, and the next leader replays.
+                List<Integer> partnerIds = context.getMap().listPartners(context.getNodeId());
+                boolean needsCopy = partnerIds.isEmpty() || !partnerIds.stream().allMatch(context::isLost);
+                CompletableFuture<RecordLocation> copied = needsCopy
                         ? appender.appendBatch(new PairAppender.Batch(messageId, List.of(record), List.of(0L)), null)
                         : CompletableFuture.completedFuture(location);
                 return copied.thenApply(

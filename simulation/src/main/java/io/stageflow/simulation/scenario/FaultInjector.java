@@ -42,6 +42,7 @@ final class FaultInjector {
         BIT_FLIP,
         FAILED_SYNC,
         PERMANENT_LOSS,
+        WRONG_LOSS_DECLARATION,
         JOIN,
         DRAIN
     }
@@ -107,7 +108,8 @@ final class FaultInjector {
 
     private void injectFault(Fault fault, SimulatedMachine<Client> drawnMachine) {
         SimulatedMachine<Client> machine = switch (fault) {
-            case ROLLBACK, WIPE, BIT_FLIP, FAILED_SYNC, PERMANENT_LOSS -> selectDataLossMachine(drawnMachine);
+            case ROLLBACK, WIPE, BIT_FLIP, FAILED_SYNC, PERMANENT_LOSS, WRONG_LOSS_DECLARATION ->
+                selectDataLossMachine(drawnMachine);
             default -> drawnMachine;
         };
         if (cluster.isRetired(machine)) {
@@ -198,6 +200,7 @@ final class FaultInjector {
                         () -> disk.setSyncFailureProbability(random.nextDouble()),
                         () -> disk.setSyncFailureProbability(0));
             case PERMANENT_LOSS -> operator.destroyMachine(machine);
+            case WRONG_LOSS_DECLARATION -> applyFault(() -> operator.declarePausedMachineLost(machine), () -> {});
             case JOIN -> applyFault(operator::joinMachine, () -> {});
             case DRAIN -> applyFault(() -> operator.drainMachine(machine), () -> {});
         };

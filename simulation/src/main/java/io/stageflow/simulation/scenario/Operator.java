@@ -80,6 +80,25 @@ final class Operator {
                 _ -> requestJoin());
     }
 
+    /** Declares {@code machine} lost while it is only paused, and resumes it when its stream may have been sealed. */
+    void declarePausedMachineLost(SimulatedMachine<Client> machine) {
+        if (changeCount++ >= MAX_CHANGE_COUNT) {
+            return;
+        }
+        cluster.retireMachine(machine);
+        repeatCommand(
+                "declare-lost nodeId=" + machine.getNodeId(),
+                node -> {
+                    machine.pause();
+                    return node.getAdministration().declareLost(machine.getNodeId());
+                },
+                _ -> true,
+                _ -> {
+                    requestJoin();
+                    cluster.simulation.schedule(cluster.drawDuration(RETRY_INTERVAL), machine::resume);
+                });
+    }
+
     private void requestJoin() {
         if (pendingJoinCount++ == 0) {
             joinNextMachine();

@@ -34,7 +34,7 @@ public final class Scenario {
 
     /** {@code trace} receives one line for each fault, restart and administrative command. */
     public Scenario(long seed, Consumer<String> trace) {
-        this.cluster = new ScenarioCluster(seed, trace);
+        this.cluster = new ScenarioCluster(seed, true, trace);
         this.simulation = cluster.simulation;
         this.history = cluster.history;
     }
@@ -71,6 +71,7 @@ public final class Scenario {
         checkAcceptance();
         checkDelivery();
         checkDeferredCoverage();
+        checkReclamation();
         checkBodies();
         long acknowledgedCount = history.listOperations().stream()
                 .filter(operation -> operation.state == Operation.State.ACKNOWLEDGED)
@@ -126,6 +127,20 @@ public final class Scenario {
                 Invariant.I10_SUPERSEDED_STREAMS_CLOSE,
                 () -> listNodeIds(client -> client.node.getLog().getRecovery().listOpenStreams().stream()
                         .anyMatch(StreamRecovery.OpenStream::isSuperseded)));
+    }
+
+    private void checkReclamation() {
+        Set<Operation> storedOperations = new LinkedHashSet<>(history.listOperations().stream()
+                .filter(Operation::isReclaimable)
+                .toList());
+        awaitLiveness(Invariant.I5_RELEASED_BODY_RECLAIMED, () -> {
+            storedOperations.forEach(operation -> cluster.runClient(
+                    cluster.drawMachine(),
+                    client -> client.probeReclamation(
+                            operation.referencesByKey.values().iterator().next(),
+                            () -> storedOperations.remove(operation))));
+            return storedOperations;
+        });
     }
 
     private void checkDeferredCoverage() {

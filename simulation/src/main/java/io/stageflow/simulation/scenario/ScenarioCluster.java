@@ -45,15 +45,17 @@ final class ScenarioCluster {
     private final Duration replacementDelay;
     private @Nullable SimulatedMachine<Client> latentDamageMachine;
 
-    ScenarioCluster(long seed, Consumer<String> trace) {
+    /** With {@code hasRandomSettings}, the seed also selects the memory budget and the replacement delay. */
+    ScenarioCluster(long seed, boolean hasRandomSettings, Consumer<String> trace) {
         this.machines = new SimulatedCluster<>(seed, 0, this::startClient);
         this.simulation = machines.getSimulation();
         this.history = new History(simulation);
         this.random = simulation.getRandom().split();
         this.trace = trace;
-        this.hasSmallMemory = random.nextInt(4) == 0;
-        this.replacementDelay =
-                random.nextInt(4) == 0 ? Duration.ofSeconds(2) : ClusterAdministration.DEFAULT_REPLACEMENT_DELAY;
+        this.hasSmallMemory = hasRandomSettings && random.nextInt(4) == 0;
+        this.replacementDelay = hasRandomSettings && random.nextInt(4) == 0
+                ? Duration.ofSeconds(2)
+                : ClusterAdministration.DEFAULT_REPLACEMENT_DELAY;
     }
 
     /** Adds and starts the machine with the next node id. */

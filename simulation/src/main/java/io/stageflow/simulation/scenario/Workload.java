@@ -23,6 +23,10 @@ final class Workload {
     private final History history;
     private final SplittableRandom random;
     private final Duration maxActionInterval;
+
+    /** Large bodies that are mostly released soon make the log compact its segments during the faults. */
+    private final boolean causesCompaction;
+
     private boolean isStopped;
 
     Workload(ScenarioCluster cluster, Duration maxActionInterval) {
@@ -31,6 +35,7 @@ final class Workload {
         this.simulation = cluster.simulation;
         this.history = cluster.history;
         this.random = simulation.getRandom().split();
+        this.causesCompaction = random.nextInt(8) == 0 && !cluster.hasSmallMemory;
     }
 
     void start() {
@@ -38,6 +43,9 @@ final class Workload {
             return;
         }
         cluster.runClient(cluster.drawMachine(), client -> {
+            if (causesCompaction) {
+                IntStream.range(0, 4).forEach(_ -> useReferencedBody(client::releaseBody));
+            }
             switch (random.nextInt(12)) {
                 case 0, 1, 2 -> client.queryLength(drawKey());
                 case 3 -> client.queryDeferredStage(drawKey(), _ -> {});
@@ -110,6 +118,6 @@ final class Workload {
 
     private int drawBodySizeBytes() {
         return (random.nextInt(300) == 0 && !cluster.hasSmallMemory ? Body.CHUNK_SIZE_BYTES : 0)
-                + random.nextInt(Operation.MIN_BODY_SIZE_BYTES, 700);
+                + random.nextInt(Operation.MIN_BODY_SIZE_BYTES, causesCompaction ? 30_000 : 700);
     }
 }

@@ -1,0 +1,113 @@
+package io.stageflow.simulation.scenario;
+
+import io.stageflow.cluster.ClusterNode;
+import io.stageflow.cluster.membership.ClusterMap;
+import io.stageflow.simulation.SimulatedCluster;
+import io.stageflow.simulation.SimulatedNetwork;
+import io.stageflow.simulation.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Measures how the counts of frames, syncs and Raft operations grow with the cluster size, without faults. Prints one
+ * line per size.
+ */
+public final class ScaleRunner {
+    private static final Duration REQUEST_INTERVAL = Duration.ofMillis(2);
+    private static final Duration WARMUP_DURATION = Duration.ofSeconds(2);
+    private static final Duration MEASUREMENT_DURATION = Duration.ofSeconds(1);
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+    private static final int KEY_COUNT = 40_000_000;
+
+    private record Counts(double frames, double sentBytes, double syncs, double operations, double deliveries) {}
+
+    private final ScenarioCluster cluster = new ScenarioCluster(0, false, _ -> {});
+    private final Simulation simulation = cluster.simulation;
+
+    public static void main(String[] arguments) {
+        Stream.of(arguments)
+                .mapToInt(Integer::parseInt)
+                .forEach(nodeCount -> System.out.println(new ScaleRunner().measureCluster(nodeCount)));
+    }
+
+    String measureCluster(int nodeCount) {
+        ClusterMap map = SimulatedCluster.createMap(nodeCount);
+        map.nodes().forEach((_, _) -> cluster.addMachine(map));
+        long coldStartMillis = awaitEveryNode(node -> node.listProblems().isEmpty());
+        long epoch = simulation
+                .awaitResult(cluster.machines.getNode(0).node.getMembership().changeMap(current -> current))
+                .epoch();
+        long mapSpreadMillis =
+                awaitEveryNode(node -> node.getMembership().getMap().epoch() == epoch);
+        Counts idle = measureCounts();
+        for (Client client : cluster.machines.listRunningNodes()) {
+            client.environment.scheduleRepeatedly(REQUEST_INTERVAL, () -> sendRequest(client));
+        }
+        simulation.advanceTime(WARMUP_DURATION);
+        Counts loaded = measureCounts();
+        return String.format(
+                Locale.ROOT,
+                "nodes=%d coldStartMillis=%d mapSpreadMillis=%d; per node and second: idleFrames=%.1f deliveries=%.0f; per delivery: frames=%.2f bytes=%.0f syncs=%.2f raftOperations=%.2f",
+                nodeCount,
+                coldStartMillis,
+                mapSpreadMillis,
+                idle.frames() / nodeCount,
+                loaded.deliveries() / nodeCount,
+                loaded.frames() / loaded.deliveries(),
+                loaded.sentBytes() / loaded.deliveries(),
+                loaded.syncs() / loaded.deliveries(),
+                loaded.operations() / loaded.deliveries());
+    }
+
+    private void sendRequest(Client client) {
+        Operation operation = cluster.history.createOperation(
+                Operation.Kind.REQUEST,
+                List.of("key" + simulation.getRandom().nextInt(KEY_COUNT)),
+                Operation.MIN_BODY_SIZE_BYTES);
+        client.uploadBody(client.openSession(), operation, upload -> client.commitUpload(upload, operation));
+    }
+
+    /** Returns the virtual time that it took, in milliseconds. */
+    private long awaitEveryNode(Predicate<ClusterNode<Integer>> condition) {
+        long startNanos = simulation.getNanoTime();
+        cluster.machines
+                .listRunningNodes()
+                .forEach(client -> simulation.runUntil(() -> condition.test(client.node), TIMEOUT));
+        return Duration.ofNanos(simulation.getNanoTime() - startNanos).toMillis();
+    }
+
+    private Counts measureCounts() {
+        Counts start = readCounts();
+        simulation.advanceTime(MEASUREMENT_DURATION);
+        Counts end = readCounts();
+        return new Counts(
+                end.frames() - start.frames(),
+                end.sentBytes() - start.sentBytes(),
+                end.syncs() - start.syncs(),
+                end.operations() - start.operations(),
+                end.deliveries() - start.deliveries());
+    }
+
+    private Counts readCounts() {
+        SimulatedNetwork network = cluster.machines.getNetwork();
+        return new Counts(
+                (double) network.getFrameCount(),
+                (double) network.getSentBytes(),
+                (double) cluster.listMachines().stream()
+                        .mapToLong(machine -> machine.getDisk().getSyncCount())
+                        .sum(),
+                sumMetric("delivery_requests"),
+                sumMetric("source_delivered_requests"));
+    }
+
+    private double sumMetric(String name) {
+        return cluster.machines.listRunningNodes().stream()
+                .flatMap(client -> client.environment.getMetrics().listMetrics().stream())
+                .filter(metric -> metric.name().equals(name))
+                .mapToDouble(metric -> metric.supplier().getAsDouble())
+                .sum();
+    }
+}
