@@ -105,7 +105,12 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> {
             if (interruption.isDone()) {
                 return false;
             }
-            channel.read();
+            channel.eventLoop().execute(() -> {
+                // A read after the end of the input would close the channel before the last responses.
+                if (!isInputClosed) {
+                    channel.read();
+                }
+            });
             awaitEvent();
         }
         return true;
