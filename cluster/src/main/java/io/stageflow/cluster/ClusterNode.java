@@ -1,5 +1,6 @@
 package io.stageflow.cluster;
 
+import io.stageflow.cluster.keyed.proto.LostItemsResponse;
 import io.stageflow.cluster.deferred.DeferredRunner;
 import io.stageflow.cluster.execution.GraphExecutor;
 import io.stageflow.cluster.execution.SharedState;
@@ -121,11 +122,11 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
     }
 
     /**
-     * Lists the items of a partition whose body has no copy left. It reads every body of the partition. Thread-safe.
+     * Lists the items of a partition whose body has no copy left. See {@link LostItemFinder#listLostItems}. Thread-safe.
      */
-    public CompletableFuture<List<LostItem>> listLostItems(int partitionId) {
+    public CompletableFuture<LostItemsResponse> listLostItems(int partitionId, long startSequence) {
         return CompletableFuture.supplyAsync(
-                        () -> lostItemFinder.listLostItems(partitionId), environment.getEventLoop())
+                        () -> lostItemFinder.listLostItems(partitionId, startSequence), environment.getEventLoop())
                 .thenCompose(Function.identity());
     }
 

@@ -25,6 +25,7 @@ public final class LostItemFinder {
             new RpcMethod<>(95, "find-lost-items", LostItemsRequest.parser(), LostItemsResponse.parser());
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
     private static final int PAGE_SIZE = 32;
+private static final int MAX_OUTPUT_COUNT = 2048;
 
     private final NodeEnvironment environment;
     private final Rpc rpc;
@@ -40,12 +41,12 @@ public final class LostItemFinder {
     }
 
     /**
-     * Has the partition's leader read every body. Fails if a body is unreadable and one of its nodes may still return.
+     * Has the partition's leader read the bodies of a limited number of outputs from {@code startSequence}. Fails if a body is unreadable and one of its nodes may still return.
      */
-    public CompletableFuture<List<LostItem>> listLostItems(int partitionId) {
+    public CompletableFuture<LostItemsResponse> listLostItems(int partitionId, long startSequence) {
         List<LostItem> items = new ArrayList<>();
         LostItemsRequest.Builder request =
-                LostItemsRequest.newBuilder().setPartitionId(partitionId).setStartSequence(1);
+                LostItemsRequest.newBuilder().setPartitionId(partitionId).setStartSequence(startSequence);
         // The empty query updates the leader hint.
         return groups.runQuery(partitionId, new byte[0], TIMEOUT)
                 .thenCompose(_ -> Futures.repeatWhileTrue(
@@ -54,9 +55,9 @@ public final class LostItemFinder {
                                 .thenApply(page -> {
                                     items.addAll(page.message().getItemsList());
                                     request.setStartSequence(page.message().getNextSequence());
-                                    return request.getStartSequence() != 0;
+                                    return request.getStartSequence() != 0 && request.getStartSequence() < startSequence + MAX_OUTPUT_COUNT;
                                 })))
-                .thenApply(_ -> items);
+                .thenApply(_ -> LostItemsResponse.newBuilder().addAllItems(items).setNextSequence(request.getStartSequence()).build());
     }
 
     private CompletableFuture<LostItemsResponse> checkPage(LostItemsRequest request) {

@@ -123,7 +123,7 @@ class ReplayTest {
         cluster.assertReadable(firstAnswer.elements().stream()
                 .filter(element -> !lostInPrefix.contains(element))
                 .toList());
-        assertThat(cluster.<List<LostItem>>runCall(node -> node.listLostItems(partitionId)))
+        assertThat(cluster.runCall(node -> node.listLostItems(partitionId, 1)).getItemsList())
                 .isNotEmpty()
                 .isEqualTo(lostInPrefix.stream()
                         .map(element -> LostItem.newBuilder()
