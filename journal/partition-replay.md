@@ -19,8 +19,10 @@ The alternatives were rejected by counterexample, not by measurement.
   would be delivered first. Each live writer therefore names a sequence up to which all its appends have ended, and the
   replay stops there. The delay of 2 s remains for the last packets of dead writers.
 - **Stop at a missing predecessor, as a takeover does.** With two nodes lost, the predecessor may have been acknowledged
-  and lost, and stopping would drop accepted mail. The replay delivers past the gap. Sealing does the same for a lost
-  writer's stream with a lost pair.
+  and lost, and stopping would drop accepted mail. The first version therefore always delivered past a gap, and the
+  fault simulation reported I9 violations (seeds 222, 648 and 3996): one lost node can also start a replay. A gap is now
+  passed only for finished records, for a stream with a lost pair, or when the live writer says that all was durable.
+  Sealing does the same for a lost writer's stream with a lost pair.
 - **Copy only records with one copy left.** The copy that the replay finds may be a hedge loser whose discard is under
   way. Copies are never discarded, so every replayed record is copied. The originals leak.
 - **A counter as the loss generation.** The counter is part of the state that can be lost, so a value could be used

@@ -1,6 +1,5 @@
 package io.stageflow.cluster;
 
-import io.stageflow.cluster.keyed.proto.LostItemsResponse;
 import io.stageflow.cluster.deferred.DeferredRunner;
 import io.stageflow.cluster.execution.GraphExecutor;
 import io.stageflow.cluster.execution.SharedState;
@@ -13,7 +12,7 @@ import io.stageflow.cluster.keyed.LostItemFinder;
 import io.stageflow.cluster.keyed.PartitionClient;
 import io.stageflow.cluster.keyed.PartitionReplay;
 import io.stageflow.cluster.keyed.ReleaseOutbox;
-import io.stageflow.cluster.keyed.proto.LostItem;
+import io.stageflow.cluster.keyed.proto.LostItemsResponse;
 import io.stageflow.cluster.log.ReplicatedLog;
 import io.stageflow.cluster.membership.ClusterAdministration;
 import io.stageflow.cluster.membership.ClusterMap;
@@ -122,7 +121,8 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
     }
 
     /**
-     * Lists the items of a partition whose body has no copy left. See {@link LostItemFinder#listLostItems}. Thread-safe.
+     * Lists the items of a partition whose body has no copy left. See {@link LostItemFinder#listLostItems}.
+     * Thread-safe.
      */
     public CompletableFuture<LostItemsResponse> listLostItems(int partitionId, long startSequence) {
         return CompletableFuture.supplyAsync(

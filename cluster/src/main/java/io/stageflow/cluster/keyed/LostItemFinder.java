@@ -25,7 +25,7 @@ public final class LostItemFinder {
             new RpcMethod<>(95, "find-lost-items", LostItemsRequest.parser(), LostItemsResponse.parser());
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
     private static final int PAGE_SIZE = 32;
-private static final int MAX_OUTPUT_COUNT = 2048;
+    private static final int MAX_OUTPUT_COUNT = 2048;
 
     private final NodeEnvironment environment;
     private final Rpc rpc;
@@ -41,7 +41,8 @@ private static final int MAX_OUTPUT_COUNT = 2048;
     }
 
     /**
-     * Has the partition's leader read the bodies of a limited number of outputs from {@code startSequence}. Fails if a body is unreadable and one of its nodes may still return.
+     * Has the partition's leader read the bodies of a limited number of outputs from {@code startSequence}. Fails if a
+     * body is unreadable and one of its nodes may still return.
      */
     public CompletableFuture<LostItemsResponse> listLostItems(int partitionId, long startSequence) {
         List<LostItem> items = new ArrayList<>();
@@ -55,9 +56,13 @@ private static final int MAX_OUTPUT_COUNT = 2048;
                                 .thenApply(page -> {
                                     items.addAll(page.message().getItemsList());
                                     request.setStartSequence(page.message().getNextSequence());
-                                    return request.getStartSequence() != 0 && request.getStartSequence() < startSequence + MAX_OUTPUT_COUNT;
+                                    return request.getStartSequence() != 0
+                                            && request.getStartSequence() < startSequence + MAX_OUTPUT_COUNT;
                                 })))
-                .thenApply(_ -> LostItemsResponse.newBuilder().addAllItems(items).setNextSequence(request.getStartSequence()).build());
+                .thenApply(_ -> LostItemsResponse.newBuilder()
+                        .addAllItems(items)
+                        .setNextSequence(request.getStartSequence())
+                        .build());
     }
 
     private CompletableFuture<LostItemsResponse> checkPage(LostItemsRequest request) {

@@ -141,7 +141,7 @@ public final class PartitionReplay {
         }
 
         private CompletableFuture<Void> replayStream(LogInventory.StoredStream stream) {
-            StreamKey streamKey = PartitionLayout.encodeStreamId(stream.streamId());
+            StreamKey streamKey = PartitionLayout.encodeStreamId(stream.getStreamId());
             KeyValueReader state = groups.getLocalState(partitionId);
             if (state == null || getReplayId(partitionId) != replayId) {
                 throw new UnavailableException("this node no longer leads replayId=" + replayId);
@@ -150,31 +150,28 @@ public final class PartitionReplay {
                 return CompletableFuture.completedFuture(null);
             }
             SequenceSet covered = KeyedStateMachine.readAppliedSequences(state, streamKey);
-            return Futures.repeatWhileTrue(environment, () -> {
-                long startSequence = covered.findNextAbsent(1);
-                return inventory
-                        .listRecords(stream, startSequence, WINDOW_SEQUENCE_COUNT)
-                        .thenCompose(window -> {
-                            List<List<LogInventory.StoredRecord>> steps = window.records().stream()
-                                    .filter(record -> !covered.contains(
-                                            record.getMessageId().sequence()))
-                                    .gather(java.util.stream.Gatherers.windowFixed(MAX_CONCURRENT_RECORD_COUNT))
-                                    .toList();
-                            covered.addRange(startSequence, startSequence + WINDOW_SEQUENCE_COUNT);
-                            return Futures.runSequentially(
-                                            environment,
-                                            steps,
-                                            records -> Futures.collectResults(records.stream()
-                                                            .map(this::processRecord)
-                                                            .toList())
-                                                    .thenCompose(deliveries -> sendDeliveries(
-                                                            streamKey,
-                                                            new ArrayDeque<>(deliveries.stream()
-                                                                    .flatMap(Optional::stream)
-                                                                    .toList()))))
-                                    .thenApply(_ -> !window.isLast());
-                        });
-            });
+            return Futures.repeatWhileTrue(
+                    environment,
+                    () -> inventory
+                            .listNextRecords(stream, covered, WINDOW_SEQUENCE_COUNT)
+                            .thenCompose(window -> {
+                                List<List<LogInventory.StoredRecord>> steps = window.records().stream()
+                                        .gather(java.util.stream.Gatherers.windowFixed(MAX_CONCURRENT_RECORD_COUNT))
+                                        .toList();
+
+                                return Futures.runSequentially(
+                                                environment,
+                                                steps,
+                                                records -> Futures.collectResults(records.stream()
+                                                                .map(this::processRecord)
+                                                                .toList())
+                                                        .thenCompose(deliveries -> sendDeliveries(
+                                                                streamKey,
+                                                                new ArrayDeque<>(deliveries.stream()
+                                                                        .flatMap(Optional::stream)
+                                                                        .toList()))))
+                                        .thenApply(_ -> !window.isLast());
+                            }));
         }
 
         private CompletableFuture<Optional<DeliveryRecord>> processRecord(LogInventory.StoredRecord record) {

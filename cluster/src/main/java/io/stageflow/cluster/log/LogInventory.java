@@ -11,6 +11,7 @@ import io.stageflow.cluster.log.proto.WindowResponse;
 import io.stageflow.cluster.rpc.RpcMethod;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.Priority;
+import io.stageflow.core.util.SequenceSet;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -29,8 +30,27 @@ import java.util.function.Predicate;
  * record.
  */
 public final class LogInventory {
-    /** A stream with stored records. Those from {@code endSequence} on were appended after the inventory began. */
-    public record StoredStream(StreamId streamId, List<Integer> holderNodeIds, long endSequence) {}
+    /** A stream with stored records, and a cursor over them. */
+    public static final class StoredStream {
+        private final StreamId streamId;
+        private final List<Integer> holderNodeIds = new ArrayList<>();
+        /** The finished sequences, and the listed ones whose predecessors are all finished or stored (I9). */
+        private final SequenceSet deliverable = new SequenceSet();
+        /** The records from here on were appended after the inventory began. */
+        private long endSequence = Long.MAX_VALUE;
+
+        private long nextSequence = 1;
+        /** Whether a missing record may have been acknowledged, so that its successors must be delivered. */
+        private boolean allowsGaps;
+
+        private StoredStream(StreamId streamId) {
+            this.streamId = streamId;
+        }
+
+        public StreamId getStreamId() {
+            return streamId;
+        }
+    }
 
     /** The records with an input in a range of sequences, in sequence order. */
     public record Window(List<StoredRecord> records, boolean isLast) {}
@@ -50,50 +70,62 @@ public final class LogInventory {
         // The second round settles every stream that the first one found.
         return requestInventories()
                 .thenCompose(found -> requestInventories().thenApply(settled -> {
-                    Map<StreamId, List<Integer>> holders = new TreeMap<>();
+                    Map<StreamId, StoredStream> streams = new TreeMap<>();
                     found.forEach((nodeId, inventory) -> inventory
                             .getStoredStreamsList()
-                            .forEach(stream -> holders.computeIfAbsent(
-                                            new StreamId(stream.getNodeId(), stream.getEpoch()), _ -> new ArrayList<>())
-                                    .add(nodeId)));
-                    List<StoredStream> streams = new ArrayList<>();
-                    holders.forEach((streamId, nodeIds) -> {
-                        InventoryResponse writer =
-                                settled.getOrDefault(streamId.nodeId(), InventoryResponse.getDefaultInstance());
-                        streams.add(new StoredStream(
-                                streamId,
-                                nodeIds,
-                                writer.getSettledEpoch() == streamId.epoch()
-                                        ? writer.getSettledSequence() + 1
-                                        : Long.MAX_VALUE));
-                    });
-                    return streams;
+                            .forEach(state -> {
+                                StoredStream stream = streams.computeIfAbsent(
+                                        new StreamId(state.getNodeId(), state.getEpoch()), StoredStream::new);
+                                stream.holderNodeIds.add(nodeId);
+                                stream.deliverable.addAll(SequenceSet.fromDeltas(state.getCheckpointDeltasList()));
+                                stream.allowsGaps |= state.getHasLostPair();
+                                InventoryResponse writer =
+                                        settled.getOrDefault(state.getNodeId(), InventoryResponse.getDefaultInstance());
+                                if (writer.getSettledEpoch() == state.getEpoch()) {
+                                    stream.endSequence = writer.getSettledSequence() + 1;
+                                    stream.allowsGaps |= writer.getIsDurable();
+                                }
+                            }));
+                    return List.copyOf(streams.values());
                 }));
     }
 
     /**
-     * Lists the records among the {@code sequenceCount} sequences from {@code startSequence}, except those that all
-     * their keys released.
+     * Lists the deliverable records among the next {@code sequenceCount} sequences, except those in {@code covered} and
+     * those that all their keys released.
      */
-    public CompletableFuture<Window> listRecords(StoredStream stream, long startSequence, int sequenceCount) {
-        long endSequence = Math.min(stream.endSequence(), startSequence + sequenceCount);
+    public CompletableFuture<Window> listNextRecords(StoredStream stream, SequenceSet covered, int sequenceCount) {
+        // A covered sequence that is not finished may be the missing predecessor of a later one.
+        long startSequence = Math.min(
+                covered.findNextAbsent(stream.nextSequence), stream.deliverable.findNextAbsent(stream.nextSequence));
+        long endSequence = Math.min(stream.endSequence, startSequence + sequenceCount);
         WindowRequest request = WindowRequest.newBuilder()
                 .setStream(StreamState.newBuilder()
-                        .setNodeId(stream.streamId().nodeId())
-                        .setEpoch(stream.streamId().epoch()))
+                        .setNodeId(stream.streamId.nodeId())
+                        .setEpoch(stream.streamId.epoch()))
                 .setStartSequence(startSequence)
                 .setEndSequence(endSequence)
                 .build();
-        return callEveryNode(stream.holderNodeIds(), LogMethods.WINDOW, request).thenApply(responses -> {
+        return callEveryNode(stream.holderNodeIds, LogMethods.WINDOW, request).thenApply(responses -> {
             TreeMap<Long, StoredRecord> records = new TreeMap<>();
             responses
                     .values()
                     .forEach(response -> response.getBatchesList().forEach(batch -> addBatch(records, batch)));
+            List<StoredRecord> listed = new ArrayList<>();
+            records.subMap(startSequence, Math.max(startSequence, endSequence)).forEach((sequence, record) -> {
+                if (stream.allowsGaps
+                        || record.predecessorDistance == 0
+                        || stream.deliverable.contains(sequence - record.predecessorDistance)) {
+                    stream.deliverable.add(sequence);
+                }
+                if (stream.deliverable.contains(sequence) && !covered.contains(sequence) && !record.isReleased) {
+                    listed.add(record);
+                }
+            });
+            stream.nextSequence = endSequence;
             return new Window(
-                    records.subMap(startSequence, Math.max(startSequence, endSequence)).values().stream()
-                            .filter(record -> !record.isReleased)
-                            .toList(),
-                    endSequence == stream.endSequence()
+                    listed,
+                    endSequence == stream.endSequence
                             || responses.values().stream().noneMatch(WindowResponse::getHasLaterRecords));
         });
     }
@@ -107,6 +139,7 @@ public final class LogInventory {
                         location.messageId().sequence(), _ -> new StoredRecord(location.messageId()));
                 RecordReleases releases = batch.getReleasesOrDefault(index, RecordReleases.getDefaultInstance());
                 record.locations.add(location);
+                record.predecessorDistance = Math.min(record.predecessorDistance, batch.getPredecessorDistances(index));
                 record.releasedKeys.addAll(releases.getKeysList());
                 record.isReleased |= releases.getIsReleased();
             }
@@ -144,6 +177,7 @@ public final class LogInventory {
         private final Set<RecordLocation> locations = new LinkedHashSet<>();
         private final Set<String> releasedKeys = new HashSet<>();
         private boolean isReleased;
+        private long predecessorDistance = Long.MAX_VALUE;
 
         private StoredRecord(MessageId messageId) {
             this.messageId = messageId;

@@ -98,7 +98,7 @@ final class ReplicaSelector {
         boolean prefersSecond = read.untriedNodeIds.size() >= 2
                 && context.environment().isEnabled(Mechanism.GRADUATED_DECLUSTERING)
                 && estimateCost(read.untriedNodeIds.get(1)) < estimateCost(read.untriedNodeIds.get(0));
-        int nodeId = read.untriedNodeIds.remove(prefersSecond ? 1 : 0);
+        int nodeId = read.untriedNodeIds.remove(/* index */ prefersSecond ? 1 : 0);
         read.outstandingCount++;
         context.peers().getPeer(nodeId).outstandingReadCount++;
         if (pendingReads.isEmpty()) {

@@ -8,6 +8,7 @@ import io.stageflow.cluster.log.StreamTable.KnownStream;
 import io.stageflow.cluster.log.proto.InventoryResponse;
 import io.stageflow.cluster.log.proto.LogHeartbeat;
 import io.stageflow.cluster.log.proto.RecordReleases;
+import io.stageflow.cluster.log.proto.StreamState;
 import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.cluster.rpc.Rpc;
@@ -194,10 +195,18 @@ public final class ReplicatedLog implements MessageLog {
                 context.store().queryIndex(Priority.CATCH_UP, LogIndex::listStoredStreams), (last, streamIds) -> {
                     InventoryResponse.Builder response = InventoryResponse.newBuilder()
                             .setSettledEpoch(last.streamId().epoch())
-                            .setSettledSequence(last.sequence());
-                    streamIds.forEach(streamId -> response.addStoredStreamsBuilder()
-                            .setNodeId(streamId.nodeId())
-                            .setEpoch(streamId.epoch()));
+                            .setSettledSequence(last.sequence())
+                            .setIsDurable(last.streamId().equals(getCurrentStream()));
+                    for (StreamId streamId : streamIds) {
+                        KnownStream stream = context.streams().findStream(streamId);
+                        response.addStoredStreams(
+                                stream != null
+                                        ? stream.encodeState()
+                                        : StreamState.newBuilder()
+                                                .setNodeId(streamId.nodeId())
+                                                .setEpoch(streamId.epoch())
+                                                .build());
+                    }
                     return response.build();
                 });
     }

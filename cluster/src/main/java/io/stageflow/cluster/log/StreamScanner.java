@@ -1,8 +1,10 @@
 package io.stageflow.cluster.log;
 
+import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.log.StreamTable.KnownStream;
 import io.stageflow.cluster.log.proto.BatchHeader;
 import io.stageflow.cluster.log.proto.ScanResponse;
+import io.stageflow.cluster.membership.Copyset;
 import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.Priority;
@@ -148,8 +150,18 @@ final class StreamScanner implements StreamRecovery {
 
     private void detectLostPair(KnownStream stream) {
         stream.hasLostPair |= stream.copysetIds.stream()
-                .anyMatch(copysetId -> copysetId < context.getMap().copysets().size()
-                        && listMembers(copysetId).size() < 2);
+                .anyMatch(
+                        copysetId -> copysetId < context.getMap().copysets().size() && countLostSlots(copysetId) >= 2);
+    }
+
+    /** A slot that is still moving from a lost node counts as lost. */
+    private long countLostSlots(int copysetId) {
+        Copyset copyset = context.getMap().copysets().get(copysetId);
+        Copyset.Move move = copyset.move();
+        return copyset.nodeIds().stream()
+                .filter(nodeId -> context.isLost(nodeId)
+                        || (move != null && move.targetNodeId() == nodeId && context.isLost(move.sourceNodeId())))
+                .count();
     }
 
     private StreamScan mergeResponses(KnownStream stream, Map<Integer, ScanResponse> responses) {
@@ -169,7 +181,10 @@ final class StreamScanner implements StreamRecovery {
                     if (Releases.isDead(batch, index)) {
                         stream.checkpoint.add(sequence); // Only a finished record dies.
                     }
-                    if (distance >= 0 && !stream.isClosed && !stream.checkpoint.contains(sequence)) {
+                    if (distance >= 0
+                            && !stream.corruptLocations.contains(location)
+                            && !stream.isClosed
+                            && !stream.checkpoint.contains(sequence)) {
                         records.computeIfAbsent(
                                         sequence,
                                         _ -> new ScannedRecord(location, distance == 0 ? 0 : sequence - distance))
@@ -222,14 +237,25 @@ final class StreamScanner implements StreamRecovery {
         @Override
         public CompletableFuture<RecoveredRecord> recover() {
             releases.registerCopies(getMessageId(), List.copyOf(foundLocations));
-            return selector.readRecord(bestLocation, Priority.ACCEPTED).thenCompose(record -> {
-                CompletableFuture<RecordLocation> durable = hasTwoCopies
-                        ? CompletableFuture.completedFuture(bestLocation)
-                        : appender.appendBatch(
-                                new PairAppender.Batch(getMessageId(), List.of(record), List.of(0L)), null);
-                return durable.thenApply(
-                        location -> new RecoveredRecord(RecordCodec.decodeRecord(record), location.toReference()));
-            });
+            return selector.readRecord(bestLocation, Priority.ACCEPTED)
+                    .whenComplete((_, failure) -> {
+                        if (failure != null
+                                && !hasTwoCopies
+                                && Futures.unwrapFailure(failure) instanceof RecordLostException) {
+                            context.streams()
+                                    .getStream(getMessageId().streamId())
+                                    .corruptLocations
+                                    .add(bestLocation);
+                        }
+                    })
+                    .thenCompose(record -> {
+                        CompletableFuture<RecordLocation> durable = hasTwoCopies
+                                ? CompletableFuture.completedFuture(bestLocation)
+                                : appender.appendBatch(
+                                        new PairAppender.Batch(getMessageId(), List.of(record), List.of(0L)), null);
+                        return durable.thenApply(location ->
+                                new RecoveredRecord(RecordCodec.decodeRecord(record), location.toReference()));
+                    });
         }
     }
 }

@@ -2,9 +2,11 @@ package io.stageflow.cluster.log;
 
 import io.stageflow.cluster.log.proto.StreamState;
 import io.stageflow.core.util.SequenceSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -20,6 +22,9 @@ final class StreamTable {
         final StreamId streamId;
         final List<Integer> copysetIds;
         final SequenceSet checkpoint = new SequenceSet();
+        /** The records of incomplete pairs whose only copy is corrupt. Scans treat them as never written. */
+        final Set<RecordLocation> corruptLocations = new HashSet<>();
+
         boolean isFenced;
         boolean isClosed;
         boolean hasLostPair;
@@ -38,7 +43,7 @@ final class StreamTable {
         }
 
         StreamState encodeState() {
-            List<Long> deltas = isClosed ? List.of() : checkpoint.toDeltas();
+            List<Long> deltas = checkpoint.toDeltas();
             return encodeIdentity()
                     .addAllCheckpointDeltas(deltas.subList(0, Math.min(deltas.size(), MAX_CHECKPOINT_DELTA_COUNT)))
                     .setIsFenced(isFenced)

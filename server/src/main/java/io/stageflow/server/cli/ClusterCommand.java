@@ -1,16 +1,16 @@
 package io.stageflow.server.cli;
 
-import java.util.ArrayList;
-import java.util.List;
-import io.stageflow.server.admin.AdminClient;
-import io.stageflow.server.node.LostItemsPage;
 import io.stageflow.cluster.membership.NodeInfo;
+import io.stageflow.server.admin.AdminClient;
 import io.stageflow.server.local.ClusterFile;
 import io.stageflow.server.local.LocalCluster;
 import io.stageflow.server.node.ApplicationLoader;
 import io.stageflow.server.node.ClusterStatus;
+import io.stageflow.server.node.LostItemsPage;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -94,25 +94,31 @@ final class ClusterCommand {
         System.out.printf("Node %d is running.%n", nodeId);
     }
 
-    @Command(name = "list-lost", description = "Read every stored message, and list those without a copy. Exits with 1 if there are any.")
-int listLostMessages(@Mixin AdminOptions admin) throws IOException, InterruptedException {
- List<LostItemsPage.Item> items = new ArrayList<>();
- try (AdminClient client = admin.createClient()) {
-  LostItemsPage.Cursor cursor = new LostItemsPage.Cursor(0, 1);
-  while (cursor != null) {
-   LostItemsPage page = client.sendRequest("GET", "/lost-items", Map.of("partition", cursor.partitionId(), "sequence", cursor.sequence()), LostItemsPage.class);
-   items.addAll(page.items());
-   cursor = page.next();
-  }
- }
- admin.printResult(items, () -> {
-  items.forEach(item -> System.out.println(item.messageId() + "  " + item.key()));
-  System.out.printf("%d messages have no copy left.%n", items.size());
- });
- return items.isEmpty() ? 0 : 1;
-}
+    @Command(
+            name = "list-lost",
+            description = "Read every stored message, and list those without a copy. Exits with 1 if there are any.")
+    int listLostMessages(@Mixin AdminOptions admin) throws IOException, InterruptedException {
+        List<LostItemsPage.Item> items = new ArrayList<>();
+        try (AdminClient client = admin.createClient()) {
+            LostItemsPage.Cursor cursor = new LostItemsPage.Cursor(0, 1);
+            while (cursor != null) {
+                LostItemsPage page = client.sendRequest(
+                        "GET",
+                        "/lost-items",
+                        Map.of("partition", cursor.partitionId(), "sequence", cursor.sequence()),
+                        LostItemsPage.class);
+                items.addAll(page.items());
+                cursor = page.next();
+            }
+        }
+        admin.printResult(items, () -> {
+            items.forEach(item -> System.out.println(item.messageId() + "  " + item.key()));
+            System.out.printf("%d messages have no copy left.%n", items.size());
+        });
+        return items.isEmpty() ? 0 : 1;
+    }
 
-@Command(name = "stop", description = "Stop all nodes. Their data stays.")
+    @Command(name = "stop", description = "Stop all nodes. Their data stays.")
     void stopCluster(@Mixin DirectoryOption option) throws IOException, InterruptedException {
         System.out.printf("Stopped %d nodes.%n", new LocalCluster(option.directory).stop());
     }

@@ -84,8 +84,11 @@ public final class MonitoringRoutes {
                         node.getMembership().getMap().copysets().stream()
                                 .map(Copyset::nodeIds)
                                 .toList()));
-        server.addRoute("GET", "/lost-items", exchange -> AdminServer.Response.createJson(200, LostItemsPage.readPage(exchange, services.runtime())));
-server.addRoute("GET", "/queue", _ -> AdminServer.Response.createJson(200, collectQueue()));
+        server.addRoute(
+                "GET",
+                "/lost-items",
+                exchange -> AdminServer.Response.createJson(200, LostItemsPage.readPage(exchange, node)));
+        server.addRoute("GET", "/queue", _ -> AdminServer.Response.createJson(200, collectQueue()));
         server.addRoute("GET", "/metrics", _ -> MetricSample.createPrometheusResponse(readSamples()));
         server.addPublicRoute("/ready", _ -> {
             boolean isAccepting = environment.callOnEventLoop(node::isAccepting);

@@ -100,12 +100,12 @@ class OperatorCommandsTest {
     }
 
     @Test
-void listsNoLostMessageInAnIntactCluster() throws Exception {
- cluster.waitUntil("cluster status", result -> result.exitCode() == 0);
- cluster.runCommand("cluster list-lost").assertResult(0, "0 messages have no copy left");
-}
+    void listsNoLostMessageInAnIntactCluster() throws Exception {
+        cluster.waitUntil("cluster status", result -> result.exitCode() == 0);
+        cluster.runCommand("cluster list-lost").assertResult(0, "0 messages have no copy left");
+    }
 
-@Test
+    @Test
     void reportsAStoppedNodeAndRefusesUnsafeChanges() throws Exception {
         cluster.waitUntil("node check-stop --id 2", result -> result.exitCode() == 0);
         assertThat(cluster.runCommand("node declare-lost --id 2").exitCode()).isEqualTo(1);
