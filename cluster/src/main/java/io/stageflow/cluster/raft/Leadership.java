@@ -30,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 final class Leadership {
     private static final int QUORUM_TIMEOUT_TICKS = 12;
     private static final int TRANSFER_TIMEOUT_TICKS = 5;
+    /** Bounds the share of time for which failing transfers block operations. */
+    private static final int TRANSFER_RETRY_TICKS = 50;
 
     private static final class Contact {
         int silentTicks;
@@ -40,6 +42,10 @@ final class Leadership {
         boolean hasEntriesInFlight;
 
         boolean isReading;
+        /** The last index of the batch whose round trip is being measured, or 0. */
+        long timedIndex;
+
+        long timedSinceNanos;
     }
 
     private final RaftContext context;
@@ -51,6 +57,7 @@ final class Leadership {
     private long uncommittedBytes;
     private @Nullable Integer transferTargetId;
     private int transferTicksLeft;
+    private int ticksUntilNextTransfer = TRANSFER_TIMEOUT_TICKS;
 
     Leadership(RaftContext context, int groupId, GroupLog log, RaftNodeImpl node) {
         this.context = context;
@@ -153,7 +160,12 @@ final class Leadership {
     }
 
     private void sendBatch(int followerId, AppendEntries.Builder request, List<RaftEntry> entries) {
-        getContact(followerId).hasEntriesInFlight = true;
+        Contact contact = getContact(followerId);
+        contact.hasEntriesInFlight = true;
+        if (contact.timedIndex == 0) {
+            contact.timedIndex = entries.getLast().getIndex();
+            contact.timedSinceNanos = context.environment.getEventLoop().getNanoTime();
+        }
         context.sendMessage(followerId, createRequest(request.addAllEntries(entries)));
     }
 
@@ -177,6 +189,11 @@ final class Leadership {
         contact.hasEntriesInFlight = false;
         AppendResult result = message.getAppendResult();
         if (result.getIsSuccess()) {
+            if (contact.timedIndex != 0 && result.getIndex() >= contact.timedIndex) {
+                contact.timedIndex = 0;
+                context.slowNodes.recordRoundTrip(
+                        followerId, context.environment.getEventLoop().getNanoTime() - contact.timedSinceNanos);
+            }
             node.handle(MicroRaftCodec.decodeMessage(followerId, message));
         } else {
             // MicroRaft would step back one entry per round trip, and never below the match index, which a follower
@@ -210,6 +227,7 @@ final class Leadership {
 
     void onTick() {
         contacts.values().forEach(contact -> contact.silentTicks++);
+        ticksUntilNextTransfer = Math.max(0, ticksUntilNextTransfer - 1);
         if (transferTicksLeft > 0) {
             transferTicksLeft--;
         } else if (isSettled()) {
@@ -219,7 +237,7 @@ final class Leadership {
 
     /** Whether {@code followerId} is a live voter that could take over without a long catch-up. */
     boolean canTransferTo(int followerId) {
-        return transferTicksLeft == 0
+        return ticksUntilNextTransfer == 0
                 && isSettled()
                 && node.state().isVotingMember(new Endpoint(followerId))
                 && isCaughtUp(followerId);
@@ -229,6 +247,7 @@ final class Leadership {
     void transferTo(int followerId) {
         transferTargetId = followerId;
         transferTicksLeft = TRANSFER_TIMEOUT_TICKS;
+        ticksUntilNextTransfer = TRANSFER_RETRY_TICKS;
         continueTransfer();
     }
 

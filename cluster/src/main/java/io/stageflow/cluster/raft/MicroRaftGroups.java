@@ -38,8 +38,6 @@ import org.jspecify.annotations.Nullable;
  * passes them their messages and ticks. Owned by the event loop.
  */
 public final class MicroRaftGroups implements RaftGroups {
-    /** A node returns at most one group to its preferred leader in this interval. */
-    private static final int LEADERSHIP_RETURN_INTERVAL_TICKS = 10;
 
     private final RaftContext context;
     private final GroupStateMachine partitionStateMachine;
@@ -47,9 +45,9 @@ public final class MicroRaftGroups implements RaftGroups {
     private final WriteAheadLog wal;
     private final RequestRouter router;
     private final StateSender stateSender;
+    private final LeadershipBalancer balancer;
     private final NavigableMap<Integer, Replica> replicas = new TreeMap<>();
     private List<Integer> partnerIds = List.of();
-    private long tickCount;
 
     public MicroRaftGroups(
             NodeEnvironment environment,
@@ -63,6 +61,7 @@ public final class MicroRaftGroups implements RaftGroups {
         this.wal = new WriteAheadLog(environment, context.background, new WalOwner());
         this.router = new RequestRouter(context);
         this.stateSender = new StateSender(context);
+        this.balancer = new LeadershipBalancer(context);
         Metrics metrics = environment.getMetrics();
         for (ReplicaStatus.Phase phase : ReplicaStatus.Phase.values()) {
             metrics.registerGauge(
@@ -247,11 +246,12 @@ public final class MicroRaftGroups implements RaftGroups {
     }
 
     private void onTick() {
-        tickCount++;
+        context.slowNodes.onTick();
+        balancer.onTick();
         if (replicas.values().removeIf(Replica::isRemoved)) {
             updateMap(context.membership.getMap());
         }
-        boolean mayReturnLeadership = tickCount % LEADERSHIP_RETURN_INTERVAL_TICKS == 0;
+
         for (int groupId : listLocalGroups()) {
             Replica replica = openReplica(groupId);
             replica.onTick(wal.isFailing());
@@ -261,11 +261,7 @@ public final class MicroRaftGroups implements RaftGroups {
             }
             Leadership leadership = replica.getLeadership();
             if (leadership != null) {
-                int preferredId = context.leaderPlacement.getPreferredLeaderId(groupId);
-                if (mayReturnLeadership && leadership.canTransferTo(preferredId)) {
-                    leadership.transferTo(preferredId);
-                    mayReturnLeadership = false;
-                }
+                balancer.balanceGroup(groupId, leadership);
             }
             sendHeartbeatsOutsidePartners(replica);
         }
@@ -297,12 +293,16 @@ public final class MicroRaftGroups implements RaftGroups {
                     batch.addMessages(heartbeat);
                 }
             }
-            return batch.build().toByteString();
+            return batch.setSpeed(context.slowNodes.createReport(partnerNodeId))
+                    .build()
+                    .toByteString();
         }
 
         @Override
         public void onPayload(int partnerNodeId, ByteString payload) throws InvalidProtocolBufferException {
-            handleMessages(partnerNodeId, GroupMessageBatch.parseFrom(payload));
+            GroupMessageBatch batch = GroupMessageBatch.parseFrom(payload);
+            context.slowNodes.onReport(partnerNodeId, batch.getSpeed());
+            handleMessages(partnerNodeId, batch);
         }
     }
 

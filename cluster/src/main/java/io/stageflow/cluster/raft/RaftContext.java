@@ -32,6 +32,7 @@ final class RaftContext {
     final Rpc rpc;
     final Membership membership;
     final LeaderPlacement leaderPlacement;
+    final SlowNodeDetector slowNodes = new SlowNodeDetector();
     /** One thread for catch-up reads, state transfers and flushes of the store, in submission order. */
     final TaskExecutor background;
 
