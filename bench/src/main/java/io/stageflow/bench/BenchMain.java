@@ -5,15 +5,16 @@ import io.stageflow.bench.cluster.LocalCluster;
 import io.stageflow.bench.mix.CorpusMix;
 import io.stageflow.bench.mix.InboundMix;
 import io.stageflow.bench.mix.MessageMix;
+import io.stageflow.bench.report.Report;
 import io.stageflow.bench.scenario.BenchRun;
+import io.stageflow.bench.scenario.LoadOptions;
 import io.stageflow.bench.scenario.Scenario;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -35,11 +36,8 @@ public final class BenchMain implements Callable<Integer> {
         CORPUS
     }
 
-    @Parameters(
-            paramLabel = "SCENARIO",
-            description = "One of: ${COMPLETION-CANDIDATES}.",
-            showDefaultValue = CommandLine.Help.Visibility.NEVER)
-    private Scenario scenario = Scenario.DEMO;
+    @Parameters(paramLabel = "SCENARIO", arity = "0..1", description = "One of: ${COMPLETION-CANDIDATES}.")
+    private @Nullable Scenario scenario;
 
     @Option(names = "--nodes", paramLabel = "N", description = "Start a local cluster of this size.")
     private int nodeCount = 5;
@@ -59,11 +57,18 @@ public final class BenchMain implements Callable<Integer> {
     @Option(names = "--corpus", paramLabel = "PATH", description = "A directory or mbox file of real mail.")
     private @Nullable Path corpusPath;
 
-    @Option(names = "--seed", paramLabel = "S", description = "Selects the messages and their recipients.")
-    private long seed = 1;
+    @CommandLine.Mixin
+    private final LoadOptions loadOptions = new LoadOptions();
 
-    @Option(names = "--duration", paramLabel = "D", description = "The length of the measurement, such as 30s or 2m.")
-    private @Nullable Duration duration;
+    @Option(names = "--report", paramLabel = "FILE", description = "Write charts over time to this .html or .svg file.")
+    private @Nullable Path reportFile;
+
+    @Option(
+            names = "--merge",
+            paramLabel = "FILE",
+            arity = "1..*",
+            description = "Run no scenario; combine the JSON files of generators that ran together.")
+    private List<Path> mergedFiles = new ArrayList<>();
 
     @Option(names = "--json", paramLabel = "FILE", description = "Also write the figures to this file.")
     private @Nullable Path jsonFile;
@@ -72,6 +77,18 @@ public final class BenchMain implements Callable<Integer> {
             names = "--pin",
             description = "Give each local node one CPU of its own and the generator the rest (needs taskset).")
     private boolean pinsCpus;
+
+    @Option(
+            names = "--cgroup",
+            paramLabel = "DIR",
+            description = "A writable cgroup with the cpu controller. Each local node gets a CPU quota below it.")
+    private @Nullable Path cgroup;
+
+    @Option(
+            names = "--node-cores",
+            paramLabel = "C",
+            description = "The quota of each node, with --cgroup. It may be a fraction.")
+    private double coresPerNode = 1;
 
     @Option(
             names = "--base-port",
@@ -102,22 +119,37 @@ public final class BenchMain implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        MessageMix mix = createMix();
-        if (clusterFile != null) {
-            return runScenario(new BenchRun(null, ClusterMonitor.open(clusterFile), mix, seed));
+        if (!mergedFiles.isEmpty()) {
+            return publishReport(Report.mergeFiles(mergedFiles));
         }
+        if (scenario == null) {
+            throw new IOException("Name a scenario: " + List.of(Scenario.values()));
+        }
+        MessageMix mix = createMix();
+        if (clusterFile == null) {
+            return runOnLocalCluster(scenario, mix);
+        }
+        if (scenario.injectsFaults()) {
+            throw new IOException(
+                    "scenario=" + scenario + " injects faults, so it starts its own cluster: omit --cluster");
+        }
+        try (BenchRun run = new BenchRun(scenario, null, ClusterMonitor.open(clusterFile), mix, loadOptions)) {
+            return publishReport(scenario.runScenario(run));
+        }
+    }
+
+    private int runOnLocalCluster(Scenario selected, MessageMix mix) throws IOException, InterruptedException {
         List<String> options = new ArrayList<>(List.of("--base-port", String.valueOf(basePort)));
-        options.addAll(pinsCpus ? List.of("--cores-per-node", "1") : List.of());
         nodeSettings.forEach(setting -> options.addAll(List.of("--set", setting)));
-        try (LocalCluster cluster = new LocalCluster(nodeCount, options)) {
+        try (LocalCluster cluster =
+                new LocalCluster(nodeCount, new LocalCluster.CpuAllowance(pinsCpus, cgroup, coresPerNode), options)) {
             int exitCode = 1;
             try {
                 System.out.println("Starting " + nodeCount + " nodes");
                 cluster.startNodes();
-                if (pinsCpus) {
-                    cluster.pinToCpus();
+                try (BenchRun run = new BenchRun(selected, cluster, cluster.openMonitor(), mix, loadOptions)) {
+                    exitCode = publishReport(selected.runScenario(run));
                 }
-                exitCode = runScenario(new BenchRun(cluster, cluster.openMonitor(), mix, seed));
                 return exitCode;
             } finally {
                 if (exitCode != 0) {
@@ -127,32 +159,17 @@ public final class BenchMain implements Callable<Integer> {
         }
     }
 
-    private int runScenario(BenchRun run) throws IOException, InterruptedException {
-        scenario.runScenario(run, duration);
+    private int publishReport(Report report) throws IOException {
+        System.out.print(report.formatText());
         if (jsonFile != null) {
-            ClusterMonitor.JSON
-                    .writerWithDefaultPrettyPrinter()
-                    .writeValue(
-                            jsonFile,
-                            new TreeMap<>(Map.of(
-                                    "scenario",
-                                    scenario.toString(),
-                                    "seed",
-                                    seed,
-                                    "figures",
-                                    run.getFigures(),
-                                    "failures",
-                                    run.getFailures())));
+            Files.write(
+                    jsonFile,
+                    ClusterMonitor.JSON.writerWithDefaultPrettyPrinter().writeValueAsBytes(report));
         }
-        run.getFailures().forEach(failure -> System.out.println("FAILED: " + failure));
-        if (run.getFailures().isEmpty()) {
-            System.out.println(
-                    "PASSED: every accepted message is in its mailboxes once, in connection order and byte for byte");
+        if (reportFile != null) {
+            report.writeCharts(reportFile);
         }
-        run.getFigures()
-                .forEach((name, value) ->
-                        System.out.println(name + " " + ClusterMonitor.JSON.writeValueAsString(value)));
-        return run.getFailures().isEmpty() ? 0 : 1;
+        return report.failures().isEmpty() ? 0 : 1;
     }
 
     private MessageMix createMix() throws IOException {
@@ -160,7 +177,7 @@ public final class BenchMain implements Callable<Integer> {
             throw new IOException("--mix corpus needs --corpus PATH, a directory or mbox file of real mail");
         }
         return corpusPath == null || mixName == MixName.INBOUND
-                ? new InboundMix(seed)
+                ? new InboundMix(loadOptions.getSeed())
                 : CorpusMix.readCorpus(corpusPath);
     }
 

@@ -2,6 +2,7 @@ package io.stageflow.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -11,6 +12,12 @@ class KilledNodesIT {
     @ValueSource(strings = {"kill-one", "kill-all"})
     void deliversEveryAcceptedMessageOnce(String scenario) {
         assertThat(BenchMain.runCommand(scenario, "--nodes", "3", "--duration", "16s"))
+                .isZero();
+    }
+
+    @Test
+    void keepsEveryPromiseThroughPausesAndDamagedDisks() {
+        assertThat(BenchMain.runCommand("faults", "--nodes", "3", "--duration", "2s", "--rate", "60"))
                 .isZero();
     }
 }

@@ -22,7 +22,7 @@ public record ClusterMonitor(ClusterFile cluster) {
     public static final String INDEX_BACKLOG = "deferred_backlog_items";
     public static final String UNDELIVERED = "source_undelivered_requests";
     public static final String OLDEST_UNDELIVERED = "source_oldest_undelivered_seconds";
-    public static final String UNSEALED_STREAMS = "takeover_unsealed_streams";
+    public static final List<String> BACKLOGS = List.of(UNDELIVERED, "takeover_unsealed_streams", INDEX_BACKLOG);
 
     private static final int HTTP_TIMEOUT_MILLIS = 5_000;
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
@@ -72,7 +72,22 @@ public record ClusterMonitor(ClusterFile cluster) {
 
     /** Waits until all nodes answer, and have delivered and indexed what was accepted. */
     public Sample waitUntilDrained() throws IOException, InterruptedException {
-        return waitUntilZero(cluster.nodes().size(), List.of(UNDELIVERED, UNSEALED_STREAMS, INDEX_BACKLOG));
+        return waitUntilZero(cluster.nodes().size(), BACKLOGS);
+    }
+
+    /** Waits until every node has caught up and holds all its copies again. */
+    public void waitUntilRepaired() throws IOException, InterruptedException {
+        waitUntilZero(
+                cluster.nodes().size(),
+                List.of(
+                        "log_unrepaired_copysets",
+                        "raft_replicas{phase=probing}",
+                        "raft_replicas{phase=without_leader}",
+                        "raft_replicas{phase=catching_up}"));
+    }
+
+    public List<Integer> fetchFirstCopyset() throws IOException {
+        return List.of(fetchJson(cluster.nodes().getFirst(), "/copysets", Integer[][].class)[0]);
     }
 
     /**
@@ -97,17 +112,23 @@ public record ClusterMonitor(ClusterFile cluster) {
                 .formatted(metricNames, nodeCount, DRAIN_TIMEOUT));
     }
 
-    private static Optional<NodeStatus> fetchStatus(ClusterFile.Node node) {
+    static Optional<NodeStatus> fetchStatus(ClusterFile.Node node) {
         try {
-            URLConnection connection =
-                    URI.create("http://" + node.http() + "/status").toURL().openConnection();
-            connection.setConnectTimeout(HTTP_TIMEOUT_MILLIS);
-            connection.setReadTimeout(HTTP_TIMEOUT_MILLIS);
-            try (InputStream body = connection.getInputStream()) {
-                return Optional.of(JSON.readValue(body.readAllBytes(), NodeStatus.class));
-            }
+            return Optional.of(fetchJson(node, "/status", NodeStatus.class));
         } catch (IOException unreachable) {
             return Optional.empty();
+        }
+    }
+
+    private static <T> T fetchJson(ClusterFile.Node node, String path, Class<T> type) throws IOException {
+        URLConnection connection =
+                URI.create("http://" + node.http() + path).toURL().openConnection();
+        connection.setConnectTimeout(HTTP_TIMEOUT_MILLIS);
+        connection.setReadTimeout(HTTP_TIMEOUT_MILLIS);
+        Optional.ofNullable(System.getenv("STAGEFLOW_ADMIN_TOKEN"))
+                .ifPresent(token -> connection.setRequestProperty("Authorization", "Bearer " + token));
+        try (InputStream body = connection.getInputStream()) {
+            return JSON.readValue(body.readAllBytes(), type);
         }
     }
 }

@@ -7,9 +7,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.OptionalDouble;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cluster of node processes that {@code bin/stageflow} runs in a temporary directory. Closing stops it and deletes
@@ -18,16 +20,33 @@ import java.util.stream.Stream;
 public final class LocalCluster implements AutoCloseable {
     private static final int SIGNATURE_COUNT = 10_000;
 
+    /**
+     * The CPU of each node.
+     *
+     * @param isPinned whether node k runs on CPU k alone, and this process on the remaining CPUs
+     * @param cgroup if not null, each node gets a quota of {@code coreCount} in a new cgroup below it
+     */
+    public record CpuAllowance(boolean isPinned, @Nullable Path cgroup, double coreCount) {}
+
     private final Path directory;
     private final List<String> startArguments;
     private final Thread shutdownHook = new Thread(this::stopNodes, "stop-cluster");
+    private final CpuAllowance allowance;
+    private final @Nullable CpuQuotas quotas;
+    private final int cpuCount = Runtime.getRuntime().availableProcessors();
     private boolean keepsDirectory;
 
     /**
      * Prepares a cluster whose scorer loads 10,000 virus signatures. {@code options} are passed to {@code cluster
      * start}.
      */
-    public LocalCluster(int nodeCount, List<String> options) throws IOException {
+    public LocalCluster(int nodeCount, CpuAllowance allowance, List<String> options) throws IOException {
+        if (allowance.isPinned() && cpuCount <= nodeCount) {
+            throw new IOException("Pinning needs more CPUs than nodes, but cpuCount=%d and nodeCount=%d"
+                    .formatted(cpuCount, nodeCount));
+        }
+        this.allowance = allowance;
+        quotas = allowance.cgroup() == null ? null : new CpuQuotas(allowance.cgroup());
         directory = Files.createTempDirectory("stageflow-bench-");
         SplittableRandom random = new SplittableRandom(0);
         Path signatureFile = Files.write(
@@ -43,44 +62,90 @@ public final class LocalCluster implements AutoCloseable {
         startArguments = new ArrayList<>(List.of(
                 "start", "--nodes", String.valueOf(nodeCount), "--set", "score.signature_files=" + signatureFile));
         startArguments.addAll(options);
+        getCoresPerNode()
+                .ifPresent(count ->
+                        startArguments.addAll(List.of("--cores-per-node", String.valueOf((int) Math.ceil(count)))));
         Runtime.getRuntime().addShutdownHook(shutdownHook);
     }
 
     /** Starts the nodes that are not running, and returns when mail can be delivered. */
     public void startNodes() throws IOException {
         runClusterCommand(startArguments);
+        setCpuSpeed(
+                openMonitor().cluster().nodes().stream()
+                        .map(ClusterFile.Node::id)
+                        .toList(),
+                1);
     }
 
     public void restartNode(int nodeId) throws IOException {
         runClusterCommand(List.of("restart-node", "--id", String.valueOf(nodeId)));
+        setCpuSpeed(List.of(nodeId), 1);
     }
 
     /** Sends SIGKILL to the nodes at once, and waits until they are gone. */
     public void killNodes(List<Integer> nodeIds) throws IOException {
-        List<ProcessHandle> processes = openMonitor().cluster().nodes().stream()
-                .filter(node -> nodeIds.contains(node.id()))
+        List<ProcessHandle> processes = findNodes(nodeIds).stream()
                 .flatMap(node -> ProcessHandle.of(node.pid()).stream())
                 .toList();
         processes.forEach(ProcessHandle::destroyForcibly);
         processes.forEach(process -> process.onExit().join());
     }
 
-    /** Gives node k CPU k alone, and this process the remaining CPUs. */
-    public void pinToCpus() throws IOException {
-        List<ClusterFile.Node> nodes = openMonitor().cluster().nodes();
-        int cpuCount = Runtime.getRuntime().availableProcessors();
-        if (cpuCount <= nodes.size()) {
-            throw new IOException("Pinning needs more CPUs than nodes, but cpuCount=%d and nodeCount=%d"
-                    .formatted(cpuCount, nodes.size()));
+    /** Gives the nodes {@code speed} times their CPU allowance. Any speed but 1 needs quotas. */
+    public void setCpuSpeed(List<Integer> nodeIds, double speed) throws IOException {
+        for (ClusterFile.Node node : findNodes(nodeIds)) {
+            if (allowance.isPinned()) {
+                pinProcess(node.pid(), String.valueOf(node.id()));
+            }
+            if (quotas != null) {
+                quotas.setQuota(node, allowance.coreCount() * speed);
+            }
         }
-        for (ClusterFile.Node node : nodes) {
-            runCommand(List.of("taskset", "-apc", String.valueOf(node.id()), String.valueOf(node.pid())));
+        if (allowance.isPinned()) {
+            pinProcess(
+                    ProcessHandle.current().pid(),
+                    openMonitor().cluster().nodes().size() + "-" + (cpuCount - 1));
         }
-        runCommand(List.of(
-                "taskset",
-                "-apc",
-                nodes.size() + "-" + (cpuCount - 1),
-                String.valueOf(ProcessHandle.current().pid())));
+    }
+
+    public boolean hasCpuQuotas() {
+        return quotas != null;
+    }
+
+    /** Returns nothing if the nodes share the machine's CPUs freely. */
+    public OptionalDouble getCoresPerNode() {
+        if (quotas != null) {
+            return OptionalDouble.of(allowance.coreCount());
+        }
+        return allowance.isPinned() ? OptionalDouble.of(1) : OptionalDouble.empty();
+    }
+
+    List<ClusterFile.Node> findNodes(List<Integer> nodeIds) throws IOException {
+        return openMonitor().cluster().nodes().stream()
+                .filter(node -> nodeIds.contains(node.id()))
+                .toList();
+    }
+
+    void sendSignal(String signal, List<Integer> nodeIds) throws IOException {
+        runCommand(Stream.concat(
+                        Stream.of("kill", "-" + signal),
+                        findNodes(nodeIds).stream().map(node -> String.valueOf(node.pid())))
+                .toList());
+    }
+
+    private void pinProcess(long pid, String cpuList) throws IOException {
+        // taskset fails when one of the process's threads ends while it runs.
+        for (int attempt = 1; ; attempt++) {
+            try {
+                runCommand(List.of("taskset", "-apc", cpuList, String.valueOf(pid)));
+                return;
+            } catch (IOException exception) {
+                if (attempt == 3) {
+                    throw exception;
+                }
+            }
+        }
     }
 
     public ClusterMonitor openMonitor() throws IOException {
@@ -104,12 +169,11 @@ public final class LocalCluster implements AutoCloseable {
             if (Files.exists(directory.resolve("cluster.json"))) {
                 runClusterCommand(List.of("stop"));
             }
+            if (quotas != null) {
+                quotas.deleteCgroups();
+            }
             if (!keepsDirectory) {
-                try (Stream<Path> paths = Files.walk(directory)) {
-                    for (Path path : paths.toList().reversed()) {
-                        Files.delete(path);
-                    }
-                }
+                Directories.deleteTree(directory);
             }
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);

@@ -78,16 +78,23 @@ public final class MailboxVerifier {
         }
     }
 
+    /** Returns the messages of {@code history} in {@code folder}, in UID order. */
+    static List<History.StoredMessage> fetchFolder(ImapClient client, String folder, History history)
+            throws IOException {
+        List<History.StoredMessage> messages = new ArrayList<>();
+        client.fetchMessages(
+                folder,
+                (uid, stored) -> Optional.ofNullable(history.identifyMessage(uid, stored))
+                        .ifPresent(messages::add));
+        messages.sort(Comparator.comparingLong(History.StoredMessage::uid));
+        return messages;
+    }
+
     private void readMailbox(ImapClient client, int mailbox) throws IOException {
         client.logIn(cluster.formatAddress(mailbox), cluster.imapPassword());
         List<List<History.StoredMessage>> folders = new ArrayList<>();
         for (String folder : client.listNonEmptyFolders()) {
-            List<History.StoredMessage> messages = new ArrayList<>();
-            client.fetchMessages(
-                    folder,
-                    (uid, stored) -> Optional.ofNullable(history.identifyMessage(uid, stored))
-                            .ifPresent(messages::add));
-            messages.sort(Comparator.comparingLong(History.StoredMessage::uid));
+            List<History.StoredMessage> messages = fetchFolder(client, folder, history);
             folders.add(messages);
             for (History.StoredMessage message : messages) {
                 Transaction transaction = checker.findTransaction(message.transactionId());

@@ -4,7 +4,6 @@ import io.stageflow.bench.cluster.ClusterFile;
 import io.stageflow.bench.history.History;
 import io.stageflow.bench.load.SenderConnection.Plan;
 import io.stageflow.bench.mix.MessageMix;
-import io.stageflow.bench.mix.Recipients;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
@@ -16,6 +15,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.LongStream;
@@ -40,14 +40,17 @@ public final class LoadGenerator implements AutoCloseable {
 
     private record Retry(long dueNanos, Plan plan) {}
 
+    /** Each node has its own limit, so that one which does not answer cannot use up the connections to the others. */
+    private record Target(InetSocketAddress address, AtomicInteger connectionCount) {}
+
     final ClusterFile cluster;
-    final MessageMix mix;
+    final Traffic traffic;
     final History history;
-    final Recipients recipients;
+
     private final LoadStatistics statistics = new LoadStatistics();
     private final DeliveryProbe deliveryProbe;
     private final SplittableRandom random;
-    private final List<InetSocketAddress> targets;
+    private final List<Target> targets;
     private final @Nullable SenderConnection[] slots = new SenderConnection[MAX_SLOT_COUNT];
     private final Queue<Retry> retries = new LinkedBlockingQueue<>(MAX_RETRY_COUNT);
     private final Semaphore connectionPermits = new Semaphore(MAX_CONNECTION_COUNT);
@@ -63,17 +66,17 @@ public final class LoadGenerator implements AutoCloseable {
     private volatile boolean samplesDeliveries;
 
     /** Prepares to send {@code messageCount} different messages. */
-    public LoadGenerator(ClusterFile cluster, MessageMix mix, History history, long seed, long messageCount) {
+    public LoadGenerator(ClusterFile cluster, Traffic traffic, History history, long seed, long messageCount) {
         this.cluster = cluster;
-        this.mix = mix;
+        this.traffic = traffic;
         this.history = history;
-        this.recipients = new Recipients(cluster.mailboxCount(), seed);
+
         this.deliveryProbe = new DeliveryProbe(cluster, statistics);
-        this.targets =
-                cluster.nodes().stream().map(ClusterFile.Node::getSmtpAddress).toList();
-        // Generators that share a history send different messages.
-        this.nextContentNumber = history.allocateId() << 24;
-        this.random = new SplittableRandom(seed + nextContentNumber);
+        this.targets = traffic.entryNodes().stream()
+                .map(node -> new Target(node.getSmtpAddress(), new AtomicInteger()))
+                .toList();
+        this.random = new SplittableRandom(seed);
+        this.nextContentNumber = random.nextLong(Long.MAX_VALUE / 2);
         this.remainingCount = messageCount;
     }
 
@@ -128,7 +131,10 @@ public final class LoadGenerator implements AutoCloseable {
     }
 
     void sampleDelivery(int mailbox) {
-        if (samplesDeliveries && !isStopped && recipients.isRarelyUsed(mailbox) && deliveryProbe.claimSample()) {
+        if (samplesDeliveries
+                && !isStopped
+                && traffic.recipients().isRarelyUsed(mailbox)
+                && deliveryProbe.claimSample()) {
             long acceptedNanos = System.nanoTime();
             threads.execute(() -> deliveryProbe.measureDelivery(mailbox, acceptedNanos));
         }
@@ -149,23 +155,34 @@ public final class LoadGenerator implements AutoCloseable {
 
     private void assignArrival(int slot, long arrivalNanos) {
         SenderConnection connection = slots[slot];
-        boolean isNew = connection == null;
-        if (connection == null) {
+        if (connection != null) {
+            slots[slot] = connection.assignArrival(arrivalNanos) ? connection : null;
+        } else {
             Plan plan = takePlan(arrivalNanos);
             if (plan == null) {
                 return;
             }
-            connection = new SenderConnection(this, plan, targets.get(random.nextInt(targets.size())));
+            slots[slot] = openConnection(plan, arrivalNanos);
         }
         statistics.addCount(LoadStatistics.Counter.OFFERED, 1);
-        if (isNew && !connectionPermits.tryAcquire()) {
-            statistics.addCount(LoadStatistics.Counter.NOT_OFFERED, 1);
-            return;
+    }
+
+    /** Returns the new connection if it takes further arrivals. */
+    private @Nullable SenderConnection openConnection(Plan plan, long arrivalNanos) {
+        Target target = targets.get(random.nextInt(targets.size()));
+        if (target.connectionCount().get() >= MAX_CONNECTION_COUNT / targets.size()
+                || !connectionPermits.tryAcquire()) {
+            statistics.addCount(LoadStatistics.Counter.UNANSWERED, 1);
+            return null;
         }
-        slots[slot] = connection.assignArrival(arrivalNanos) ? connection : null;
-        if (isNew) {
-            threads.execute(connection);
-        }
+        SenderConnection connection = new SenderConnection(this, plan, target.address());
+        boolean takesArrivals = connection.assignArrival(arrivalNanos);
+        target.connectionCount().incrementAndGet();
+        threads.execute(() -> {
+            connection.run();
+            target.connectionCount().decrementAndGet();
+        });
+        return takesArrivals ? connection : null;
     }
 
     private @Nullable Plan takePlan(long nowNanos) {
@@ -176,7 +193,7 @@ public final class LoadGenerator implements AutoCloseable {
         if (remainingCount == 0) {
             return null;
         }
-        MessageMix.Sender sender = mix.drawSender(random);
+        MessageMix.Sender sender = traffic.mix().drawSender(random);
         // The last messages of a finite run still spread over all connections.
         long count = Math.min(sender.messageCount(), Math.ceilDiv(remainingCount, usedSlotCount));
         remainingCount -= count;

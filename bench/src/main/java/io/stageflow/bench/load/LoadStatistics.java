@@ -1,5 +1,7 @@
 package io.stageflow.bench.load;
 
+import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,15 +19,15 @@ public final class LoadStatistics {
         OFFERED,
         ACCEPTED,
         ACCEPTED_BYTES,
-        /** Attempts that reached MAIL. */
-        DECLARED,
-        DECLARED_BYTES,
+        /** Scheduled attempts whose turn on their connection came. */
+        ATTEMPTED,
+        ATTEMPTED_BYTES,
         /** Attempts deferred by a reply, to the connection or to the transaction. */
         REFUSED,
         REFUSED_CONNECTIONS,
-        /** Attempts whose connection failed or timed out. */
+        /** Attempts whose connection failed or timed out, or whose node already holds too many connections. */
         UNANSWERED,
-        /** Attempts that the generator could not make, for lack of connections or ports. */
+        /** Attempts that the generator could not make, for lack of local ports. */
         NOT_OFFERED
     }
 
@@ -54,7 +56,7 @@ public final class LoadStatistics {
     }
 
     /** The measurements between two calls of {@link #takeInterval}. */
-    public record Interval(double seconds, Map<Counter, Long> counts, Map<Latency, Percentiles> latencies) {
+    public record Interval(double seconds, Map<Counter, Long> counts, Map<Latency, Histogram> latencies) {
         private static final double MAX_GENERATOR_LAG_MILLIS = 500;
 
         public long getCount(Counter counter) {
@@ -66,7 +68,19 @@ public final class LoadStatistics {
         }
 
         public Percentiles getLatency(Latency latency) {
-            return Objects.requireNonNull(latencies.get(latency));
+            return Percentiles.summarize(Objects.requireNonNull(latencies.get(latency)));
+        }
+
+        /** Combines consecutive or concurrent intervals that together span {@code seconds}. */
+        public static Interval combine(List<Interval> intervals, double seconds) {
+            Interval total = new Interval(seconds, new EnumMap<>(Counter.class), new EnumMap<>(Latency.class));
+            for (Interval interval : intervals) {
+                interval.counts.forEach((counter, count) -> total.counts.merge(counter, count, Long::sum));
+                interval.latencies.forEach((latency, histogram) -> total.latencies
+                        .computeIfAbsent(latency, _ -> new Histogram(2))
+                        .add(histogram));
+            }
+            return total;
         }
 
         /** Whether the generator offered the scheduled load. */
@@ -101,8 +115,7 @@ public final class LoadStatistics {
                 Stream.of(Latency.values())
                         .collect(Collectors.toMap(
                                 latency -> latency,
-                                latency -> Percentiles.summarize(
-                                        getRecorder(latency).getIntervalHistogram()))));
+                                latency -> getRecorder(latency).getIntervalHistogram())));
     }
 
     private LongAdder getCounter(Counter counter) {

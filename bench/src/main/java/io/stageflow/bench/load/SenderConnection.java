@@ -64,8 +64,14 @@ final class SenderConnection implements Runnable {
                 hasArrivals = arrivalNanos != END_OF_ARRIVALS && !generator.isStopped();
                 Counter outcome = connectionFailure;
                 if (hasArrivals) {
+                    int sizeBytes = generator
+                            .traffic
+                            .mix()
+                            .estimateSizeBytes(contentNumber, plan.sender().isSpam());
+                    statistics.addCount(Counter.ATTEMPTED, 1);
+                    statistics.addCount(Counter.ATTEMPTED_BYTES, sizeBytes);
                     if (outcome == null) {
-                        outcome = sendMessage(client, contentNumber, arrivalNanos);
+                        outcome = sendMessage(client, contentNumber, sizeBytes, arrivalNanos);
                         connectionFailure = outcome == Counter.UNANSWERED ? outcome : null;
                     }
                     statistics.addCount(outcome, 1);
@@ -113,37 +119,44 @@ final class SenderConnection implements Runnable {
         });
     }
 
-    private Counter sendMessage(SmtpClient client, long contentNumber, long arrivalNanos) {
-        long id = generator.history.allocateId();
-        MessageMix.Content content =
-                generator.mix.createContent(contentNumber, plan.sender().isSpam());
-        byte[] message = generator.history.createMessage(id, content.bytes());
-        int[] mailboxes = generator.recipients.drawMailboxes(contentNumber);
-        int[] accepted = {};
-        Counter result = Counter.REFUSED;
-        statistics.addCount(Counter.DECLARED, 1);
-        statistics.addCount(Counter.DECLARED_BYTES, message.length);
+    private Counter sendMessage(SmtpClient client, long contentNumber, int declaredSizeBytes, long arrivalNanos) {
+        int[] mailboxes = generator.traffic.recipients().drawMailboxes(contentNumber);
         try {
-            accepted = client.sendEnvelope(message.length, mailboxes, generator.cluster.domain());
-            if (accepted.length > 0) {
-                client.sendBody(message);
-                long bodyEndNanos = System.nanoTime();
-                if (client.readReply() == 250) {
-                    result = Counter.ACCEPTED;
-                    statistics.recordSince(Latency.ACKNOWLEDGMENT, bodyEndNanos);
-                    statistics.recordSince(Latency.SUBMISSION, arrivalNanos);
-                    statistics.addCount(Counter.ACCEPTED_BYTES, message.length);
-                    generator.sampleDelivery(accepted[0]);
-                }
+            int[] accepted = client.sendEnvelope(declaredSizeBytes, mailboxes, generator.cluster.domain());
+            // A message whose body was never sent cannot be in a mailbox, so it needs no record.
+            if (accepted.length == 0 || !sendBody(client, contentNumber, mailboxes, accepted)) {
+                return Counter.REFUSED;
             }
+            statistics.recordSince(Latency.SUBMISSION, arrivalNanos);
+            generator.sampleDelivery(accepted[0]);
+            return Counter.ACCEPTED;
         } catch (IOException exception) {
-            result = Counter.UNANSWERED;
+            return Counter.UNANSWERED;
         }
-        Transaction.Outcome outcome = result == Counter.ACCEPTED
-                ? Transaction.Outcome.ACCEPTED
-                : result == Counter.UNANSWERED ? Transaction.Outcome.UNANSWERED : Transaction.Outcome.REFUSED;
-        // A message whose body was never sent cannot be in a mailbox, so it needs no record.
-        if (accepted.length > 0) {
+    }
+
+    /** Records the transaction in the history, and returns whether it was accepted. */
+    private boolean sendBody(SmtpClient client, long contentNumber, int[] mailboxes, int[] accepted)
+            throws IOException {
+        long id = generator.history.allocateId();
+        MessageMix.Content content = generator
+                .traffic
+                .mix()
+                .createContent(contentNumber, plan.sender().isSpam());
+        byte[] message = generator.history.createMessage(id, content.bytes());
+        Transaction.Outcome outcome = Transaction.Outcome.UNANSWERED;
+        try {
+            client.sendBody(message);
+            long bodyEndNanos = System.nanoTime();
+            if (client.readReply() != 250) {
+                outcome = Transaction.Outcome.REFUSED;
+                return false;
+            }
+            outcome = Transaction.Outcome.ACCEPTED;
+            statistics.recordSince(Latency.ACKNOWLEDGMENT, bodyEndNanos);
+            statistics.addCount(Counter.ACCEPTED_BYTES, message.length);
+            return true;
+        } finally {
             generator.history.addTransaction(new Transaction(
                     id,
                     connectionId,
@@ -154,6 +167,5 @@ final class SenderConnection implements Runnable {
                     History.computeChecksum(message, 0),
                     content.bodyWord()));
         }
-        return result;
     }
 }

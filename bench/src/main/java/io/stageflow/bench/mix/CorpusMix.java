@@ -29,13 +29,16 @@ public final class CorpusMix implements MessageMix {
         this.contents = contents;
     }
 
-    /** Reads an mbox file, or a directory tree with one message per file. JSON files are skipped. */
+    /**
+     * Reads an mbox file, or a directory tree with one message per file. Metadata in JSON or JavaScript files is
+     * skipped.
+     */
     public static CorpusMix readCorpus(Path path) throws IOException {
         List<Content> contents = new ArrayList<>();
         if (Files.isDirectory(path)) {
             try (Stream<Path> files = Files.walk(path)) {
                 for (Path file : files.filter(Files::isRegularFile)
-                        .filter(name -> !name.toString().endsWith(".json"))
+                        .filter(name -> !name.toString().matches(".*\\.js(on)?"))
                         .sorted()
                         .toList()) {
                     contents.add(convertMessage(Files.readString(file, ISO_8859_1)));
@@ -67,6 +70,11 @@ public final class CorpusMix implements MessageMix {
     @Override
     public Content createContent(long contentNumber, boolean isSpam) {
         return contents.get((int) (contentNumber % contents.size()));
+    }
+
+    @Override
+    public int estimateSizeBytes(long contentNumber, boolean isSpam) {
+        return createContent(contentNumber, isSpam).bytes().length;
     }
 
     private static Content convertMessage(String stored) {

@@ -22,4 +22,7 @@ public interface MessageMix {
     Sender drawSender(SplittableRandom random);
 
     Content createContent(long contentNumber, boolean isSpam);
+
+    /** Returns the size to declare in MAIL without creating the content, which a refusal would waste. */
+    int estimateSizeBytes(long contentNumber, boolean isSpam);
 }

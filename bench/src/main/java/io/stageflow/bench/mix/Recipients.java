@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
  * @param seed also selects which mailboxes are the busy ones
  */
 public record Recipients(int mailboxCount, long seed) {
+    public static final double MEAN_COUNT = 1.3;
     private static final double ZIPF_EXPONENT = 0.8;
     private static final double COUNT_TAIL_EXPONENT = 1.72;
     private static final int MAX_COUNT = 100;
@@ -18,7 +19,7 @@ public record Recipients(int mailboxCount, long seed) {
         int count = random.nextDouble() < 0.9
                 ? 1
                 : (int) Math.min(MAX_COUNT, 2 * Math.pow(1 - random.nextDouble(), -1 / COUNT_TAIL_EXPONENT));
-        return IntStream.generate(() -> Math.floorMod(drawRank(random) + getFirstMailbox(), mailboxCount))
+        return IntStream.generate(() -> getMailbox(drawRank(random)))
                 .distinct()
                 .limit(Math.min(count, mailboxCount))
                 .toArray();
@@ -27,6 +28,11 @@ public record Recipients(int mailboxCount, long seed) {
     /** Whether {@code mailbox} is so far down the tail that a second message to it in one run is improbable. */
     public boolean isRarelyUsed(int mailbox) {
         return Math.floorMod(mailbox - getFirstMailbox(), mailboxCount) > mailboxCount / 8;
+    }
+
+    /** Rank 0 is the busiest mailbox. */
+    public int getMailbox(int rank) {
+        return Math.floorMod(rank + getFirstMailbox(), mailboxCount);
     }
 
     private long getFirstMailbox() {

@@ -2,7 +2,10 @@ package io.stageflow.bench.scenario;
 
 import io.stageflow.bench.cluster.ClusterFile;
 import io.stageflow.bench.cluster.ClusterMonitor;
+import io.stageflow.bench.cluster.ClusterMonitor.Sample;
 import io.stageflow.bench.cluster.LocalCluster;
+import io.stageflow.bench.cluster.NodeFaults;
+import io.stageflow.bench.cluster.StatusPoller;
 import io.stageflow.bench.history.History;
 import io.stageflow.bench.history.HistoryChecker;
 import io.stageflow.bench.history.MailboxVerifier;
@@ -10,106 +13,177 @@ import io.stageflow.bench.load.LoadGenerator;
 import io.stageflow.bench.load.LoadStatistics.Counter;
 import io.stageflow.bench.load.LoadStatistics.Interval;
 import io.stageflow.bench.load.LoadStatistics.Latency;
+import io.stageflow.bench.load.Traffic;
 import io.stageflow.bench.mix.MessageMix;
+import io.stageflow.bench.mix.Recipients;
+import io.stageflow.bench.report.Report;
+import io.stageflow.bench.report.TimelinePoint;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** What a scenario works with: the cluster, the traffic, the history, and the figures and broken promises so far. */
-public final class BenchRun {
+/** What a scenario works with: the cluster, the traffic, the history and the report so far. */
+public final class BenchRun implements AutoCloseable {
+
+    private static final double MODERATE_RATE_PER_NODE = 40;
+
+    /** Runs while a phase is observed, and ends it by returning. */
+    interface Activity {
+        void run() throws IOException, InterruptedException;
+    }
+
+    final ClusterMonitor monitor;
+    final LoadOptions options;
+    final Traffic traffic;
+    final History history;
+    final Report report;
     private final @Nullable LocalCluster localCluster;
-    private final ClusterMonitor monitor;
-    private final MessageMix mix;
-    private final long seed;
-    private final History history = new History(System.currentTimeMillis());
-    private final Map<String, Object> figures = new LinkedHashMap<>();
-    private final List<String> failures = new ArrayList<>();
+    private final StatusPoller poller;
+    private final SplittableRandom random;
 
     /** {@code localCluster} is null when the benchmark did not start the cluster. */
-    public BenchRun(@Nullable LocalCluster localCluster, ClusterMonitor monitor, MessageMix mix, long seed) {
+    public BenchRun(
+            Scenario scenario,
+            @Nullable LocalCluster localCluster,
+            ClusterMonitor monitor,
+            MessageMix mix,
+            LoadOptions options) {
         this.localCluster = localCluster;
         this.monitor = monitor;
-        this.mix = mix;
-        this.seed = seed;
+        this.options = options;
+        List<ClusterFile.Node> nodes = monitor.cluster().nodes();
+        this.traffic = new Traffic(
+                mix,
+                new Recipients(monitor.cluster().mailboxCount(), options.seed),
+                nodes.subList(0, Math.clamp(Math.round(options.entryShare * nodes.size()), 1, nodes.size())));
+        this.history = new History((System.currentTimeMillis() << 16) + options.generatorIndex);
+        this.report = new Report(scenario.toString(), new LinkedHashMap<>(), new ArrayList<>(), new ArrayList<>());
+        this.poller = new StatusPoller(monitor.cluster());
+        this.random = new SplittableRandom((options.seed << 16) + options.generatorIndex);
     }
 
-    public Map<String, Object> getFigures() {
-        return figures;
+    LocalCluster getLocalCluster() {
+        return Objects.requireNonNull(localCluster);
     }
 
-    public List<String> getFailures() {
-        return failures;
-    }
-
-    LocalCluster getLocalCluster() throws IOException {
-        if (localCluster == null) {
-            throw new IOException("This scenario injects faults, so it starts its own cluster: omit --cluster");
-        }
-        return localCluster;
-    }
-
-    ClusterMonitor getMonitor() {
-        return monitor;
-    }
-
-    MessageMix getMix() {
-        return mix;
+    NodeFaults createFaults() {
+        return new NodeFaults(getLocalCluster(), random.split());
     }
 
     List<Integer> listNodeIds() {
         return monitor.cluster().nodes().stream().map(ClusterFile.Node::id).toList();
     }
 
-    LoadGenerator startLoad(double messagesPerSecond) {
-        return startLoad(messagesPerSecond, Long.MAX_VALUE);
+    /** Returns the rate of the scenarios that do not measure the peak. */
+    double getModerateRate() {
+        return options.rates.isEmpty() ? MODERATE_RATE_PER_NODE * listNodeIds().size() : options.rates.getFirst();
     }
 
-    LoadGenerator startLoad(double messagesPerSecond, long messageCount) {
-        LoadGenerator generator = new LoadGenerator(monitor.cluster(), mix, history, seed, messageCount);
+    LoadGenerator createGenerator(Traffic generatorTraffic, long messageCount) {
+        return new LoadGenerator(monitor.cluster(), generatorTraffic, history, random.nextLong(), messageCount);
+    }
+
+    /** Starts endless load whose delivery latency is sampled. */
+    LoadGenerator startLoad(Traffic generatorTraffic, double messagesPerSecond) {
+        LoadGenerator generator = createGenerator(generatorTraffic, Long.MAX_VALUE);
+        generator.enableDeliverySampling();
         generator.setRate(messagesPerSecond);
         return generator;
     }
 
-    /**
-     * Lets the load run for {@code duration}, and prints and returns what the senders measured since the last interval.
-     */
-    Interval observeLoad(String phase, LoadGenerator generator, Duration duration) throws InterruptedException {
-        Thread.sleep(duration);
-        Interval interval = generator.getStatistics().takeInterval();
-        ClusterMonitor.Sample sample = monitor.takeSample();
-        System.out.printf(
-                Locale.ROOT,
-                "%-14s offered %6.0f/s  accepted %6.0f/s  deferred %6.0f/s  ack p99 %6.1f ms  undelivered %5.0f  unindexed %6.0f%n",
+    Phase observePhase(String name, Duration duration, LoadGenerator... generators)
+            throws IOException, InterruptedException {
+        // A phase ends at the first whole second after its activity.
+        return observePhase(name, () -> Thread.sleep(duration.minusMillis(500)), generators);
+    }
+
+    /** Prints and records one timeline point per second until {@code activity} ends. */
+    Phase observePhase(String name, Activity activity, LoadGenerator... generators)
+            throws IOException, InterruptedException {
+        FutureTask<String> task = new FutureTask<>(() -> {
+            activity.run();
+            return name;
+        });
+        Thread.ofPlatform().name(name).daemon().start(task);
+        List<TimelinePoint> points = new ArrayList<>();
+        List<Interval> totals = new ArrayList<>(Collections.nCopies(generators.length, Interval.combine(List.of(), 0)));
+        Sample previous = poller.getLatestSample();
+        do {
+            Thread.sleep(1_000 - System.currentTimeMillis() % 1_000);
+            List<Interval> intervals = Stream.of(generators)
+                    .map(generator -> generator.getStatistics().takeInterval())
+                    .toList();
+            for (int index = 0; index < generators.length; index++) {
+                totals.set(
+                        index,
+                        Interval.combine(
+                                List.of(totals.get(index), intervals.get(index)),
+                                totals.get(index).seconds()
+                                        + intervals.get(index).seconds()));
+            }
+            Sample sample = poller.getLatestSample();
+            points.add(recordPoint(
+                    name,
+                    Interval.combine(intervals, intervals.getFirst().seconds()),
+                    previous.statuses().isEmpty() ? sample : previous,
+                    sample));
+            previous = sample;
+        } while (!task.isDone());
+        try {
+            task.get();
+        } catch (ExecutionException exception) {
+            throw new IOException("phase=" + name + " failed: " + exception.getMessage(), exception);
+        }
+        return new Phase(name, points, totals);
+    }
+
+    private TimelinePoint recordPoint(String phase, Interval interval, Sample previous, Sample sample) {
+        double undeliveredGrowth =
+                sample.sumMetric(ClusterMonitor.UNDELIVERED) - previous.sumMetric(ClusterMonitor.UNDELIVERED);
+        TimelinePoint point = new TimelinePoint(
+                Math.round(System.currentTimeMillis() / 1e3),
                 phase,
                 interval.getRate(Counter.OFFERED),
                 interval.getRate(Counter.ACCEPTED),
-                interval.getRate(Counter.REFUSED) + interval.getRate(Counter.UNANSWERED),
+                interval.getRate(Counter.ACCEPTED) - undeliveredGrowth / interval.seconds(),
+                interval.getRate(Counter.REFUSED),
+                interval.getRate(Counter.UNANSWERED),
                 interval.getLatency(Latency.ACKNOWLEDGMENT).p99Millis(),
-                sample.sumMetric(ClusterMonitor.UNDELIVERED),
+                interval.getLatency(Latency.DELIVERY).maxMillis(),
+                sample.findMaxMetric(ClusterMonitor.OLDEST_UNDELIVERED),
                 sample.sumMetric(ClusterMonitor.INDEX_BACKLOG));
-        return interval;
+        System.out.printf(
+                Locale.ROOT,
+                "%-14s offered %6.0f/s  goodput %6.0f/s  refused %6.0f/s  unanswered %5.0f/s  ack p99 %5.0f ms  oldest %4.1f s  unindexed %.0f%n",
+                phase,
+                point.offered(),
+                point.goodput(),
+                point.refused(),
+                point.unanswered(),
+                point.acknowledgmentP99Millis(),
+                point.oldestUndeliveredSeconds(),
+                point.indexBacklog());
+        report.timeline().add(point);
+        return point;
     }
 
     void addFigure(String name, double value) {
-        figures.put(name, Math.round(value * 100) / 100.0);
-    }
-
-    void addLatencies(String prefix, Interval interval) {
-        for (Latency latency : Latency.values()) {
-            if (interval.getLatency(latency).count() > 0) {
-                figures.put(prefix + "_" + latency.name().toLowerCase(Locale.ROOT), interval.getLatency(latency));
-            }
-        }
+        report.figures().put(name, Phase.roundFigure(value));
     }
 
     void requireThat(boolean condition, String failure) {
         if (!condition) {
-            failures.add(failure);
+            report.failures().add(failure);
         }
     }
 
@@ -117,18 +191,19 @@ public final class BenchRun {
      * Reads all mailboxes back and checks them against the history, searching for one message in
      * {@code searchInterval}.
      */
-    HistoryChecker.Result verifyMailboxes(int searchInterval) throws IOException, InterruptedException {
+    void verifyMailboxes(int searchInterval) throws IOException, InterruptedException {
         System.out.printf(
                 Locale.ROOT,
                 "Checking %,d transactions over IMAP%n",
                 history.listTransactions().size());
         HistoryChecker.Result result = MailboxVerifier.verifyHistory(monitor.cluster(), history, searchInterval);
-        figures.put("verified_deliveries", result.deliveryCount());
-        figures.put("verified_searches", result.searchCount());
-        figures.put("landed_without_reply", result.landedWithoutReplyCount());
-        figures.put("violations", result.violations());
+        report.figures().put("check", result);
         requireThat(result.deliveryCount() > 0, "No message was delivered");
-        failures.addAll(result.examples());
-        return result;
+        report.failures().addAll(result.examples());
+    }
+
+    @Override
+    public void close() {
+        poller.close();
     }
 }

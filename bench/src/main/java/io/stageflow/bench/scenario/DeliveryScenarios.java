@@ -1,105 +1,143 @@
 package io.stageflow.bench.scenario;
 
 import io.stageflow.bench.cluster.ClusterMonitor;
-import io.stageflow.bench.cluster.LocalCluster;
+import io.stageflow.bench.cluster.NodeFaults;
+import io.stageflow.bench.history.ConcurrentReaders;
 import io.stageflow.bench.load.LoadGenerator;
 import io.stageflow.bench.load.LoadStatistics.Counter;
-import io.stageflow.bench.load.LoadStatistics.Interval;
 import io.stageflow.bench.mix.CorpusMix;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
+import java.util.SplittableRandom;
 
-/** Scenarios that check the promises at a moderate load, with and without killed nodes. */
+/** Scenarios that check the promises while nodes fail. */
 final class DeliveryScenarios {
-    private static final double RATE_PER_NODE = 40;
-    private static final int SEARCH_INTERVAL = 10;
     private static final int SYNTHETIC_MESSAGE_COUNT = 1_000;
-    private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(1);
-    private static final int MAX_STALLED_INTERVAL_COUNT = 120;
+    private static final Duration ONE_SECOND = Duration.ofSeconds(1);
+    private static final int MAX_STALLED_SECONDS = 120;
+    private static final double FAILOVER_LOAD_FACTOR = 0.8;
+    private static final int MAX_FAILOVER_COUNT = 5;
 
     private DeliveryScenarios() {}
 
-    /** Sends mail with live progress, and reads it back. */
     static void runDemo(BenchRun run, Duration duration) throws IOException, InterruptedException {
-        try (LoadGenerator generator = run.startLoad(getRate(run))) {
+        try (LoadGenerator generator = run.startLoad(run.traffic, run.getModerateRate())) {
             observeProgress(run, "sending", generator, duration);
         }
-        run.getMonitor().waitUntilDrained();
-        run.verifyMailboxes(SEARCH_INTERVAL);
     }
 
-    /** Sends each message of the corpus once, in about {@code duration}, then reads and searches for every one. */
+    /** Sends each message of the corpus once, in about {@code duration}. */
     static void runRoundTrip(BenchRun run, Duration duration) throws IOException, InterruptedException {
         int messageCount =
-                run.getMix() instanceof CorpusMix corpus ? corpus.getMessageCount() : SYNTHETIC_MESSAGE_COUNT;
-        try (LoadGenerator generator = run.startLoad(messageCount * 1e3 / duration.toMillis(), messageCount)) {
-            int stalledCount = 0;
-            while (generator.getCompletedCount() < messageCount && stalledCount < MAX_STALLED_INTERVAL_COUNT) {
-                stalledCount =
-                        run.observeLoad("sending", generator, PROGRESS_INTERVAL).getCount(Counter.ACCEPTED) == 0
-                                ? stalledCount + 1
-                                : 0;
+                run.traffic.mix() instanceof CorpusMix corpus ? corpus.getMessageCount() : SYNTHETIC_MESSAGE_COUNT;
+        try (LoadGenerator generator = run.createGenerator(run.traffic, messageCount)) {
+            generator.setRate(messageCount * 1e3 / duration.toMillis());
+            int stalledSeconds = 0;
+            while (generator.getCompletedCount() < messageCount && stalledSeconds < MAX_STALLED_SECONDS) {
+                stalledSeconds = observeAcceptance(run, "sending", generator) ? 0 : stalledSeconds + 1;
             }
-            run.addFigure("accepted_messages", (double) generator.getCompletedCount());
+            run.report.figures().put("accepted_messages", generator.getCompletedCount());
             run.requireThat(
                     generator.getCompletedCount() == messageCount,
                     "The cluster stopped accepting before messageCount=" + messageCount);
         }
-        run.getMonitor().waitUntilDrained();
-        run.verifyMailboxes(1);
     }
 
     /** Kills every node under load, and starts the cluster again on the same directories. */
     static void runKillAll(BenchRun run, Duration duration) throws IOException, InterruptedException {
-        LocalCluster cluster = run.getLocalCluster();
-        try (LoadGenerator generator = run.startLoad(getRate(run))) {
-            observeProgress(run, "before kill", generator, duration.dividedBy(2));
-            cluster.killNodes(run.listNodeIds());
-            long killNanos = System.nanoTime();
-            cluster.startNodes();
-            run.addFigure("restart_seconds", (System.nanoTime() - killNanos) / 1e9);
-            observeProgress(run, "after restart", generator, duration.dividedBy(2));
+        try (LoadGenerator generator = run.startLoad(run.traffic, run.getModerateRate())) {
+            observeProgress(run, "before_kill", generator, duration.dividedBy(2));
+            run.getLocalCluster().killNodes(run.listNodeIds());
+            run.addFigure(
+                    "restart_seconds",
+                    run.observePhase("restart", run.getLocalCluster()::startNodes, generator)
+                            .getTotal()
+                            .seconds());
+            observeProgress(run, "after_restart", generator, duration.dividedBy(2));
         }
-        run.getMonitor().waitUntilDrained();
-        run.verifyMailboxes(SEARCH_INTERVAL);
     }
 
     /** Kills one node under load. The others must keep accepting, and deliver all mail while it stays down. */
     static void runKillOne(BenchRun run, Duration duration) throws IOException, InterruptedException {
-        LocalCluster cluster = run.getLocalCluster();
         int nodeId = run.listNodeIds().getFirst();
-        try (LoadGenerator generator = run.startLoad(getRate(run))) {
-            observeProgress(run, "before kill", generator, duration.dividedBy(2));
-            cluster.killNodes(List.of(nodeId));
-            observeProgress(run, "one node down", generator, duration.dividedBy(2));
+        try (LoadGenerator generator = run.startLoad(run.traffic, run.getModerateRate())) {
+            observeProgress(run, "before_kill", generator, duration.dividedBy(2));
+            run.getLocalCluster().killNodes(List.of(nodeId));
+            observeProgress(run, "one_node_down", generator, duration.dividedBy(2));
         }
-        run.getMonitor().waitUntilZero(run.listNodeIds().size() - 1, List.of(ClusterMonitor.UNDELIVERED));
-        run.verifyMailboxes(SEARCH_INTERVAL);
-        cluster.restartNode(nodeId);
-        run.getMonitor().waitUntilDrained();
-        run.verifyMailboxes(SEARCH_INTERVAL);
+        run.monitor.waitUntilZero(run.listNodeIds().size() - 1, List.of(ClusterMonitor.UNDELIVERED));
+        run.verifyMailboxes(Scenario.KILL_ONE.searchInterval);
+        run.getLocalCluster().restartNode(nodeId);
     }
 
-    /** Prints progress until mail has been accepted in as many intervals as {@code duration} has. */
-    private static void observeProgress(BenchRun run, String phase, LoadGenerator generator, Duration duration)
-            throws InterruptedException {
-        generator.getStatistics().takeInterval();
-        long remainingCount = Math.max(1, duration.dividedBy(PROGRESS_INTERVAL));
-        int stalledCount = 0;
-        while (remainingCount > 0 && stalledCount < MAX_STALLED_INTERVAL_COUNT) {
-            Interval interval = run.observeLoad(phase, generator, PROGRESS_INTERVAL);
-            if (interval.getCount(Counter.ACCEPTED) > 0) {
-                remainingCount--;
-            } else {
-                stalledCount++;
+    static void runFailover(BenchRun run, Duration outage) throws IOException, InterruptedException {
+        try (LoadGenerator generator = run.startLoad(run.traffic, FAILOVER_LOAD_FACTOR * PeakScenario.findPeak(run))) {
+            run.observePhase("fault_free", outage, generator).reportTo(run);
+            for (int nodeId :
+                    run.listNodeIds().stream().limit(MAX_FAILOVER_COUNT).toList()) {
+                observeFault(run, generator, NodeFaults.Kind.KILL, nodeId, outage)
+                        .reportTo(run);
             }
         }
-        run.addFigure(phase.replace(' ', '_') + "_seconds_without_acceptance", stalledCount);
-        run.requireThat(remainingCount == 0, "The cluster stopped accepting mail in phase=" + phase);
     }
 
-    private static double getRate(BenchRun run) {
-        return RATE_PER_NODE * run.listNodeIds().size();
+    /** Applies each kind of fault to a random node, with concurrent IMAP readers. */
+    static void runFaults(BenchRun run, Duration outage) throws IOException, InterruptedException {
+        SplittableRandom random = new SplittableRandom(run.options.seed);
+        ConcurrentReaders readers = new ConcurrentReaders(run.monitor.cluster(), run.history, run.traffic.recipients());
+        try (readers;
+                LoadGenerator generator = run.startLoad(run.traffic, run.getModerateRate())) {
+            observeProgress(run, "fault_free", generator, outage);
+            for (int cycle = 0; cycle < run.options.cycleCount; cycle++) {
+                for (NodeFaults.Kind kind : NodeFaults.Kind.values()) {
+                    observeFault(
+                            run,
+                            generator,
+                            kind,
+                            run.monitor.cluster().selectNode(random.nextInt()).id(),
+                            outage);
+                }
+            }
+            observeProgress(run, "fault_free", generator, outage);
+        }
+        run.report.figures().put("concurrent_reads", readers.getReadCount());
+        run.requireThat(readers.getReadCount() > 0, "No concurrent IMAP read succeeded");
+        run.report.failures().addAll(readers.listViolations());
+    }
+
+    /** The phase lasts until the node has caught up, because the promises allow one failed member per copyset. */
+    private static Phase observeFault(
+            BenchRun run, LoadGenerator generator, NodeFaults.Kind kind, int nodeId, Duration outage)
+            throws IOException, InterruptedException {
+        NodeFaults faults = run.createFaults();
+        return run.observePhase(
+                kind.name().toLowerCase(Locale.ROOT) + "_" + nodeId,
+                () -> {
+                    faults.injectFault(kind, nodeId, outage);
+                    run.monitor.waitUntilRepaired();
+                },
+                generator);
+    }
+
+    /** Observes the load until mail has been accepted in as many seconds as {@code duration} has. */
+    private static void observeProgress(BenchRun run, String phase, LoadGenerator generator, Duration duration)
+            throws IOException, InterruptedException {
+        long remainingSeconds = Math.max(1, duration.toSeconds());
+        int stalledSeconds = 0;
+        while (remainingSeconds > 0 && stalledSeconds < MAX_STALLED_SECONDS) {
+            if (observeAcceptance(run, phase, generator)) {
+                remainingSeconds--;
+            } else {
+                stalledSeconds++;
+            }
+        }
+        run.requireThat(remainingSeconds == 0, "The cluster stopped accepting mail in phase=" + phase);
+    }
+
+    private static boolean observeAcceptance(BenchRun run, String phase, LoadGenerator generator)
+            throws IOException, InterruptedException {
+        return run.observePhase(phase, ONE_SECOND, generator).getTotal().getCount(Counter.ACCEPTED) > 0;
     }
 }

@@ -1,35 +1,75 @@
 package io.stageflow.bench.scenario;
 
+import io.stageflow.bench.cluster.ClusterMonitor;
+import io.stageflow.bench.report.Report;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
 
 /** The scenarios of {@code stageflow bench}. {@code docs/benchmarks.md} describes them. */
 public enum Scenario {
-    DEMO(10),
-    PEAK(30),
-    ROUND_TRIP(20),
-    KILL_ALL(20),
-    KILL_ONE(20);
+    DEMO(10, 10),
+    PEAK(30, 100),
+    LOAD(30, 100),
+    SURGE(120, 100),
+    STORM(120, 100),
+    FLOOD(60, 1_000),
+    STRAGGLERS(60, 100),
+    BAD_DAY(600, 100),
+    FAILOVER(10, 100),
+    FAULTS(5, 10),
+    ROUND_TRIP(20, 1),
+    KILL_ALL(20, 10),
+    KILL_ONE(20, 10);
+
+    static final String BAD_DAY_FIGURE = "bad_day_goodput_per_core";
+
+    /** The check searches for one message in this many. */
+    final int searchInterval;
 
     private final Duration defaultDuration;
 
-    Scenario(int defaultSeconds) {
+    Scenario(int defaultSeconds, int searchInterval) {
         this.defaultDuration = Duration.ofSeconds(defaultSeconds);
+        this.searchInterval = searchInterval;
     }
 
-    public void runScenario(BenchRun run, @Nullable Duration requestedDuration)
-            throws IOException, InterruptedException {
-        Duration duration = Objects.requireNonNullElse(requestedDuration, defaultDuration);
+    /** Whether the scenario needs processes that the benchmark started. */
+    public boolean injectsFaults() {
+        return Set.of(STRAGGLERS, BAD_DAY, FAILOVER, FAULTS, KILL_ALL, KILL_ONE).contains(this);
+    }
+
+    /** Applies the load and the faults, and then checks the whole history. */
+    public Report runScenario(BenchRun run) throws IOException, InterruptedException {
+        Duration duration = Objects.requireNonNullElse(run.options.duration, defaultDuration);
         switch (this) {
             case DEMO -> DeliveryScenarios.runDemo(run, duration);
             case PEAK -> PeakScenario.runScenario(run, duration);
+            case LOAD -> OverloadScenarios.runLoad(run, duration);
+            case SURGE -> OverloadScenarios.runSurge(run, duration);
+            case STORM -> OverloadScenarios.runStorm(run, duration);
+            case FLOOD -> OverloadScenarios.runFlood(run, duration);
+            case STRAGGLERS -> SlowNodeScenarios.runStragglers(run, duration);
+            case BAD_DAY -> SlowNodeScenarios.runBadDay(run, duration);
+            case FAILOVER -> DeliveryScenarios.runFailover(run, duration);
+            case FAULTS -> DeliveryScenarios.runFaults(run, duration);
             case ROUND_TRIP -> DeliveryScenarios.runRoundTrip(run, duration);
             case KILL_ALL -> DeliveryScenarios.runKillAll(run, duration);
             case KILL_ONE -> DeliveryScenarios.runKillOne(run, duration);
         }
+        long loadEndNanos = System.nanoTime();
+        // In `load`, a fault from elsewhere may have destroyed nodes.
+        int nodeCount = this == LOAD ? 1 : run.listNodeIds().size();
+        run.addFigure(
+                "drain_seconds",
+                (run.monitor.waitUntilZero(nodeCount, ClusterMonitor.BACKLOGS).timeNanos() - loadEndNanos) / 1e9);
+        run.verifyMailboxes(searchInterval);
+        if (!run.report.failures().isEmpty()) {
+            run.report.figures().replace(BAD_DAY_FIGURE, 0.0);
+        }
+        return run.report;
     }
 
     /** Returns the name on the command line. */

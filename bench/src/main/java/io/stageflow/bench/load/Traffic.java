@@ -1,0 +1,17 @@
+package io.stageflow.bench.load;
+
+import io.stageflow.bench.cluster.ClusterFile;
+import io.stageflow.bench.mix.MessageMix;
+import io.stageflow.bench.mix.Recipients;
+import java.util.List;
+
+/** What a {@link LoadGenerator} sends, to whom, and through which nodes. */
+public record Traffic(MessageMix mix, Recipients recipients, List<ClusterFile.Node> entryNodes) {
+    public Traffic withMix(MessageMix newMix) {
+        return new Traffic(newMix, recipients, entryNodes);
+    }
+
+    public Traffic withRecipients(Recipients newRecipients) {
+        return new Traffic(mix, newRecipients, entryNodes);
+    }
+}

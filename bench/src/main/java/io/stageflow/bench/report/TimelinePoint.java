@@ -1,0 +1,48 @@
+package io.stageflow.bench.report;
+
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * One second of a run. Rates are per second.
+ *
+ * @param goodput accepted messages less the growth of the undelivered ones
+ * @param deliveryMaxMillis the slowest sampled delivery that completed in this second, or 0
+ */
+public record TimelinePoint(
+        long epochSecond,
+        String phase,
+        double offered,
+        double accepted,
+        double goodput,
+        double refused,
+        double unanswered,
+        double acknowledgmentP99Millis,
+        double deliveryMaxMillis,
+        double oldestUndeliveredSeconds,
+        double indexBacklog) {
+    /** Combines the timelines of generators that ran at the same time: rates add up, and the worst latency counts. */
+    public static List<TimelinePoint> mergeTimelines(List<TimelinePoint> points) {
+        return List.copyOf(points.stream()
+                .collect(Collectors.toMap(
+                        TimelinePoint::epochSecond, point -> point, TimelinePoint::mergeWith, TreeMap::new))
+                .values());
+    }
+
+    /** Both points subtract the same growth of the cluster's backlog, so the sum subtracts it once. */
+    private TimelinePoint mergeWith(TimelinePoint other) {
+        return new TimelinePoint(
+                epochSecond,
+                phase,
+                offered + other.offered,
+                accepted + other.accepted,
+                goodput + other.accepted,
+                refused + other.refused,
+                unanswered + other.unanswered,
+                Math.max(acknowledgmentP99Millis, other.acknowledgmentP99Millis),
+                Math.max(deliveryMaxMillis, other.deliveryMaxMillis),
+                Math.max(oldestUndeliveredSeconds, other.oldestUndeliveredSeconds),
+                indexBacklog);
+    }
+}

@@ -1,0 +1,73 @@
+package io.stageflow.bench.scenario;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The command-line options that shape a scenario's load. */
+public final class LoadOptions {
+    @Option(names = "--seed", paramLabel = "S", description = "Selects the messages, their recipients and the faults.")
+    long seed = 1;
+
+    @Option(
+            names = "--duration",
+            paramLabel = "D",
+            description = "The length of each measured phase, such as 30s or 2m.")
+    @Nullable
+    Duration duration;
+
+    @Option(
+            names = "--peak",
+            paramLabel = "RATE",
+            description = "Skip measuring the peak and assume this one. For experiments only.")
+    @Nullable
+    Double assumedPeak;
+
+    @Option(
+            names = "--rate",
+            paramLabel = "RATE",
+            split = ",",
+            description =
+                    "Offered messages/s where the scenario does not derive them from the peak. `load` runs one phase per rate.")
+    List<Double> rates = new ArrayList<>();
+
+    @Option(
+            names = "--spam-rate",
+            paramLabel = "RATE",
+            split = ",",
+            description = "In `load`: additional spam messages/s in each phase.")
+    List<Double> spamRates = new ArrayList<>();
+
+    @Option(names = "--overload", paramLabel = "FACTOR", description = "The overload as a multiple of the peak.")
+    double overloadFactor = 10;
+
+    @Option(
+            names = "--cycles",
+            paramLabel = "N",
+            description = "In `surge`: repeat the step, as a square wave. In `faults`: repeat all kinds.")
+    int cycleCount = 1;
+
+    @Option(
+            names = "--entry-share",
+            paramLabel = "SHARE",
+            description = "Send only to this share of the nodes, after measuring the peak on all.")
+    double entryShare = 1;
+
+    @Option(
+            names = "--generator",
+            paramLabel = "K",
+            description = "Distinguishes generators that run at the same time with the same seed.")
+    int generatorIndex;
+
+    @Option(
+            names = "--start-at",
+            paramLabel = "EPOCH_SECONDS",
+            description = "In `load`: wait until this time, to start generators together.")
+    long startEpochSeconds;
+
+    public long getSeed() {
+        return seed;
+    }
+}
