@@ -21,8 +21,11 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
+import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The production {@link KeyValueStore}: one RocksDB instance with one column family, so that memtables reach the disk
@@ -33,7 +36,10 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
     private static final long MAX_MEMTABLE_SIZE_BYTES = 64L << 20;
     private static final int BLOOM_BITS_PER_KEY = 10;
     private static final int CACHE_SHARD_BITS = 1;
+    private static final String DAMAGE_MARKER = "DAMAGED";
+    private static final Logger LOGGER = LoggerFactory.getLogger(RocksDbStore.class);
 
+    private final Path directory;
     private final LRUCache blockCache;
     private final BloomFilter bloomFilter = new BloomFilter(BLOOM_BITS_PER_KEY);
     private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
@@ -42,6 +48,7 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
     private final View currentView;
 
     private RocksDbStore(Path directory, long memoryBytes) throws RocksDBException {
+        this.directory = directory;
         long memtableSizeBytes = Math.min(MAX_MEMTABLE_SIZE_BYTES, memoryBytes / 5);
         blockCache = new LRUCache(memoryBytes - MEMTABLE_COUNT * memtableSizeBytes, CACHE_SHARD_BITS, false, 0.5);
         options = new Options()
@@ -74,14 +81,26 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
 
     /**
      * Opens or creates the store in {@code directory}. Memtables and the block cache share {@code memoryBytes} of
-     * native memory.
+     * native memory. A damaged store is renamed to {@code NAME.damaged-TIME}, and an empty one takes its place, which
+     * the replicas fill from their peers (I11).
      */
     public static RocksDbStore open(Path directory, long memoryBytes) throws IOException {
         RocksDB.loadLibrary();
+        if (Files.exists(directory.resolve(DAMAGE_MARKER))) {
+            Path damagedDirectory = Path.of(directory + ".damaged-" + System.currentTimeMillis());
+            LOGGER.error(
+                    "The store is damaged. It remains in {}; delete that once this node has caught up",
+                    damagedDirectory);
+            Files.move(directory, damagedDirectory);
+        }
         Files.createDirectories(directory);
         try {
             return new RocksDbStore(directory, memoryBytes);
         } catch (RocksDBException exception) {
+            if (isDamage(exception) && Files.exists(directory.resolve("CURRENT"))) {
+                Files.writeString(directory.resolve(DAMAGE_MARKER), exception.toString());
+                return open(directory, memoryBytes);
+            }
             throw new IOException(
                     "Cannot open the store in directory=" + directory + ": " + exception.getMessage(), exception);
         }
@@ -152,7 +171,24 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
         blockCache.close();
     }
 
-    private static UncheckedIOException convertFailure(RocksDBException exception) {
+    /** A damaged CURRENT file names a manifest that does not exist. */
+    private static boolean isDamage(RocksDBException exception) {
+        return exception.getStatus() != null
+                && (exception.getStatus().getCode() == Status.Code.Corruption
+                        || String.valueOf(exception.getMessage()).contains("No such file"));
+    }
+
+    /** Damage is permanent, so it is no operating error: it stops the node, and the next start replaces the store. */
+    private RuntimeException convertFailure(RocksDBException exception) {
+        if (isDamage(exception)) {
+            try {
+                Files.writeString(directory.resolve(DAMAGE_MARKER), exception.toString());
+            } catch (IOException markerFailure) {
+                exception.addSuppressed(markerFailure);
+            }
+            return new IllegalStateException(
+                    "The store in directory=" + directory + " is damaged; a restart rebuilds it", exception);
+        }
         return new UncheckedIOException(new IOException("RocksDB failed: " + exception.getMessage(), exception));
     }
 

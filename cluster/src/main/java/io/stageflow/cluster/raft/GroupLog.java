@@ -84,7 +84,7 @@ final class GroupLog {
     }
 
     long getMemoryBytes() {
-        return cacheSizeBytes + (long) walPositions.size() * Long.BYTES;
+        return cacheSizeBytes + getPositionBytes();
     }
 
     List<RaftEntry> listUnappliedEntries() {
@@ -179,10 +179,7 @@ final class GroupLog {
         currentTerm = Math.max(currentTerm, state.getPosition().getTerm());
     }
 
-    /**
-     * Evicts applied, durable entries that are at most {@code replicatedIndex} or exceed {@code budgetBytes}, and keeps
-     * the positions within {@code budgetBytes} too.
-     */
+    /** Evicts applied, durable entries that are at most {@code replicatedIndex} or exceed {@code budgetBytes}. */
     void releaseMemory(long replicatedIndex, long budgetBytes) {
         for (long index = getFirstCachedIndex();
                 index <= state.getIndex()
@@ -191,9 +188,14 @@ final class GroupLog {
                 index++) {
             evictEntry(index);
         }
-        if ((long) walPositions.size() * Long.BYTES > budgetBytes) {
-            discardThrough(baseIndex + walPositions.size() / 8);
-        }
+    }
+
+    long getPositionBytes() {
+        return (long) walPositions.size() * Long.BYTES;
+    }
+
+    void discardOldestPositions() {
+        discardThrough(baseIndex + walPositions.size() / 8);
     }
 
     void discardBeforeWalPosition(long firstWalPosition) {
@@ -211,6 +213,7 @@ final class GroupLog {
             termsByFirstIndex.put(newBaseIndex, getTerm(newBaseIndex));
             termsByFirstIndex.headMap(newBaseIndex).clear();
             walPositions.removeElements(0, (int) (newBaseIndex - baseIndex));
+            walPositions.trim(2 * walPositions.size());
             baseIndex = newBaseIndex;
         }
     }

@@ -23,6 +23,8 @@ import io.stageflow.core.metrics.Metrics;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.NavigableMap;
@@ -267,6 +269,18 @@ public final class MicroRaftGroups implements RaftGroups {
         }
         router.onTick();
         stateSender.onTick();
+        limitLogPositions();
+    }
+
+    private void limitLogPositions() {
+        if (replicas.values().stream()
+                        .mapToLong(replica -> replica.log.getPositionBytes())
+                        .sum()
+                > context.getPositionBudgetBytes()) {
+            Collections.max(replicas.values(), Comparator.comparingLong(replica -> replica.log.getPositionBytes()))
+                    .log
+                    .discardOldestPositions();
+        }
     }
 
     /** While a group moves, some of its members share no copyset, and exchange no node heartbeats. */

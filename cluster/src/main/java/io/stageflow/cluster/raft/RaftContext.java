@@ -50,11 +50,16 @@ final class RaftContext {
     }
 
     /**
-     * Returns the bound on each of a group's uncommitted operations, cached entries and log positions. The fourth
-     * quarter of the share is the write-ahead log's.
+     * Returns the bound on a group's uncommitted operations, and also on its cached entries. These two, the log
+     * positions and the write-ahead log's buffer each have a quarter of the memory share.
      */
     long getGroupBudgetBytes() {
         return groupBudgetBytes;
+    }
+
+    /** Returns the bound on the log positions of all groups together, so a busy group uses what idle ones do not. */
+    long getPositionBudgetBytes() {
+        return MemoryShare.RAFT_LOGS.getBytes(environment) / 4;
     }
 
     void setReplicaCount(int replicaCount) {

@@ -6,7 +6,6 @@ import io.stageflow.cluster.raft.proto.GroupMembers;
 import io.stageflow.cluster.raft.proto.LogPosition;
 import io.stageflow.cluster.raft.proto.ReplicaReport;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
@@ -14,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -87,8 +87,24 @@ final class RecoveryProbe {
         return reports.values().stream().mapToInt(ReplicaReport::getTerm).max().orElseThrow();
     }
 
+    /**
+     * Returns the last position that may be committed. An unapplied entry that only a learner holds is not, and no
+     * candidate could offer it.
+     */
     LogPosition getBestPosition() {
-        return Collections.max(reports.values(), RECENCY_ORDER).getLast();
+        return reports.values().stream()
+                .map(report -> GroupLog.createPosition(
+                        report.getApplied().getTerm(), report.getApplied().getIndex()))
+                .reduce(getBestVoterPosition(), BinaryOperator.maxBy(GroupLog.RECENCY_ORDER));
+    }
+
+    private LogPosition getBestVoterPosition() {
+        List<Integer> voterIds = findBestNodeId().isEmpty() ? List.copyOf(reports.keySet()) : listPossibleVoterIds();
+        return voterIds.stream()
+                .map(this::getReport)
+                .max(RECENCY_ORDER)
+                .orElseThrow()
+                .getLast();
     }
 
     /**
@@ -110,9 +126,11 @@ final class RecoveryProbe {
                 && !listPossibleVoterIds().contains(context.nodeId);
     }
 
-    /** Whether no majority can form again, and this replica has the best of the remaining logs. */
+    /** Whether no voter can win an election again, and this replica has the best of the remaining logs. */
     boolean isChosenSurvivor() {
-        return context.isMajorityGone(getBestReport().getVoterIdsList())
+        return (context.isMajorityGone(getBestReport().getVoterIdsList())
+                        || (!listPossibleVoterIds().contains(context.nodeId)
+                                && !getBestPosition().equals(getBestVoterPosition())))
                 && findBestNodeId().equals(Optional.of(context.nodeId));
     }
 

@@ -21,7 +21,7 @@ final class SlowNodeDetector {
     private static final int VERDICT_LIFETIME_TICKS = 20;
     private static final double SLOW_RATIO = 3;
     /** A smaller difference is not worth a transfer. */
-    private static final double SLOW_MARGIN_NANOS = 10e6;
+    private static final double SLOW_MARGIN_NANOS = 5e6;
 
     private static final int MIN_HOLD_TICKS = 50;
     private static final int MAX_HOLD_TICKS = 3_000;
@@ -76,7 +76,8 @@ final class SlowNodeDetector {
     /** Whether the partner says that it is slow, or was slow in the last window in which this node measured it. */
     boolean isPartnerSlow(int partnerId) {
         Peer peer = getPeer(partnerId);
-        return peer.report.getIsSenderSlow() || (tick < peer.measurementExpiryTick && peer.slowWindowCount > 0);
+        return peer.report.getIsSenderSlow()
+                || (!isLocalNodeSlow() && tick < peer.measurementExpiryTick && peer.slowWindowCount > 0);
     }
 
     void onTick() {

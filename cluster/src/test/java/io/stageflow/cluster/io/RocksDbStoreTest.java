@@ -1,15 +1,20 @@
 package io.stageflow.cluster.io;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import io.stageflow.core.graph.KeyValueReader;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RocksDbStoreTest {
     private static final long MEMORY_BYTES = 16 << 20;
@@ -52,6 +57,33 @@ class RocksDbStoreTest {
             assertThat(store.get(createKey(1))).isNull();
             assertThat(store.get(createKey(2))).isEqualTo(createKey(2));
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".sst", "MANIFEST", "CURRENT"})
+    void setsADamagedStoreAsideAndStartsEmpty(String fileNamePart) throws IOException {
+        Path storeDirectory = directory.resolve("state");
+        try (RocksDbStore store = RocksDbStore.open(storeDirectory, MEMORY_BYTES)) {
+            putKeys(store, 1, 2);
+            store.flush();
+        }
+        try (Stream<Path> files = Files.list(storeDirectory)) {
+            Path file = files.filter(path -> path.getFileName().toString().contains(fileNamePart))
+                    .findFirst()
+                    .orElseThrow();
+            byte[] content = Files.readAllBytes(file);
+            content[10] ^= 1;
+            Files.write(file, content);
+        }
+        if (fileNamePart.equals(".sst")) {
+            try (RocksDbStore store = RocksDbStore.open(storeDirectory, MEMORY_BYTES)) {
+                assertThatIllegalStateException().isThrownBy(() -> listKeys(store));
+            }
+        }
+        try (RocksDbStore store = RocksDbStore.open(storeDirectory, MEMORY_BYTES)) {
+            assertThat(listKeys(store)).isEmpty();
+        }
+        assertThat(directory).isDirectoryContaining("glob:**/state.damaged-*");
     }
 
     private static byte[] createKey(int value) {

@@ -1,0 +1,110 @@
+package io.stageflow.simulation.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stageflow.cluster.io.Mechanism;
+import io.stageflow.cluster.membership.Membership;
+import io.stageflow.simulation.SimulatedMachine;
+import java.time.Duration;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** All times are virtual, so the limits do not depend on the machine. */
+class RaftLeadershipTest {
+    private static final int NODE_COUNT = 5;
+    private static final long PARTITIONS_PER_NODE = 3;
+
+    enum Resource {
+        CPU,
+        DISK,
+        NETWORK
+    }
+
+    private boolean isThrottled;
+
+    @Test
+    void idleGroupsAreBalancedAndAddNoFrameOrSync() {
+        RaftCluster cluster = startCluster(_ -> {});
+        cluster.stopLoad();
+        assertThat(IntStream.range(0, NODE_COUNT).mapToLong(cluster::countLedPartitions))
+                .containsOnly(PARTITIONS_PER_NODE);
+        long frameCount = cluster.nodes.getNetwork().getFrameCount();
+        double syncCount = cluster.sumMetric("raft_wal_syncs");
+        int heartbeatCount = 50;
+        cluster.simulation.advanceTime(Membership.HEARTBEAT_INTERVAL.multipliedBy(heartbeatCount));
+        assertThat(cluster.nodes.getNetwork().getFrameCount() - frameCount)
+                .isLessThanOrEqualTo((long) heartbeatCount * NODE_COUNT * (NODE_COUNT - 1));
+        assertThat(cluster.sumMetric("raft_wal_syncs")).isEqualTo(syncCount);
+    }
+
+    @Test
+    void pausedLeaderDelaysRequestsForAboutOneSecond() {
+        RaftCluster cluster = startCluster(_ -> {});
+        cluster.nodes.getMachine(0).pause();
+        assertThat(cluster.measureLatency(Duration.ofSeconds(6), 1))
+                .isBetween(Duration.ofMillis(500), Duration.ofMillis(1_500));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void slowNodeGivesUpLeadershipAndRegainsIt(Resource resource) {
+        RaftCluster cluster = startCluster(_ -> {});
+        setSlow(cluster, 0, resource, true);
+        cluster.simulation.advanceTime(Duration.ofSeconds(4));
+        for (int second = 0; second < 10; second++) {
+            assertThat(cluster.countLedPartitions(0)).isZero();
+            cluster.simulation.advanceTime(Duration.ofSeconds(1));
+        }
+        setSlow(cluster, 0, resource, false);
+        cluster.simulation.advanceTime(Duration.ofSeconds(12));
+        assertThat(cluster.countLedPartitions(0)).isEqualTo(PARTITIONS_PER_NODE);
+        cluster.verifyReplicas();
+    }
+
+    @Test
+    void uniformSlownessMovesNoLeader() {
+        RaftCluster cluster = startCluster(_ -> {});
+        double transferCount = cluster.sumMetric("raft_leadership_transfers");
+        IntStream.range(0, NODE_COUNT).forEach(nodeId -> setSlow(cluster, nodeId, Resource.DISK, true));
+        cluster.simulation.advanceTime(Duration.ofSeconds(20));
+        assertThat(cluster.sumMetric("raft_leadership_transfers")).isEqualTo(transferCount);
+    }
+
+    @Test
+    void slowNodeKeepsLeadingWhenTransferIsDisabled() {
+        RaftCluster cluster = startCluster(machine -> machine.disableMechanism(Mechanism.LEADERSHIP_TRANSFER));
+        setSlow(cluster, 0, Resource.NETWORK, true);
+        cluster.simulation.advanceTime(Duration.ofSeconds(10));
+        assertThat(cluster.countLedPartitions(0)).isEqualTo(PARTITIONS_PER_NODE);
+    }
+
+    private static RaftCluster startCluster(Consumer<SimulatedMachine<RaftCluster.Node>> configuration) {
+        RaftCluster cluster = new RaftCluster(1, NODE_COUNT, configuration);
+        cluster.startLoad(Duration.ofMillis(4), 100);
+        cluster.simulation.advanceTime(Duration.ofSeconds(4));
+        return cluster;
+    }
+
+    /** Acts as a CPU quota of 10% with a period of 20 ms does on a saturated node. */
+    private void throttleCpu(RaftCluster cluster, SimulatedMachine<RaftCluster.Node> machine) {
+        if (isThrottled) {
+            machine.pause();
+            cluster.simulation.schedule(Duration.ofMillis(18), machine::resume);
+            cluster.simulation.schedule(Duration.ofMillis(20), () -> throttleCpu(cluster, machine));
+        }
+    }
+
+    private void setSlow(RaftCluster cluster, int nodeId, Resource resource, boolean isSlow) {
+        switch (resource) {
+            case CPU -> {
+                isThrottled = isSlow;
+                throttleCpu(cluster, cluster.nodes.getMachine(nodeId));
+            }
+            case DISK -> cluster.nodes.getMachine(nodeId).getDisk().setSlowdown(isSlow ? 100 : 1);
+            case NETWORK -> cluster.nodes.getNetwork().setNodeDelay(nodeId, Duration.ofMillis(isSlow ? 50 : 0));
+        }
+    }
+}

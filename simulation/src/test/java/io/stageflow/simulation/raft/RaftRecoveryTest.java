@@ -1,0 +1,90 @@
+package io.stageflow.simulation.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stageflow.simulation.SimulatedDisk;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class RaftRecoveryTest {
+    private static final long MEMORY_BUDGET_BYTES = 1 << 20;
+    private static final String STATE_SENT_BYTES = "raft_state_sent_bytes";
+
+    private final RaftCluster cluster =
+            new RaftCluster(1, 3, machine -> machine.setMemoryBudgetBytes(MEMORY_BUDGET_BYTES));
+
+    RaftRecoveryTest() {
+        cluster.waitUntilHealthy();
+        cluster.startLoad(Duration.ofMillis(20), 1_000);
+        advanceSeconds(10);
+    }
+
+    @Test
+    void shortAbsenceCatchesUpFromTheLog() {
+        cluster.nodes.getMachine(1).cutPower();
+        advanceSeconds(15);
+        cluster.nodes.startNodes();
+        cluster.verifyReplicas();
+        assertThat(cluster.sumMetric(STATE_SENT_BYTES)).isZero();
+        assertThat(cluster.listStates(0)).noneMatch(SequenceStateMachine::hasPossibleLoss);
+    }
+
+    @Test
+    void tenMinutePauseBoundsMemoryAndDiskAndEndsInAStateTransfer() {
+        cluster.nodes.getMachine(1).pause();
+        for (int minute = 0; minute < 10; minute++) {
+            advanceSeconds(60);
+            assertThat(cluster.sumMetric("raft_log_memory_bytes")).isLessThan(MEMORY_BUDGET_BYTES / 10.0);
+            assertThat(cluster.nodes.getMachine(0).getDisk().getUsedBytes()).isLessThan(2 * MEMORY_BUDGET_BYTES);
+        }
+        cluster.nodes.getMachine(1).resume();
+        cluster.waitUntilHealthy();
+        cluster.verifyReplicas();
+        assertThat(cluster.sumMetric(STATE_SENT_BYTES)).isPositive();
+    }
+
+    @Test
+    void wipedMemberWaitsForTheOnlyOtherCopy() {
+        cluster.nodes.getNetwork().setNodeIsolated(2, true);
+        advanceSeconds(5);
+        cluster.nodes.getMachine(0).cutPower();
+        cluster.nodes.getMachine(1).wipeStorage();
+        cluster.nodes.getMachine(1).start();
+        cluster.nodes.getNetwork().clearFaults();
+        advanceSeconds(10);
+        assertThat(cluster.nodes.getNode(1).groups().listReplicaStatuses())
+                .allSatisfy(status -> assertThat(status.awaitedNodeIds()).containsExactly(0));
+        assertThat(cluster.countLedPartitions(2)).isZero();
+        cluster.nodes.startNodes();
+        cluster.verifyReplicas();
+    }
+
+    @Test
+    void fullDiskStopsOnlyItsOwnNode() {
+        SimulatedDisk disk = cluster.nodes.getMachine(0).getDisk();
+        disk.setCapacityBytes(disk.getUsedBytes());
+        advanceSeconds(3);
+        assertThat(cluster.countLedPartitions(0)).isZero();
+        assertThat(cluster.measureLatency(Duration.ofSeconds(5), 0.9)).isLessThan(Duration.ofMillis(50));
+        disk.setCapacityBytes(1L << 40);
+        cluster.verifyReplicas();
+    }
+
+    @Test
+    void groupsMoveToThreeNewNodesAtOnce() {
+        IntStream.range(0, 3).forEach(_ -> cluster.nodes.addMachine().start());
+        cluster.changeMap(
+                0,
+                map -> RaftCluster.replaceNode(
+                        RaftCluster.replaceNode(RaftCluster.replaceNode(map, 0, 3), 1, 4), 2, 5));
+        cluster.waitUntilHealthy();
+        cluster.verifyReplicas();
+        assertThat(cluster.nodes.getMachine(0).getKeyValueStore().getEntryCount())
+                .isZero();
+    }
+
+    private void advanceSeconds(int seconds) {
+        cluster.simulation.advanceTime(Duration.ofSeconds(seconds));
+    }
+}
