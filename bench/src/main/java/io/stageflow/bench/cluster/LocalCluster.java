@@ -34,6 +34,7 @@ public final class LocalCluster implements AutoCloseable {
     private final CpuAllowance allowance;
     private final @Nullable CpuQuotas quotas;
     private final int cpuCount = Runtime.getRuntime().availableProcessors();
+    private boolean isCpuLimited;
     private boolean keepsDirectory;
 
     /**
@@ -71,6 +72,14 @@ public final class LocalCluster implements AutoCloseable {
     /** Starts the nodes that are not running, and returns when mail can be delivered. */
     public void startNodes() throws IOException {
         runClusterCommand(startArguments);
+        if (isCpuLimited) {
+            limitCpu();
+        }
+    }
+
+    /** Applies the CPU allowance from now on. */
+    public void limitCpu() throws IOException {
+        isCpuLimited = true;
         setCpuSpeed(
                 openMonitor().cluster().nodes().stream()
                         .map(ClusterFile.Node::id)
@@ -107,6 +116,18 @@ public final class LocalCluster implements AutoCloseable {
                     ProcessHandle.current().pid(),
                     openMonitor().cluster().nodes().size() + "-" + (cpuCount - 1));
         }
+    }
+
+    public long sumWrittenBytes() throws IOException {
+        String prefix = "write_bytes: ";
+        long totalBytes = 0;
+        for (ClusterFile.Node node : openMonitor().cluster().nodes()) {
+            totalBytes += Files.readAllLines(Path.of("/proc/" + node.pid() + "/io")).stream()
+                    .filter(line -> line.startsWith(prefix))
+                    .mapToLong(line -> Long.parseLong(line.substring(prefix.length())))
+                    .sum();
+        }
+        return totalBytes;
     }
 
     public boolean hasCpuQuotas() {

@@ -76,6 +76,27 @@ public final class BenchRun implements AutoCloseable {
         return Objects.requireNonNull(localCluster);
     }
 
+    void limitCpu() throws IOException {
+        if (localCluster != null) {
+            localCluster.limitCpu();
+        }
+    }
+
+    /** Returns the bytes that the nodes have written to disk, or NaN for a cluster that this process did not start. */
+    double sumWrittenBytes() throws IOException {
+        return localCluster == null ? Double.NaN : (double) localCluster.sumWrittenBytes();
+    }
+
+    LoadGenerator createWarmUpGenerator(Traffic generatorTraffic) {
+        report.figures().put("is_warm_up_checked", !options.skipsWarmUpCheck);
+        return new LoadGenerator(
+                monitor.cluster(),
+                generatorTraffic,
+                options.skipsWarmUpCheck ? new History(0) : history,
+                random.nextLong(),
+                Long.MAX_VALUE);
+    }
+
     NodeFaults createFaults() {
         return new NodeFaults(getLocalCluster(), random.split());
     }
@@ -162,17 +183,19 @@ public final class BenchRun implements AutoCloseable {
                 interval.getLatency(Latency.DELIVERY).maxMillis(),
                 sample.findMaxMetric(ClusterMonitor.OLDEST_UNDELIVERED),
                 sample.sumMetric(ClusterMonitor.INDEX_BACKLOG));
-        System.out.printf(
-                Locale.ROOT,
-                "%-14s offered %6.0f/s  goodput %6.0f/s  refused %6.0f/s  unanswered %5.0f/s  ack p99 %5.0f ms  oldest %4.1f s  unindexed %.0f%n",
-                phase,
-                point.offered(),
-                point.goodput(),
-                point.refused(),
-                point.unanswered(),
-                point.acknowledgmentP99Millis(),
-                point.oldestUndeliveredSeconds(),
-                point.indexBacklog());
+        if (report.timeline().size() % Math.max(1, options.secondsPerLine) == 0) {
+            System.out.printf(
+                    Locale.ROOT,
+                    "%-14s offered %6.0f/s  goodput %6.0f/s  refused %6.0f/s  unanswered %5.0f/s  ack p99 %5.0f ms  oldest %4.1f s  unindexed %.0f%n",
+                    phase,
+                    point.offered(),
+                    point.goodput(),
+                    point.refused(),
+                    point.unanswered(),
+                    point.acknowledgmentP99Millis(),
+                    point.oldestUndeliveredSeconds(),
+                    point.indexBacklog());
+        }
         report.timeline().add(point);
         return point;
     }

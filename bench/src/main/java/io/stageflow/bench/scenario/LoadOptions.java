@@ -67,6 +67,20 @@ public final class LoadOptions {
             description = "In `load`: wait until this time, to start generators together.")
     long startEpochSeconds;
 
+    @Option(
+            names = "--warm-up",
+            paramLabel = "D",
+            description = "Saturate the nodes for this long, without CPU limits, before measuring the peak.")
+    Duration warmUp = Duration.ofSeconds(90);
+
+    @Option(
+            names = "--skip-warm-up-check",
+            description = "Do not read the warm-up's messages back. For experiments only.")
+    boolean skipsWarmUpCheck;
+
+    @Option(names = "--seconds-per-line", paramLabel = "N", description = "Print the progress of one second in N.")
+    int secondsPerLine = 1;
+
     public long getSeed() {
         return seed;
     }

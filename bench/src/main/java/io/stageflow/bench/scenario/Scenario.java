@@ -44,6 +44,10 @@ public enum Scenario {
     /** Applies the load and the faults, and then checks the whole history. */
     public Report runScenario(BenchRun run) throws IOException, InterruptedException {
         Duration duration = Objects.requireNonNullElse(run.options.duration, defaultDuration);
+        // The other scenarios limit the CPU after their warm-up.
+        if (Set.of(DEMO, LOAD, FAULTS, ROUND_TRIP, KILL_ALL, KILL_ONE).contains(this)) {
+            run.limitCpu();
+        }
         switch (this) {
             case DEMO -> DeliveryScenarios.runDemo(run, duration);
             case PEAK -> PeakScenario.runScenario(run, duration);
