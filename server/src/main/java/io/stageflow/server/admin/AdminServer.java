@@ -28,7 +28,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The HTTP admin API of a node. Handlers run on virtual threads and may block. */
-public final class AdminServer {
+public final class AdminServer implements AutoCloseable {
     /** Produces the response to one request. */
     public interface Handler {
         Response handleRequest(HttpExchange exchange) throws Exception;
@@ -51,6 +51,7 @@ public final class AdminServer {
     private final InetSocketAddress address;
     private final @Nullable Supplier<NodeCredentials> credentials;
     private final Map<String, Handler> handlers = new ConcurrentHashMap<>();
+    private @Nullable HttpServer runningServer;
 
     /** With {@code credentials}, a listener that is not on loopback uses HTTPS and requires the admin token. */
     public AdminServer(InetSocketAddress address, @Nullable Supplier<NodeCredentials> credentials) {
@@ -88,13 +89,23 @@ public final class AdminServer {
         }
     }
 
-    public void start() throws IOException {
+    /** Returns the port on which the server listens. */
+    public int start() throws IOException {
         System.setProperty("jdk.httpserver.maxConnections", String.valueOf(MAX_CONNECTION_COUNT));
         HttpServer server = credentials == null ? HttpServer.create() : createHttpsServer(credentials);
         server.createContext("/", this::serveExchange);
         server.setExecutor(Thread::startVirtualThread);
         server.bind(address, 0);
         server.start();
+        runningServer = server;
+        return server.getAddress().getPort();
+    }
+
+    @Override
+    public void close() {
+        if (runningServer != null) {
+            runningServer.stop(0);
+        }
     }
 
     private static HttpsServer createHttpsServer(Supplier<NodeCredentials> credentials) throws IOException {

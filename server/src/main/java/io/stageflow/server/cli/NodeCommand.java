@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,10 +30,14 @@ final class NodeCommand implements Callable<Integer> {
     @Option(names = "--config", paramLabel = "FILE", description = "The configuration file of the node to run.")
     private @Nullable Path configurationFile;
 
+    @CommandLine.Spec
+    private CommandLine.Model.@Nullable CommandSpec commandSpec;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         if (configurationFile == null) {
-            throw new CommandLine.ParameterException(new CommandLine(this), "Missing --config=FILE or a subcommand");
+            throw new CommandLine.ParameterException(
+                    Objects.requireNonNull(commandSpec).commandLine(), "Missing --config=FILE or a subcommand");
         }
         NodeProcess.run(configurationFile, new ApplicationLoader(MailApplication::new));
         return 0;

@@ -7,15 +7,14 @@ import io.stageflow.cluster.membership.Copyset;
 import io.stageflow.cluster.membership.NodeInfo;
 import io.stageflow.core.graph.Graph;
 import io.stageflow.server.admin.AdminServer;
+import io.stageflow.server.admin.Dashboard;
 import io.stageflow.server.admin.MetricSample;
 import io.stageflow.server.admin.NodeOperations;
-import java.io.InputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -28,15 +27,6 @@ public final class MonitoringRoutes {
 
     public static final int MAX_LISTED_REQUEST_COUNT = 100;
     private static final Duration NODE_TIMEOUT = Duration.ofSeconds(3);
-    private static final Map<String, String> DASHBOARD_TYPES = Map.of(
-            "index.html",
-            "text/html",
-            "dashboard.css",
-            "text/css",
-            "dashboard.js",
-            "text/javascript",
-            "model.js",
-            "text/javascript");
 
     private final ProductionEnvironment environment;
     private final ClusterNode<?> node;
@@ -94,14 +84,7 @@ public final class MonitoringRoutes {
             boolean isAccepting = environment.callOnEventLoop(node::isAccepting);
             return AdminServer.Response.createJson(isAccepting ? 200 : 503, Map.of("accepting", isAccepting));
         });
-        DASHBOARD_TYPES.forEach((name, type) -> server.addPublicRoute("/" + name.replace("index.html", ""), _ -> {
-            try (InputStream stream = MonitoringRoutes.class.getResourceAsStream("/dashboard/" + name)) {
-                return new AdminServer.Response(
-                        200,
-                        type + "; charset=utf-8",
-                        Objects.requireNonNull(stream).readAllBytes());
-            }
-        }));
+        Dashboard.addRoutes(server);
     }
 
     private List<MetricSample> readSamples() {

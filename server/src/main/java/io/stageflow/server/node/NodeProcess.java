@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.slf4j.LoggerFactory;
+import org.slf4j.bridge.SLF4JBridgeHandler;
 
 /** Runs an {@link Application} as one node of a cluster. */
 public final class NodeProcess {
@@ -28,6 +29,8 @@ public final class NodeProcess {
     /** Starts the node and blocks. It may be killed at any time: all that it acknowledged is durable. */
     public static void run(Path configurationFile, Application.Factory factory)
             throws IOException, InterruptedException {
+        SLF4JBridgeHandler.removeHandlersForRootLogger();
+        SLF4JBridgeHandler.install();
         Settings settings = Settings.readFile(configurationFile);
         NodeSettings nodeSettings = NodeSettings.readSettings(settings);
         Application<?> application = factory.createApplication(settings, nodeSettings);

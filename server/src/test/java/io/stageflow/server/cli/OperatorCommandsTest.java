@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.server.tls.NodeCredentials;
+import jakarta.mail.Folder;
 import jakarta.mail.Session;
+import jakarta.mail.Store;
 import jakarta.mail.internet.MimeMessage;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -86,6 +88,14 @@ class OperatorCommandsTest {
         cluster.runCommand("node reload").assertResult(0, "node 2: reloaded");
         assertThat(fetchCertificate()).isNotEqualTo(oldCertificate);
         sendMessage(2, "user1", "abcdefgh");
+        try (Store store = Session.getInstance(new Properties()).getStore("imap")) {
+            store.connect("127.0.0.1", cluster.getPort(1, "imap"), "user1@example.test", "secret");
+            Folder junk = store.getFolder("Junk");
+            cluster.waitUntil(
+                    "queue", result -> result.exitCode() == 0 && result.output().startsWith("0 undelivered"));
+            junk.open(Folder.READ_ONLY);
+            assertThat(junk.getMessage(1).getHeader("X-Spam-Status")[0]).endsWith("signature=Test.Letters");
+        }
     }
 
     @Test

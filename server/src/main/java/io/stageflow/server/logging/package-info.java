@@ -1,0 +1,2 @@
+/** Logback extensions that bound the log volume. */
+package io.stageflow.server.logging;

@@ -1,0 +1,122 @@
+package io.stageflow.server.admin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stageflow.cluster.membership.NodeInfo;
+import io.stageflow.server.node.ClusterStatus;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Assumptions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class AdminServerTest {
+    private final AdminServer server =
+            new AdminServer(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null);
+
+    @AfterEach
+    void stopServer() {
+        server.close();
+    }
+
+    @Test
+    void refusesRequestsOfOtherWebSitesOnLoopback() throws IOException {
+        server.addRoute(
+                "POST",
+                "/echo",
+                exchange -> AdminServer.Response.createJson(200, AdminServer.getParameter(exchange, "text")));
+        int port = server.start();
+        assertThat(sendRequest(port, "/echo?text=a%26b", "Host: localhost:1")).contains(" 200 ", "\"a&b\"");
+        assertThat(sendRequest(port, "/echo", "Host: localhost")).contains(" 400 ", "the parameter text is required");
+        assertThat(sendRequest(port, "/echo?text=a", "Host: site.example")).contains(" 403 ");
+        assertThat(sendRequest(port, "/echo?text=a", "Host: localhost\r\nOrigin: https://site.example"))
+                .contains(" 403 ");
+    }
+
+    @Test
+    void dashboardShowsWhichOfAThousandNodesAreSlowAndWhy(@TempDir Path directory) throws Exception {
+        Assumptions.assumeTrue(
+                Stream.of(System.getenv("PATH").split(":"))
+                        .anyMatch(path -> Files.isExecutable(Path.of(path, "chromium"))),
+                "chromium is not in PATH");
+        List<ClusterStatus.Node> nodes = IntStream.range(0, 1000)
+                .mapToObj(nodeId -> new ClusterStatus.Node(
+                        nodeId,
+                        "host:1",
+                        "rack",
+                        NodeInfo.State.ACTIVE,
+                        true,
+                        nodeId != 9,
+                        nodeId == 9 ? List.of("<b>no answer") : List.of(),
+                        0.001,
+                        nodeId == 9
+                                ? Map.of()
+                                : Map.of(
+                                        "node_uptime_seconds",
+                                        1.0,
+                                        "event_loop_delay_seconds",
+                                        nodeId == 700 ? 0.2 : 0.001)))
+                .toList();
+        server.addRoute(
+                "GET",
+                "/cluster",
+                _ -> AdminServer.Response.createJson(
+                        200,
+                        new ClusterStatus(1, 4000, List.of(new ClusterStatus.Stage("score", "stateless")), nodes)));
+        Dashboard.addRoutes(server);
+        List<String> command = new ArrayList<>(List.of(
+                "chromium",
+                "--headless",
+                "--disable-gpu",
+                "--disable-quic",
+                "--no-first-run",
+                "--disable-background-networking",
+                "--disable-component-update",
+                "--disable-sync",
+                "--user-data-dir=" + directory.resolve("profile"),
+                "--virtual-time-budget=3000",
+                "--dump-dom",
+                "http://127.0.0.1:" + server.start()));
+        if (System.getProperty("user.name").equals("root")) {
+            command.add("--no-sandbox");
+        }
+        Path page = directory.resolve("page.html");
+        Process browser = new ProcessBuilder(command)
+                .redirectOutput(page.toFile())
+                .redirectError(ProcessBuilder.Redirect.DISCARD)
+                .start();
+        try {
+            assertThat(browser.waitFor(Duration.ofMinutes(2))).isTrue();
+        } finally {
+            browser.destroyForcibly();
+        }
+        assertThat(Files.readString(page))
+                .contains(
+                        "998 healthy",
+                        "Node 700 in rack is slow: CPU wait 200 ms (median 1 ms)",
+                        "<td>down: &lt;b&gt;no answer</td>",
+                        "<h3>score ");
+    }
+
+    private static String sendRequest(int port, String target, String headers) throws IOException {
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+            socket.getOutputStream()
+                    .write("POST %s HTTP/1.1\r\n%s\r\nConnection: close\r\n\r\n"
+                            .formatted(target, headers)
+                            .getBytes(UTF_8));
+            return new String(socket.getInputStream().readAllBytes(), UTF_8);
+        }
+    }
+}
