@@ -1,4 +1,5 @@
 package io.stageflow.mail.sender;
+import io.stageflow.mail.net.IpRange;
 
 import io.stageflow.core.graph.Admission;
 import io.stageflow.core.graph.OverloadReason;
@@ -36,7 +37,7 @@ public final class SenderAdmission {
     /** The connections beyond this share of the limit are for good and trusted senders. */
     private static final double UNRESERVED_CONNECTION_SHARE = 0.85;
 
-    private static final int MIN_CONTENT_BYTES_PER_SECOND = 16 * 1024;
+    private static final double CRITICAL_CONNECTION_SHARE = 0.7; private static final int STALL_TIMEOUT_SECONDS = 10; private static final int CRITICAL_STALL_TIMEOUT_SECONDS = 3; private static final int MIN_CONTENT_BYTES_PER_SECOND = 16 * 1024;
     private static final int OVER_SHARE_MIN_CONTENT_BYTES_PER_SECOND = 256 * 1024;
     private static final long MEMORY_PRESSURE_NANOS = 2_000_000_000L;
 
@@ -68,7 +69,7 @@ public final class SenderAdmission {
         if (senderClass == SenderClass.UNKNOWN && !isOverShare && unknownCredit >= 1) {
             maxLoad = UNKNOWN_SHARE_CONNECT_LOAD;
         }
-        if (connectionCount >= getConnectionLimit(senderClass, isOverShare) || load.estimateLoad(nowNanos) >= maxLoad) {
+        if (connectionCount >= getConnectionLimit(senderClass, isOverShare, nowNanos) || load.estimateLoad(nowNanos) >= maxLoad) {
             registry.countAttempt(senderKey, false);
             return senderClass == SenderClass.BLOCKED ? Refusal.BLOCKED : Refusal.BUSY;
         }
@@ -92,9 +93,11 @@ public final class SenderAdmission {
                         > Math.max(MIN_FAIR_SHARE, Math.ceilDiv(connectionCount, connectionCountsBySender.size() + 1));
     }
 
-    private double getConnectionLimit(SenderClass senderClass, boolean isOverShare) {
+    private boolean hasMemoryPressure(long nowNanos) { return nowNanos - memoryPressureEndNanos < 0; }
+
+private double getConnectionLimit(SenderClass senderClass, boolean isOverShare, long nowNanos) {
         if (isOverShare || senderClass == SenderClass.SPAM) {
-            return SCARCE_CONNECTION_SHARE * maxConnectionCount;
+            return hasMemoryPressure(nowNanos) ? 0 : SCARCE_CONNECTION_SHARE * maxConnectionCount;
         }
         return senderClass == SenderClass.UNKNOWN
                 ? UNRESERVED_CONNECTION_SHARE * maxConnectionCount

@@ -27,8 +27,7 @@ import org.slf4j.LoggerFactory;
 final class SmtpConnection extends ChannelInboundHandlerAdapter {
     /** RFC 5321 4.5.3.2.7. */
     static final int IDLE_TIMEOUT_SECONDS = 300;
-    /** While resources are scarce, a client may fall this far behind its minimum content rate. */
-    static final int STALL_TIMEOUT_SECONDS = 10;
+    
 
     private static final Logger LOGGER = LoggerFactory.getLogger(SmtpConnection.class);
     private static final int READ_AHEAD_BYTES = 8 * 1024;
@@ -50,7 +49,7 @@ final class SmtpConnection extends ChannelInboundHandlerAdapter {
     private ByteBuf input = Unpooled.EMPTY_BUFFER;
     private @Nullable ByteBuf replies;
     private State state = State.READY;
-    private boolean isProcessing;
+    private boolean isProcessing; private boolean hasCommitted;
     private boolean isInputShutDown;
     private boolean isShutdownRequested;
     private int idleSeconds;
@@ -154,7 +153,7 @@ final class SmtpConnection extends ChannelInboundHandlerAdapter {
 
     /** Replies 250 when {@code commit} succeeds, and closes the connection without a reply if it fails (I3). */
     void awaitCommit(CompletableFuture<String> commit) {
-        stalledSeconds = 0;
+        stalledSeconds = 0; hasCommitted = true;
         awaitFuture(
                 State.COMMITTING,
                 commit,
@@ -184,8 +183,7 @@ final class SmtpConnection extends ChannelInboundHandlerAdapter {
             permit.reportMemoryPressure();
         }
         contentBytesSinceCheck = 0;
-        if (idleSeconds > IDLE_TIMEOUT_SECONDS
-                || (stalledSeconds > STALL_TIMEOUT_SECONDS && permit.isUnderPressure())) {
+        boolean isStalled = state == State.READY && stalledSeconds > permit.getStallTimeoutSeconds(); if (isStalled && !hasCommitted) { permit.reportStall(); } if (isStalled || idleSeconds > IDLE_TIMEOUT_SECONDS) {
             if (state != State.COMMITTING) {
                 sendReply(Reply.TIMEOUT);
             }

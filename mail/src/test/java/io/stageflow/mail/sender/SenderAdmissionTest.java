@@ -77,7 +77,7 @@ class SenderAdmissionTest {
     void keepsConnectionsForOtherAndForGoodSenders() {
         assertThat(countAdmitted(1000, () -> "10.9.0.1")).isEqualTo(500);
         assertThat(countAdmitted(1000, this::createUnknownAddress)).isEqualTo(350);
-        assertThat(openConnection(GOOD).orElseThrow().isUnderPressure()).isTrue();
+        assertThat(openConnection(GOOD).orElseThrow().getStallTimeoutSeconds()).isEqualTo(3);
         assertThat(countAdmitted(1000, () -> RELAY)).isEqualTo(149);
     }
 

@@ -15,7 +15,7 @@ import picocli.CommandLine.Command;
         subcommands = {
             CertificatesCommand.class,
             ClusterCommand.class,
-            DirectoryCommand.class,
+            DirectoryCommand.class, SenderCommand.class,
             MailboxCommand.class,
             NodeCommand.class,
             QueueCommand.class,

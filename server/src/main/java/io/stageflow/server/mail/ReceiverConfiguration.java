@@ -55,7 +55,7 @@ record ReceiverConfiguration(SmtpSettings smtpSettings, Path rulesFile) {
             throws IOException {
         SmtpServer server = new SmtpServer(
                 smtpSettings, services.eventLoopGroup(), services.runtime(), directory, tlsContext, services.metrics());
-        new SenderRoutes(server.getSenders(), rulesFile).addRoutes(services.adminServer());
+        new SenderRoutes(server.getSenders(), rulesFile).addRoutes(services.adminServer(), services.operations());
         server.start();
         return server;
     }

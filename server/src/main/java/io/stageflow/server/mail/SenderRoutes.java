@@ -1,4 +1,10 @@
 package io.stageflow.server.mail;
+import java.util.Comparator;
+import java.util.ArrayList;
+import java.util.TreeMap;
+import java.util.Map;
+import java.time.Duration;
+import io.stageflow.server.admin.NodeOperations;
 
 import com.sun.net.httpserver.HttpExchange;
 import io.stageflow.mail.net.IpRange;
@@ -13,7 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
 import java.util.List;
-import java.util.Objects;
+
 import org.slf4j.LoggerFactory;
 
 /**
@@ -24,10 +30,10 @@ public final class SenderRoutes {
     /** A rule in the admin API. */
     public record RuleDescription(String range, SenderRule.Action action) {}
 
-    /** The response of every route. */
-    public record Listing(List<SenderRegistry.Report> senders, List<RuleDescription> rules) {}
+    /** The response of every route. The counts are sums over the nodes that answered. */
+    public record Listing(List<SenderRegistry.Report> senders, List<RuleDescription> rules, List<Integer> unreachableNodeIds) {}
 
-    public static final int MAX_LISTED_SENDER_COUNT = 200;
+    private static final int MAX_LISTED_SENDER_COUNT = 200; private static final String OPERATION = "senders"; private static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(3);
 
     private final SenderRegistry registry;
     private final Path rulesFile;
@@ -49,14 +55,10 @@ public final class SenderRoutes {
                 }));
     }
 
-    void addRoutes(AdminServer adminServer) {
-        adminServer.addRoute(
-                "GET",
-                "/senders",
-                exchange -> createResponse(
-                        exchange.getRequestURI().getQuery() == null
-                                ? registry.listSenders(MAX_LISTED_SENDER_COUNT)
-                                : List.of(registry.describeSender(parseRange(exchange)))));
+    void addRoutes(AdminServer adminServer, NodeOperations operations) {
+operations.addOperation(OPERATION, address -> address.isEmpty() ? registry.listSenders(MAX_LISTED_SENDER_COUNT) : List.of(registry.describeSender(IpRange.parseRange(address))));
+adminServer.addRoute("GET", "/senders", _ -> collectReports(operations, ""));
+adminServer.addRoute("GET", "/senders/show", exchange -> collectReports(operations, parseRange(exchange).toString()));
         adminServer.addRoute(
                 "POST", "/senders/allow", exchange -> setRule(parseRange(exchange), SenderRule.Action.ALLOW));
         adminServer.addRoute(
@@ -65,24 +67,34 @@ public final class SenderRoutes {
                 "POST", "/senders/clear", exchange -> setRule(parseRange(exchange), SenderRule.Action.NONE));
     }
 
-    private AdminServer.Response setRule(IpRange range, SenderRule.Action action) throws IOException {
+    private AdminServer.Response collectReports(NodeOperations operations, String address) {
+Map<String, SenderRegistry.Report> totals = new TreeMap<>();
+List<Integer> unreachableNodeIds = new ArrayList<>();
+for (var result : operations.runOnAllNodes(OPERATION, address, SenderRegistry.Report[].class, OPERATION_TIMEOUT)) {
+ SenderRegistry.Report[] reports = result.value();
+ if (reports == null) { unreachableNodeIds.add(result.nodeId()); } else { List.of(reports).forEach(report -> totals.merge(report.sender(), report, SenderRegistry.Report::mergeReport)); }
+}
+return createResponse(totals.values().stream().sorted(Comparator.comparingLong(report -> -(report.admittedCount() + report.refusedCount()))).limit(MAX_LISTED_SENDER_COUNT).toList(), unreachableNodeIds);
+}
+
+private AdminServer.Response setRule(IpRange range, SenderRule.Action action) throws IOException {
         try {
             registry.getRules().setRule(range, action, System.currentTimeMillis());
         } catch (IllegalArgumentException failure) {
             throw new UserError(String.valueOf(failure.getMessage()), failure);
         }
         saveRules();
-        return createResponse(List.of());
+        return createResponse(List.of(), List.of());
     }
 
-    private AdminServer.Response createResponse(List<SenderRegistry.Report> senders) {
+    private AdminServer.Response createResponse(List<SenderRegistry.Report> senders, List<Integer> unreachableNodeIds) {
         return AdminServer.Response.createJson(
                 200,
                 new Listing(
                         senders,
                         registry.getRules().listEntries().stream()
                                 .map(rule -> new RuleDescription(rule.range().toString(), rule.action()))
-                                .toList()));
+                                .toList(), unreachableNodeIds));
     }
 
     private synchronized void saveRules() throws IOException {
@@ -96,13 +108,6 @@ public final class SenderRoutes {
                                 .toByteArray()));
     }
 
-    private static IpRange parseRange(HttpExchange exchange) {
-        try {
-            return IpRange.parseRange(
-                    Objects.requireNonNullElse(exchange.getRequestURI().getQuery(), "")
-                            .replaceFirst("^range=", ""));
-        } catch (IllegalArgumentException failure) {
-            throw new UserError(String.valueOf(failure.getMessage()), failure);
-        }
+    private static IpRange parseRange(HttpExchange exchange) { return AdminServer.getParameter(exchange, "range", IpRange::parseRange);
     }
 }
