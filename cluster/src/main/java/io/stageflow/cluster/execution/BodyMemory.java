@@ -3,6 +3,7 @@ package io.stageflow.cluster.execution;
 import io.stageflow.cluster.io.MemoryShare;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.core.graph.Body;
+import io.stageflow.core.graph.UnavailableException;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +21,7 @@ final class BodyMemory {
 
     private static final int PERMIT_SIZE_BYTES = 3 * Body.CHUNK_SIZE_BYTES;
 
-    /** Completes when it is granted. */
+    /** Completes when it is granted. Fails it if too many uploads wait, because each of them holds a buffer. */
     static final class Permit extends CompletableFuture<Void> {}
 
     private final long capacityBytes;
@@ -42,8 +43,12 @@ final class BodyMemory {
 
     /** Leaves a quarter of the capacity for the bodies of requests that are already admitted. */
     boolean canAdmit(long declaredSizeBytes) {
-        return usedBytes.get() < capacityBytes / 4 * 3
-                && !(isPermitQueueFull && declaredSizeBytes > SMALL_BODY_SIZE_BYTES);
+        return getLoad() < 1 && !(isPermitQueueFull && declaredSizeBytes > SMALL_BODY_SIZE_BYTES);
+    }
+
+    /** Returns the bytes in use divided by those at which admission stops. */
+    double getLoad() {
+        return usedBytes.doubleValue() / (0.75 * (double) capacityBytes);
     }
 
     boolean isExhausted() {
@@ -55,6 +60,10 @@ final class BodyMemory {
     }
 
     void requestPermit(Permit permit) {
+        if (permits.size() >= 3 * permitCount) {
+            permit.completeExceptionally(new UnavailableException("too many large bodies are being received"));
+            return;
+        }
         permits.add(permit);
         grantPermits();
     }

@@ -94,7 +94,7 @@ final class DurableSource<I> implements Source<I> {
         if (closedReason == OverloadReason.NOT_READY || !memory.canAdmit(0)) {
             return Double.POSITIVE_INFINITY;
         }
-        return isAdmissionControlEnabled ? window.getLoad() : 0;
+        return isAdmissionControlEnabled ? Math.max(window.getLoad(), memory.getLoad()) : 0;
     }
 
     @Override

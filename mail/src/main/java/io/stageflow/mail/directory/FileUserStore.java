@@ -38,16 +38,18 @@ public final class FileUserStore implements UserStore {
     private volatile UserIndex index;
     private volatile boolean isStale;
     /** Closed explicitly: a replaced index keeps its disk space for as long as it is mapped. */
-    private Arena arena = Arena.ofShared();
+    private Arena arena;
 
     private long observedFingerprint;
     private long unchangedCheckCount = 1;
 
     /** Throws {@link IllegalArgumentException}, naming the line, if {@code userFile} is invalid. */
+    @SuppressWarnings("MustBeClosedChecker") // The arena is closed when its index is replaced.
     public FileUserStore(Path userFile, Path indexFile, LocalDomains domains) throws IOException {
         this.userFile = userFile;
         this.indexFile = indexFile;
         this.domains = domains;
+        this.arena = Arena.ofShared();
         this.observedFingerprint = computeFingerprint(userFile, domains);
         this.index = UserIndex.openIndex(userFile, indexFile, domains, observedFingerprint, arena);
     }
@@ -105,6 +107,7 @@ public final class FileUserStore implements UserStore {
         }
     }
 
+    @SuppressWarnings("MustBeClosedChecker") // The reloader closes whichever arena is left unused.
     private void reloadIndex(long fingerprint) throws IOException {
         Arena newArena = Arena.ofShared();
         Arena unusedArena = newArena;

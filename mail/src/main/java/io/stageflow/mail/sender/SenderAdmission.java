@@ -1,9 +1,9 @@
 package io.stageflow.mail.sender;
-import io.stageflow.mail.net.IpRange;
 
 import io.stageflow.core.graph.Admission;
 import io.stageflow.core.graph.OverloadReason;
 import io.stageflow.core.graph.SourceSession;
+import io.stageflow.mail.net.IpRange;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.function.LongSupplier;
 
@@ -37,7 +37,10 @@ public final class SenderAdmission {
     /** The connections beyond this share of the limit are for good and trusted senders. */
     private static final double UNRESERVED_CONNECTION_SHARE = 0.85;
 
-    private static final double CRITICAL_CONNECTION_SHARE = 0.7; private static final int STALL_TIMEOUT_SECONDS = 10; private static final int CRITICAL_STALL_TIMEOUT_SECONDS = 3; private static final int MIN_CONTENT_BYTES_PER_SECOND = 16 * 1024;
+    private static final double CRITICAL_CONNECTION_SHARE = 0.7;
+    private static final int STALL_TIMEOUT_SECONDS = 10;
+    private static final int CRITICAL_STALL_TIMEOUT_SECONDS = 3;
+    private static final int MIN_CONTENT_BYTES_PER_SECOND = 16 * 1024;
     private static final int OVER_SHARE_MIN_CONTENT_BYTES_PER_SECOND = 256 * 1024;
     private static final long MEMORY_PRESSURE_NANOS = 2_000_000_000L;
 
@@ -69,7 +72,8 @@ public final class SenderAdmission {
         if (senderClass == SenderClass.UNKNOWN && !isOverShare && unknownCredit >= 1) {
             maxLoad = UNKNOWN_SHARE_CONNECT_LOAD;
         }
-        if (connectionCount >= getConnectionLimit(senderClass, isOverShare, nowNanos) || load.estimateLoad(nowNanos) >= maxLoad) {
+        if (connectionCount >= getConnectionLimit(senderClass, isOverShare, nowNanos)
+                || load.estimateLoad(nowNanos) >= maxLoad) {
             registry.countAttempt(senderKey, false);
             return senderClass == SenderClass.BLOCKED ? Refusal.BLOCKED : Refusal.BUSY;
         }
@@ -93,9 +97,11 @@ public final class SenderAdmission {
                         > Math.max(MIN_FAIR_SHARE, Math.ceilDiv(connectionCount, connectionCountsBySender.size() + 1));
     }
 
-    private boolean hasMemoryPressure(long nowNanos) { return nowNanos - memoryPressureEndNanos < 0; }
+    private boolean hasMemoryPressure(long nowNanos) {
+        return nowNanos - memoryPressureEndNanos < 0;
+    }
 
-private double getConnectionLimit(SenderClass senderClass, boolean isOverShare, long nowNanos) {
+    private double getConnectionLimit(SenderClass senderClass, boolean isOverShare, long nowNanos) {
         if (isOverShare || senderClass == SenderClass.SPAM) {
             return hasMemoryPressure(nowNanos) ? 0 : SCARCE_CONNECTION_SHARE * maxConnectionCount;
         }
@@ -153,14 +159,24 @@ private double getConnectionLimit(SenderClass senderClass, boolean isOverShare, 
         }
 
         /**
-         * Returns whether connections or body memory are scarce, so that this connection must close if it is too slow.
+         * Returns how far this connection may fall behind its minimum content rate, which depends on the free
+         * resources.
          */
-        public boolean isUnderPressure() {
+        public int getStallTimeoutSeconds() {
             synchronized (SenderAdmission.this) {
-                return connectionCount >= SCARCE_CONNECTION_SHARE * maxConnectionCount
-                        || nanoClock.getAsLong() - memoryPressureEndNanos < 0
-                        || Double.isInfinite(load.getSourceLoad());
+                if (connectionCount >= CRITICAL_CONNECTION_SHARE * maxConnectionCount
+                        || hasMemoryPressure(nanoClock.getAsLong())) {
+                    return CRITICAL_STALL_TIMEOUT_SECONDS;
+                }
+                boolean isScarce = connectionCount >= SCARCE_CONNECTION_SHARE * maxConnectionCount
+                        || load.getSourceLoad() >= SenderClass.SPAM.connectLoad;
+                return isScarce ? STALL_TIMEOUT_SECONDS : Integer.MAX_VALUE;
             }
+        }
+
+        /** Counts a connection that held scarce resources without completing any message as one spam verdict. */
+        public void reportStall() {
+            registry.recordVerdict(new IpRange(addressHigh, addressLow, IpRange.ADDRESS_BIT_COUNT), true);
         }
 
         public int getMinContentBytesPerSecond() {

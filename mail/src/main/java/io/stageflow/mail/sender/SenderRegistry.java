@@ -27,9 +27,18 @@ public final class SenderRegistry {
             int spamCount,
             long admittedCount,
             long refusedCount) {
-/** Adds another node's admission counts, and keeps the history with more verdicts. */
-public Report mergeReport(Report other) { Report longer = other.hamCount + other.spamCount > hamCount + spamCount ? other : this;
-return new Report(sender, longer.senderClass, longer.hamCount, longer.spamCount, admittedCount + other.admittedCount, refusedCount + other.refusedCount); } }
+        /** Adds another node's admission counts, and keeps the history with more verdicts. */
+        public Report mergeReport(Report other) {
+            Report longer = other.hamCount + other.spamCount > hamCount + spamCount ? other : this;
+            return new Report(
+                    sender,
+                    longer.senderClass,
+                    longer.hamCount,
+                    longer.spamCount,
+                    admittedCount + other.admittedCount,
+                    refusedCount + other.refusedCount);
+        }
+    }
 
     private static final int MAX_COUNTED_SENDER_COUNT = 12_000;
     private static final int MAX_SHARED_ADDRESS_COUNT = 1400;

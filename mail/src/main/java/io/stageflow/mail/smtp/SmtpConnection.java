@@ -27,7 +27,6 @@ import org.slf4j.LoggerFactory;
 final class SmtpConnection extends ChannelInboundHandlerAdapter {
     /** RFC 5321 4.5.3.2.7. */
     static final int IDLE_TIMEOUT_SECONDS = 300;
-    
 
     private static final Logger LOGGER = LoggerFactory.getLogger(SmtpConnection.class);
     private static final int READ_AHEAD_BYTES = 8 * 1024;
@@ -49,7 +48,10 @@ final class SmtpConnection extends ChannelInboundHandlerAdapter {
     private ByteBuf input = Unpooled.EMPTY_BUFFER;
     private @Nullable ByteBuf replies;
     private State state = State.READY;
-    private boolean isProcessing; private boolean hasCommitted;
+    private boolean isProcessing;
+    /** Set by a commit or a temporary refusal, after which a well-behaved client may pause. */
+    private boolean mayPause;
+
     private boolean isInputShutDown;
     private boolean isShutdownRequested;
     private int idleSeconds;
@@ -105,6 +107,7 @@ final class SmtpConnection extends ChannelInboundHandlerAdapter {
 
     void sendReply(Reply reply) {
         context.metrics().countReply(reply);
+        mayPause |= reply.getLine().charAt(0) == '4';
         sendText(reply.getLine());
     }
 
@@ -153,7 +156,8 @@ final class SmtpConnection extends ChannelInboundHandlerAdapter {
 
     /** Replies 250 when {@code commit} succeeds, and closes the connection without a reply if it fails (I3). */
     void awaitCommit(CompletableFuture<String> commit) {
-        stalledSeconds = 0; hasCommitted = true;
+        stalledSeconds = 0;
+        mayPause = true;
         awaitFuture(
                 State.COMMITTING,
                 commit,
@@ -183,7 +187,11 @@ final class SmtpConnection extends ChannelInboundHandlerAdapter {
             permit.reportMemoryPressure();
         }
         contentBytesSinceCheck = 0;
-        boolean isStalled = state == State.READY && stalledSeconds > permit.getStallTimeoutSeconds(); if (isStalled && !hasCommitted) { permit.reportStall(); } if (isStalled || idleSeconds > IDLE_TIMEOUT_SECONDS) {
+        boolean isStalled = state == State.READY && stalledSeconds > permit.getStallTimeoutSeconds();
+        if (isStalled && !mayPause) {
+            permit.reportStall();
+        }
+        if (isStalled || idleSeconds > IDLE_TIMEOUT_SECONDS) {
             if (state != State.COMMITTING) {
                 sendReply(Reply.TIMEOUT);
             }

@@ -90,6 +90,18 @@ class SenderAdmissionTest {
     }
 
     @Test
+    void refusesStallingSendersWhileBodyMemoryIsScarce() {
+        SenderAdmission.Permit stalled = openConnection("10.0.0.1").orElseThrow();
+        stalled.reportStall();
+        stalled.reportStall();
+        stalled.reportMemoryPressure();
+        assertThat(listAdmitted(0)).containsExactly(GOOD, RELAY);
+        assertThat(openConnection("10.0.0.2")).isPresent();
+        nowNanos += 3_000_000_000L;
+        assertThat(listAdmitted(0)).hasSize(4);
+    }
+
+    @Test
     void countsTheEventLoopDelayAsLoad() {
         eventLoopDelayNanos = 100_000_000;
         assertThat(listAdmitted(0)).containsExactly(GOOD, RELAY);

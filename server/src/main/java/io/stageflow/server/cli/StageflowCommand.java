@@ -15,7 +15,8 @@ import picocli.CommandLine.Command;
         subcommands = {
             CertificatesCommand.class,
             ClusterCommand.class,
-            DirectoryCommand.class, SenderCommand.class,
+            DirectoryCommand.class,
+            SenderCommand.class,
             MailboxCommand.class,
             NodeCommand.class,
             QueueCommand.class,

@@ -1,10 +1,4 @@
 package io.stageflow.server.mail;
-import java.util.Comparator;
-import java.util.ArrayList;
-import java.util.TreeMap;
-import java.util.Map;
-import java.time.Duration;
-import io.stageflow.server.admin.NodeOperations;
 
 import com.sun.net.httpserver.HttpExchange;
 import io.stageflow.mail.net.IpRange;
@@ -12,14 +6,19 @@ import io.stageflow.mail.proto.SenderGossip;
 import io.stageflow.mail.proto.SenderRule;
 import io.stageflow.mail.sender.SenderRegistry;
 import io.stageflow.server.admin.AdminServer;
+import io.stageflow.server.admin.NodeOperations;
 import io.stageflow.server.config.PrivateFiles;
 import io.stageflow.server.config.UserError;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Comparator;
 import java.util.List;
-
+import java.util.Map;
+import java.util.TreeMap;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -31,9 +30,12 @@ public final class SenderRoutes {
     public record RuleDescription(String range, SenderRule.Action action) {}
 
     /** The response of every route. The counts are sums over the nodes that answered. */
-    public record Listing(List<SenderRegistry.Report> senders, List<RuleDescription> rules, List<Integer> unreachableNodeIds) {}
+    public record Listing(
+            List<SenderRegistry.Report> senders, List<RuleDescription> rules, List<Integer> unreachableNodeIds) {}
 
-    private static final int MAX_LISTED_SENDER_COUNT = 200; private static final String OPERATION = "senders"; private static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(3);
+    private static final int MAX_LISTED_SENDER_COUNT = 200;
+    private static final String OPERATION = "senders";
+    private static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(3);
 
     private final SenderRegistry registry;
     private final Path rulesFile;
@@ -56,9 +58,16 @@ public final class SenderRoutes {
     }
 
     void addRoutes(AdminServer adminServer, NodeOperations operations) {
-operations.addOperation(OPERATION, address -> address.isEmpty() ? registry.listSenders(MAX_LISTED_SENDER_COUNT) : List.of(registry.describeSender(IpRange.parseRange(address))));
-adminServer.addRoute("GET", "/senders", _ -> collectReports(operations, ""));
-adminServer.addRoute("GET", "/senders/show", exchange -> collectReports(operations, parseRange(exchange).toString()));
+        operations.addOperation(
+                OPERATION,
+                address -> address.isEmpty()
+                        ? registry.listSenders(MAX_LISTED_SENDER_COUNT)
+                        : List.of(registry.describeSender(IpRange.parseRange(address))));
+        adminServer.addRoute("GET", "/senders", _ -> collectReports(operations, ""));
+        adminServer.addRoute(
+                "GET",
+                "/senders/show",
+                exchange -> collectReports(operations, parseRange(exchange).toString()));
         adminServer.addRoute(
                 "POST", "/senders/allow", exchange -> setRule(parseRange(exchange), SenderRule.Action.ALLOW));
         adminServer.addRoute(
@@ -68,16 +77,27 @@ adminServer.addRoute("GET", "/senders/show", exchange -> collectReports(operatio
     }
 
     private AdminServer.Response collectReports(NodeOperations operations, String address) {
-Map<String, SenderRegistry.Report> totals = new TreeMap<>();
-List<Integer> unreachableNodeIds = new ArrayList<>();
-for (var result : operations.runOnAllNodes(OPERATION, address, SenderRegistry.Report[].class, OPERATION_TIMEOUT)) {
- SenderRegistry.Report[] reports = result.value();
- if (reports == null) { unreachableNodeIds.add(result.nodeId()); } else { List.of(reports).forEach(report -> totals.merge(report.sender(), report, SenderRegistry.Report::mergeReport)); }
-}
-return createResponse(totals.values().stream().sorted(Comparator.comparingLong(report -> -(report.admittedCount() + report.refusedCount()))).limit(MAX_LISTED_SENDER_COUNT).toList(), unreachableNodeIds);
-}
+        Map<String, SenderRegistry.Report> totals = new TreeMap<>();
+        List<Integer> unreachableNodeIds = new ArrayList<>();
+        for (var result :
+                operations.runOnAllNodes(OPERATION, address, SenderRegistry.Report[].class, OPERATION_TIMEOUT)) {
+            SenderRegistry.Report[] reports = result.value();
+            if (reports == null) {
+                unreachableNodeIds.add(result.nodeId());
+            } else {
+                List.of(reports)
+                        .forEach(report -> totals.merge(report.sender(), report, SenderRegistry.Report::mergeReport));
+            }
+        }
+        return createResponse(
+                totals.values().stream()
+                        .sorted(Comparator.comparingLong(report -> -(report.admittedCount() + report.refusedCount())))
+                        .limit(MAX_LISTED_SENDER_COUNT)
+                        .toList(),
+                unreachableNodeIds);
+    }
 
-private AdminServer.Response setRule(IpRange range, SenderRule.Action action) throws IOException {
+    private AdminServer.Response setRule(IpRange range, SenderRule.Action action) throws IOException {
         try {
             registry.getRules().setRule(range, action, System.currentTimeMillis());
         } catch (IllegalArgumentException failure) {
@@ -94,7 +114,8 @@ private AdminServer.Response setRule(IpRange range, SenderRule.Action action) th
                         senders,
                         registry.getRules().listEntries().stream()
                                 .map(rule -> new RuleDescription(rule.range().toString(), rule.action()))
-                                .toList(), unreachableNodeIds));
+                                .toList(),
+                        unreachableNodeIds));
     }
 
     private synchronized void saveRules() throws IOException {
@@ -108,6 +129,7 @@ private AdminServer.Response setRule(IpRange range, SenderRule.Action action) th
                                 .toByteArray()));
     }
 
-    private static IpRange parseRange(HttpExchange exchange) { return AdminServer.getParameter(exchange, "range", IpRange::parseRange);
+    private static IpRange parseRange(HttpExchange exchange) {
+        return AdminServer.getParameter(exchange, "range", IpRange::parseRange);
     }
 }

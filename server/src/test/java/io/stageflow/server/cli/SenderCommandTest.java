@@ -1,5 +1,7 @@
 package io.stageflow.server.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -7,16 +9,20 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 class SenderCommandTest {
     @Test
     void blocksOnEveryNodeAndKeepsRulesAcrossRestarts(@TempDir Path directory) throws Exception {
         try (ProductionCluster cluster = new ProductionCluster(directory)) {
-            cluster.waitUntil("sender block 127.5.0.0/16", result -> result.toString().contains("BLOCK 127.5.0.0/16"));
+            cluster.waitUntil(
+                    "sender block 127.5.0.0/16", result -> result.toString().contains("BLOCK 127.5.0.0/16"));
             cluster.runCommand("sender allow example.org").assertResult(1, "is not an IP address");
-            cluster.waitUntil("sender list", _ -> readGreetingCode(cluster.getPort(2, "smtp")).equals("554"));
-            cluster.waitUntil("sender show 127.5.0.1", result -> result.toString().matches("(?s).*BLOCKED +0 +0 +0 +[1-9][0-9]* +127.5.0.1.*"));
+            cluster.waitUntil(
+                    "sender list",
+                    _ -> readGreetingCode(cluster.getPort(2, "smtp")).equals("554"));
+            cluster.waitUntil(
+                    "sender show 127.5.0.1",
+                    result -> result.toString().matches("(?s).*BLOCKED +0 +0 +0 +[1-9][0-9]* +127.5.0.1.*"));
             List.of(0, 1, 2).forEach(cluster::stopNode);
             cluster.startNode(0);
             cluster.waitUntil("sender list", result -> result.toString().contains("BLOCK 127.5.0.0/16"));
@@ -24,7 +30,7 @@ class SenderCommandTest {
         }
     }
 
-    /// Returns an empty string while the node is not listening.
+    /** Returns an empty string while the node is not listening. */
     private static String readGreetingCode(int port) {
         try (Socket socket = new Socket("127.0.0.1", port, InetAddress.ofLiteral("127.5.0.1"), 0)) {
             socket.setSoTimeout(30_000);
