@@ -17,6 +17,7 @@ import io.stageflow.mail.directory.SyntheticDirectory;
 import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.proto.Envelope;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -25,7 +26,7 @@ import java.util.concurrent.TimeUnit;
 /** A running server on an ephemeral port, in front of an in-memory graph. */
 public final class SmtpFixture implements AutoCloseable {
     static final SmtpSettings SETTINGS =
-            SmtpSettings.createDefault(new InetSocketAddress("127.0.0.1", 0), "mx.example.test");
+            SmtpSettings.createDefault(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), "mx.example.test");
     static final UserDirectory DIRECTORY = new SyntheticDirectory("example.test", 2000, "secret");
 
     final InMemoryRuntime<Envelope> runtime = createRuntime();
