@@ -23,6 +23,11 @@ The alternatives were rejected by counterexample, not by measurement.
   fault simulation reported I9 violations (seeds 222, 648 and 3996): one lost node can also start a replay. A gap is now
   passed only for finished records, for a stream with a lost pair, or when the live writer says that all was durable.
   Sealing does the same for a lost writer's stream with a lost pair.
+- **Treat a copied record as deliverable.** A record can be copied while its unacknowledged predecessor is still
+  stored, and that one can vanish later (seed 3996). Copies now name their predecessor.
+- **Fix the holders at the start.** A slot move during the replay shifted records to a node that was not asked, and the
+  fault simulation found acknowledged mail out of order (seeds 1554 and 5749). A replay now also asks move sources, and
+  starts again when the map changes.
 - **Copy only records with one copy left.** The copy that the replay finds may be a hedge loser whose discard is under
   way. Copies are never discarded, so every replayed record is copied. The originals leak.
 - **A counter as the loss generation.** The counter is part of the state that can be lost, so a value could be used

@@ -8,6 +8,7 @@ import io.stageflow.cluster.log.proto.RecordReleases;
 import io.stageflow.cluster.log.proto.StreamState;
 import io.stageflow.cluster.log.proto.WindowRequest;
 import io.stageflow.cluster.log.proto.WindowResponse;
+import io.stageflow.cluster.membership.Copyset;
 import io.stageflow.cluster.rpc.RpcMethod;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.Priority;
@@ -33,6 +34,7 @@ public final class LogInventory {
     /** A stream with stored records, and a cursor over them. */
     public static final class StoredStream {
         private final StreamId streamId;
+        private final long mapEpoch;
         private final List<Integer> holderNodeIds = new ArrayList<>();
         /** The finished sequences, and the listed ones whose predecessors are all finished or stored (I9). */
         private final SequenceSet deliverable = new SequenceSet();
@@ -43,7 +45,8 @@ public final class LogInventory {
         /** Whether a missing record may have been acknowledged, so that its successors must be delivered. */
         private boolean allowsGaps;
 
-        private StoredStream(StreamId streamId) {
+        private StoredStream(StreamId streamId, long mapEpoch) {
+            this.mapEpoch = mapEpoch;
             this.streamId = streamId;
         }
 
@@ -67,15 +70,18 @@ public final class LogInventory {
 
     /** Lists the streams in ascending order. No append below a stream's {@code endSequence} is still in progress. */
     public CompletableFuture<List<StoredStream>> listStreams() {
+        long mapEpoch = context.getMap().epoch();
         // The second round settles every stream that the first one found.
         return requestInventories()
                 .thenCompose(found -> requestInventories().thenApply(settled -> {
+                    found.values().forEach(inventory -> checkMapEpoch(mapEpoch, inventory.getMapEpoch()));
                     Map<StreamId, StoredStream> streams = new TreeMap<>();
                     found.forEach((nodeId, inventory) -> inventory
                             .getStoredStreamsList()
                             .forEach(state -> {
                                 StoredStream stream = streams.computeIfAbsent(
-                                        new StreamId(state.getNodeId(), state.getEpoch()), StoredStream::new);
+                                        new StreamId(state.getNodeId(), state.getEpoch()),
+                                        streamId -> new StoredStream(streamId, mapEpoch));
                                 stream.holderNodeIds.add(nodeId);
                                 stream.deliverable.addAll(SequenceSet.fromDeltas(state.getCheckpointDeltasList()));
                                 stream.allowsGaps |= state.getHasLostPair();
@@ -108,9 +114,13 @@ public final class LogInventory {
                 .build();
         return callEveryNode(stream.holderNodeIds, LogMethods.WINDOW, request).thenApply(responses -> {
             TreeMap<Long, StoredRecord> records = new TreeMap<>();
-            responses
-                    .values()
-                    .forEach(response -> response.getBatchesList().forEach(batch -> addBatch(records, batch)));
+            checkMapEpoch(stream.mapEpoch, context.getMap().epoch());
+            responses.forEach((nodeId, response) -> {
+                checkMapEpoch(stream.mapEpoch, response.getMapEpoch());
+                response.getBatchesList().stream()
+                        .filter(batch -> isReadableOn(nodeId, RecordLocation.getFirst(batch)))
+                        .forEach(batch -> addBatch(records, batch));
+            });
             List<StoredRecord> listed = new ArrayList<>();
             records.subMap(startSequence, Math.max(startSequence, endSequence)).forEach((sequence, record) -> {
                 if (stream.allowsGaps
@@ -130,6 +140,21 @@ public final class LogInventory {
         });
     }
 
+    /** A slot move shifts records between nodes, so listings from different map epochs can miss a record. */
+    private static void checkMapEpoch(long expectedEpoch, long actualEpoch) {
+        if (actualEpoch != expectedEpoch) {
+            throw new UnavailableException("a node has mapEpoch=" + actualEpoch + ", expected " + expectedEpoch);
+        }
+    }
+
+    private boolean isReadableOn(int nodeId, RecordLocation location) {
+        List<Integer> nodeIds = location.listNodeIds(context.getMap());
+        Copyset.Move move =
+                context.getMap().copysets().get(location.copysetId()).move();
+        return nodeIds.contains(nodeId)
+                || (move != null && move.sourceNodeId() == nodeId && nodeIds.contains(move.targetNodeId()));
+    }
+
     private void addBatch(Map<Long, StoredRecord> records, BatchHeader batch) {
         RecordLocation first = RecordLocation.getFirst(batch);
         for (int index = 0; index < batch.getRecordSizesCount(); index++) {
@@ -147,10 +172,8 @@ public final class LogInventory {
     }
 
     private CompletableFuture<Map<Integer, InventoryResponse>> requestInventories() {
-        List<Integer> nodeIds = context.getMap().copysets().stream()
-                .flatMap(copyset -> copyset.nodeIds().stream())
-                .filter(nodeId -> !context.isLost(nodeId))
-                .distinct()
+        List<Integer> nodeIds = context.getMap().nodes().keySet().stream()
+                .filter(nodeId -> context.getMap().holdsData(nodeId) && !context.isLost(nodeId))
                 .toList();
         return callEveryNode(nodeIds, LogMethods.INVENTORY, InventoryRequest.getDefaultInstance());
     }
@@ -174,6 +197,7 @@ public final class LogInventory {
     /** A record with an input, and all its copies. */
     public final class StoredRecord {
         private final MessageId messageId;
+        private final long mapEpoch = context.getMap().epoch();
         private final Set<RecordLocation> locations = new LinkedHashSet<>();
         private final Set<String> releasedKeys = new HashSet<>();
         private boolean isReleased;
@@ -202,7 +226,10 @@ public final class LogInventory {
                         ? recoverFrom(location, keyFilter)
                         : CompletableFuture.failedFuture(failure));
             }
-            return result;
+            return result.exceptionallyCompose(failure -> {
+                checkMapEpoch(mapEpoch, context.getMap().epoch());
+                return CompletableFuture.failedFuture(failure);
+            });
         }
 
         private CompletableFuture<Optional<StreamRecovery.RecoveredRecord>> recoverFrom(
@@ -221,7 +248,8 @@ public final class LogInventory {
                 List<Integer> partnerIds = context.getMap().listPartners(context.getNodeId());
                 boolean needsCopy = partnerIds.isEmpty() || !partnerIds.stream().allMatch(context::isLost);
                 CompletableFuture<RecordLocation> copied = needsCopy
-                        ? appender.appendBatch(new PairAppender.Batch(messageId, List.of(record), List.of(0L)), null)
+                        ? appender.appendBatch(
+                                new PairAppender.Batch(messageId, List.of(record), List.of(predecessorDistance)), null)
                         : CompletableFuture.completedFuture(location);
                 return copied.thenApply(
                         copy -> Optional.of(new StreamRecovery.RecoveredRecord(content, copy.toReference())));

@@ -149,7 +149,7 @@ final class LogReplica {
         }));
     }
 
-    private static WindowResponse listWindow(LogIndex index, WindowRequest request) {
+    private WindowResponse listWindow(LogIndex index, WindowRequest request) {
         WindowResponse.Builder response = WindowResponse.newBuilder();
         MessageId start = new MessageId(
                 new StreamId(
@@ -171,7 +171,7 @@ final class LogReplica {
                 response.setHasLaterRecords(response.getHasLaterRecords() || !next.isEmpty());
             }
         }
-        return response.build();
+        return response.setMapEpoch(context.getMap().epoch()).build();
     }
 
     private void checkRequirement(MemberRequirement requirement) {

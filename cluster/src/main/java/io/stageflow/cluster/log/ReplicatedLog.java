@@ -196,6 +196,7 @@ public final class ReplicatedLog implements MessageLog {
                     InventoryResponse.Builder response = InventoryResponse.newBuilder()
                             .setSettledEpoch(last.streamId().epoch())
                             .setSettledSequence(last.sequence())
+                            .setMapEpoch(context.getMap().epoch())
                             .setIsDurable(last.streamId().equals(getCurrentStream()));
                     for (StreamId streamId : streamIds) {
                         KnownStream stream = context.streams().findStream(streamId);

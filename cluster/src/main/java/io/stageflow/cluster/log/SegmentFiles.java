@@ -93,6 +93,11 @@ final class SegmentFiles {
             activeOffset += buffer.limit();
             activeFile = activeOffset < SEGMENT_SIZE_BYTES ? file : null;
             return startPosition + buffer.limit();
+        } catch (IOException failure) {
+            // After a failed sync the page cache still returns these entries, and the next start would index them as
+            // durable.
+            file.truncate(activeOffset);
+            throw failure;
         } finally {
             if (activeFile == null) {
                 file.close();

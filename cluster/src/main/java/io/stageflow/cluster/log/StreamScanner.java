@@ -252,7 +252,14 @@ final class StreamScanner implements StreamRecovery {
                         CompletableFuture<RecordLocation> durable = hasTwoCopies
                                 ? CompletableFuture.completedFuture(bestLocation)
                                 : appender.appendBatch(
-                                        new PairAppender.Batch(getMessageId(), List.of(record), List.of(0L)), null);
+                                        new PairAppender.Batch(
+                                                getMessageId(),
+                                                List.of(record),
+                                                List.of(
+                                                        predecessorSequence == 0
+                                                                ? 0
+                                                                : getMessageId().sequence() - predecessorSequence)),
+                                        null);
                         return durable.thenApply(location ->
                                 new RecoveredRecord(RecordCodec.decodeRecord(record), location.toReference()));
                     });
