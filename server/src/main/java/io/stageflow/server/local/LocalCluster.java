@@ -6,6 +6,7 @@ import io.stageflow.server.config.Json;
 import io.stageflow.server.config.PrivateFiles;
 import io.stageflow.server.config.UserError;
 import io.stageflow.server.node.ApplicationLoader;
+import io.stageflow.server.node.NodeProcess;
 import io.stageflow.server.node.NodeStatus;
 import io.stageflow.server.tls.Certificates;
 import java.io.IOException;
@@ -43,6 +44,7 @@ public final class LocalCluster {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
     private final Path directory;
+    private final Map<Integer, Process> launchedProcesses = new TreeMap<>();
 
     public LocalCluster(Path directory) throws IOException {
         this.directory = directory.toFile().getCanonicalFile().toPath();
@@ -258,7 +260,9 @@ public final class LocalCluster {
         String options = "-Xms%dm -Xmx%dm -XX:ActiveProcessorCount=%d"
                 .formatted(layout.heapMib() / 2, layout.heapMib(), layout.coresPerNode());
         builder.environment().merge("STAGEFLOW_JAVA_OPTIONS", options, (userOptions, _) -> options + " " + userOptions);
-        return builder.start().pid();
+        Process process = builder.start();
+        launchedProcesses.put(nodeId, process);
+        return process.pid();
     }
 
     private void awaitNodes(List<ClusterFile.Node> nodes, Predicate<NodeStatus> condition)
@@ -273,6 +277,10 @@ public final class LocalCluster {
                     break;
                 }
                 if (ProcessHandle.of(node.pid()).isEmpty()) {
+                    Process process = launchedProcesses.get(node.id());
+                    if (nodes.size() > 1 && process != null && process.waitFor() == NodeProcess.EXCLUDED_EXIT_CODE) {
+                        break; // The cluster runs without this node.
+                    }
                     List<String> lines = Files.readAllLines(logFile);
                     throw new UserError("node %d exited; %s ends with:%n%s"
                             .formatted(

@@ -21,6 +21,9 @@ import org.slf4j.bridge.SLF4JBridgeHandler;
 
 /** Runs an {@link Application} as one node of a cluster. */
 public final class NodeProcess {
+    /** The exit code of a node that was removed or declared lost. */
+    public static final int EXCLUDED_EXIT_CODE = 69;
+
     /** With fewer cores, front ends share the node's event loop, which saves two thread hand-offs per request. */
     private static final int MIN_CORES_FOR_FRONT_END_LOOPS = 3;
 

@@ -7,6 +7,7 @@ import io.stageflow.cluster.io.Mechanism;
 import io.stageflow.cluster.io.MemoryShare;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.io.RocksDbStore;
+import io.stageflow.cluster.membership.NodeExcludedException;
 import io.stageflow.cluster.transport.NettyEventLoop;
 import io.stageflow.cluster.transport.NettyTransport;
 import io.stageflow.cluster.transport.TransportConfig;
@@ -115,10 +116,11 @@ final class ProductionEnvironment implements NodeEnvironment {
 
     @Override
     public void halt(Throwable cause) {
+        boolean isExcluded = cause instanceof NodeExcludedException;
         try {
-            LOGGER.error("The node stops", cause);
+            LOGGER.error("The node stops: {}", cause.getMessage(), isExcluded ? null : cause);
         } finally {
-            Runtime.getRuntime().halt(DEFECT_EXIT_CODE);
+            Runtime.getRuntime().halt(isExcluded ? NodeProcess.EXCLUDED_EXIT_CODE : DEFECT_EXIT_CODE);
         }
     }
 }
