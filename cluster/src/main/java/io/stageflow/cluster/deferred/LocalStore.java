@@ -238,7 +238,12 @@ final class LocalStore {
                 environment,
                 executor.submit(priority, () -> {
                     long startNanos = context.getNanoTime();
-                    update.applyTo(session.store);
+                    try {
+                        update.applyTo(session.store);
+                    } catch (RuntimeException failure) {
+                        // The same results go to two members, so a defect here would stop both.
+                        throw new IOException("the update failed: " + failure, failure);
+                    }
                     return context.getNanoTime() - startNanos;
                 }),
                 elapsedNanos -> {

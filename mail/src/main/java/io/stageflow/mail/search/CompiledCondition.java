@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** An analyzed condition, which both the index and {@link MessageScanner} evaluate. */
 sealed interface CompiledCondition {
-    /** Consecutive words, of which the last is a prefix. Without words it matches nothing. */
+    /** Consecutive words, of which the last is a prefix. */
     record Phrase(List<byte[]> words, boolean includesHeaders) implements CompiledCondition {}
 
     /** A predicate that some folded value of the field {@code name} satisfies. */
@@ -25,6 +25,9 @@ sealed interface CompiledCondition {
 
     /** Blank text, which every message contains. */
     record EveryMessage() implements CompiledCondition {}
+
+    /** Text without any word, such as {@code $$$}. It matches as a substring, which only a scan can decide. */
+    record Symbols(String text, boolean includesHeaders) implements CompiledCondition {}
 
     Pattern DATE = Pattern.compile("(?<![0-9])([0-9]{1,2})[ -]?([a-z]{3})[a-z]{0,6}[ -]?([0-9]{2,4})(?![0-9:])");
     List<String> MONTHS = List.of("jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec");
@@ -76,7 +79,10 @@ sealed interface CompiledCondition {
         };
         tokenizer.addText(text.toCharArray(), 0, text.length());
         tokenizer.endWord();
-        return text.isBlank() ? new EveryMessage() : new Phrase(words, includesHeaders);
+        if (words.isEmpty()) {
+            return text.isBlank() ? new EveryMessage() : new Symbols(text, includesHeaders);
+        }
+        return new Phrase(words, includesHeaders);
     }
 
     private static boolean containsBytes(BytesRef value, byte[] text) {

@@ -97,6 +97,7 @@ final class MailboxQuery {
             collectSequences(segment, unanalyzed, hits::addCandidate);
             switch (hits.condition) {
                 case CompiledCondition.EveryMessage _ -> collectSequences(segment, documents, hits::addMatch);
+                case CompiledCondition.Symbols _ -> collectSequences(segment, documents, hits::addCandidate);
                 case CompiledCondition.FieldValue field -> searchField(segment, documents, field, hits);
                 case CompiledCondition.Phrase phrase -> {
                     boolean isExact = phrase.words().size() == 1
@@ -136,7 +137,7 @@ final class MailboxQuery {
     /** Returns the {@code documents} that contain every word of {@code phrase}, at any position. */
     private static FixedBitSet filterByWords(TermsEnum terms, CompiledCondition.Phrase phrase, FixedBitSet documents)
             throws IOException {
-        FixedBitSet remaining = phrase.words().isEmpty() ? new FixedBitSet(documents.length()) : documents;
+        FixedBitSet remaining = documents;
         for (int index = 0; index < phrase.words().size() && !remaining.scanIsEmpty(); index++) {
             byte[] indexedWord = truncateWord(phrase.words().get(index));
             boolean isPrefix = index == phrase.words().size() - 1;

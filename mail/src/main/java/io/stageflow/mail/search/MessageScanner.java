@@ -5,7 +5,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Evaluates conditions on the content of one message. It defines the results that the index must reproduce. */
 final class MessageScanner extends MessageTokenizer {
@@ -13,12 +15,17 @@ final class MessageScanner extends MessageTokenizer {
     private final BitSet matches = new BitSet();
     private final List<PhraseMatcher> phraseMatchers = new ArrayList<>();
 
+    /** By the index of each unmatched condition without words: the end of the text so far. */
+    private final Map<Integer, String> symbolContexts = new HashMap<>();
+
     private MessageScanner(List<CompiledCondition> conditions) {
         this.conditions = conditions;
         for (int index = 0; index < conditions.size(); index++) {
-            if (conditions.get(index) instanceof CompiledCondition.Phrase phrase
-                    && !phrase.words().isEmpty()) {
+            if (conditions.get(index) instanceof CompiledCondition.Phrase phrase) {
                 phraseMatchers.add(new PhraseMatcher(index, phrase));
+            }
+            if (conditions.get(index) instanceof CompiledCondition.Symbols) {
+                symbolContexts.put(index, "");
             }
             matches.set(index, conditions.get(index) instanceof CompiledCondition.EveryMessage);
         }
@@ -33,7 +40,9 @@ final class MessageScanner extends MessageTokenizer {
 
     @Override
     public boolean isFinished() {
-        return isInBody && phraseMatchers.stream().allMatch(matcher -> matches.get(matcher.conditionIndex));
+        return isInBody
+                && symbolContexts.isEmpty()
+                && phraseMatchers.stream().allMatch(matcher -> matches.get(matcher.conditionIndex));
     }
 
     @Override
@@ -65,7 +74,23 @@ final class MessageScanner extends MessageTokenizer {
     }
 
     @Override
+    void addText(char[] text, int offset, int length) {
+        super.addText(text, offset, length);
+        for (Map.Entry<Integer, String> context : symbolContexts.entrySet()) {
+            if (conditions.get(context.getKey()) instanceof CompiledCondition.Symbols symbols
+                    && (isInBody || symbols.includesHeaders())) {
+                String window = context.getValue() + new String(text, offset, length);
+                matches.set(context.getKey(), window.contains(symbols.text()));
+                context.setValue(window.substring(
+                        Math.max(0, window.length() - symbols.text().length())));
+            }
+        }
+        symbolContexts.keySet().removeIf(matches::get);
+    }
+
+    @Override
     void endSection() {
+        symbolContexts.replaceAll((_, _) -> "");
         phraseMatchers.forEach(matcher -> matcher.matchedLengths.clear());
     }
 

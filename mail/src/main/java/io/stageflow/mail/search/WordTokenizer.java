@@ -39,7 +39,7 @@ abstract class WordTokenizer {
     }
 
     /** Adds text, which must not end inside a surrogate pair. */
-    final void addText(char[] text, int offset, int length) {
+    void addText(char[] text, int offset, int length) {
         int end = offset + length;
         int index = offset;
         while (index < end) {

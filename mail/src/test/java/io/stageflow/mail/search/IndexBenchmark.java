@@ -31,7 +31,7 @@ final class IndexBenchmark {
     private final java.util.Random random = new java.util.Random(1);
     private final int mailboxCount;
 
-    private IndexBenchmark(Path corpusDirectory, int mailboxCount) throws IOException {
+    IndexBenchmark(Path corpusDirectory, int mailboxCount) throws IOException {
         this.mailboxCount = mailboxCount;
         try (Stream<Path> paths = Files.walk(corpusDirectory)) {
             for (Path path : paths.filter(file -> file.toString().endsWith(".txt"))
@@ -100,7 +100,7 @@ final class IndexBenchmark {
         }
     }
 
-    private KeyedOutput createOutput(long sequence) {
+    KeyedOutput createOutput(long sequence) {
         byte[] message = messages.get((int) (sequence % messages.size())).clone();
         List<Character> digits = Arrays.asList('0', '1', '2', '3', '4', '5', '6', '7', '8', '9');
         java.util.Collections.shuffle(digits, new java.util.SplittableRandom(sequence / messages.size()));
@@ -172,7 +172,7 @@ final class IndexBenchmark {
     }
 
     /** Returns the CPU time of the process without its compiler threads, which must not be started on demand. */
-    private static long getProcessCpuNanos() throws IOException {
+    static long getProcessCpuNanos() throws IOException {
         long cpuNanos =
                 ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
         try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
@@ -190,7 +190,7 @@ final class IndexBenchmark {
         return cpuNanos;
     }
 
-    private static long readWrittenBytes() throws IOException {
+    static long readWrittenBytes() throws IOException {
         return Long.parseLong(
                 Files.readAllLines(Path.of("/proc/self/io")).get(1).replace("wchar: ", ""));
     }

@@ -46,6 +46,7 @@ class IndexedMailSearchTest {
         fixture.assertMatches(new MessageText("x-verdict: clean"), 1, 2, 3);
         fixture.assertMatches(new BodyText(""), 1, 2, 3);
         fixture.assertMatches(new BodyText("?!"));
+        fixture.assertMatches(new BodyText(", "), 1);
     }
 
     @Test
