@@ -73,6 +73,8 @@ final class DurableSource<I> implements Source<I> {
             context.router()
                     .updateBehindPartitions(
                             Math.max(MIN_PARTITION_QUEUE_LIMIT, MAX_PARTITION_WINDOW_COUNT * window.getSize()));
+            context.log().setSourceLoad(window.getLoad());
+            context.router().setSourceLoad(window.getLoad());
             closedReason =
                     context.pipeline().isAvailable() ? context.log().checkWritable() : OverloadReason.STAGE_UNAVAILABLE;
         });

@@ -55,6 +55,9 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
                 .setCreateIfMissing(true)
                 .setWriteBufferSize(memtableSizeBytes)
                 .setMaxWriteBufferNumber(MEMTABLE_COUNT)
+                // Each compaction of level 0 rewrites the whole base level, so the two have about the same size.
+                .setMaxBytesForLevelBase(2 * memtableSizeBytes)
+                .setTargetFileSizeBase(memtableSizeBytes)
                 .setAllowConcurrentMemtableWrite(false)
                 .setMemtablePrefixBloomSizeRatio(0.02)
                 .setMemtableWholeKeyFiltering(true)

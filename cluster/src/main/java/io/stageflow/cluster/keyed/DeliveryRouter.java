@@ -13,6 +13,7 @@ import io.stageflow.cluster.log.StreamId;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.raft.RaftGroups;
+import io.stageflow.core.control.BatchController;
 import io.stageflow.core.graph.BodyReference;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.scheduler.EventLoop;
@@ -46,6 +47,7 @@ public final class DeliveryRouter {
 
     private static final long FLUSH_INTERVAL_NANOS = Duration.ofMillis(40).toNanos();
     private static final Duration REJECTION_RETRY_DELAY = Duration.ofMillis(500);
+    private static final long MAX_FLUSH_INTERVAL_NANOS = Duration.ofMillis(80).toNanos();
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(3);
 
     /** The partitions of one message. */
@@ -87,6 +89,7 @@ public final class DeliveryRouter {
     private volatile Set<Integer> behindPartitionIds = Set.of();
     private long lastFlushNanos;
     private long requestCount;
+    private double sourceLoad;
 
     public DeliveryRouter(NodeEnvironment environment, Membership membership, RaftGroups groups) {
         this.environment = environment;
@@ -191,6 +194,11 @@ public final class DeliveryRouter {
         behindPartitionIds = partitionIds;
     }
 
+    /** Sets the admission load, with which deliveries linger longer. */
+    public void setSourceLoad(double sourceLoad) {
+        this.sourceLoad = sourceLoad;
+    }
+
     private PartitionQueue getQueue(int partitionId) {
         return queues.computeIfAbsent(partitionId, PartitionQueue::new);
     }
@@ -203,7 +211,9 @@ public final class DeliveryRouter {
         }
         nonEmptyQueues.add(queue);
         if (flushableQueues.isEmpty()) {
-            long intervalNanos = environment.isEnabled(Mechanism.DELIVERY_BATCHING) ? FLUSH_INTERVAL_NANOS : 0;
+            long intervalNanos = environment.isEnabled(Mechanism.DELIVERY_BATCHING)
+                    ? BatchController.scaleInterval(FLUSH_INTERVAL_NANOS, MAX_FLUSH_INTERVAL_NANOS, sourceLoad)
+                    : 0;
             eventLoop.schedule(
                     Math.max(0, lastFlushNanos + intervalNanos - eventLoop.getNanoTime()), this::flushQueues);
         }

@@ -34,6 +34,9 @@ public interface MessageLog extends BodyReader {
     /** Appends a record to the current stream, which must exist. Appends are batched. */
     Append append(RecordContent content);
 
+    /** Sets the admission load, with which appends linger longer to share an fsync. */
+    void setSourceLoad(double sourceLoad);
+
     /** Stores one full chunk of a large body on a pair. Fails while no stream is open. */
     CompletableFuture<BodyReference> appendChunk(byte[] chunk);
 

@@ -1,5 +1,7 @@
 package io.stageflow.cluster.log;
 
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
 import io.stageflow.cluster.log.proto.RecordHeader;
@@ -13,6 +15,12 @@ import java.util.zip.CRC32C;
 final class RecordCodec {
     private static final int PREFIX_SIZE_BYTES = 8;
 
+    private static final int MIN_COMPRESSED_SIZE_BYTES = 256;
+
+    private static final ThreadLocal<ZstdCompressCtx> COMPRESSOR =
+            ThreadLocal.withInitial(() -> new ZstdCompressCtx().setLevel(1));
+    private static final ThreadLocal<ZstdDecompressCtx> DECOMPRESSOR = ThreadLocal.withInitial(ZstdDecompressCtx::new);
+
     private RecordCodec() {}
 
     static byte[] encodeRecord(MessageId messageId, RecordContent content) {
@@ -25,12 +33,17 @@ final class RecordCodec {
             builder.setInput(UnsafeByteOperations.unsafeWrap(input));
         }
         content.chunks().forEach(chunk -> builder.addChunkReferences(UnsafeByteOperations.unsafeWrap(chunk.encoded())));
+        byte[] compressed = content.tail().length < MIN_COMPRESSED_SIZE_BYTES
+                ? content.tail()
+                : COMPRESSOR.get().compress(content.tail());
+        builder.setIsCompressed(compressed.length < content.tail().length);
+        byte[] tail = builder.getIsCompressed() ? compressed : content.tail();
         byte[] header = builder.build().toByteArray();
-        ByteBuffer record = ByteBuffer.allocate(PREFIX_SIZE_BYTES + header.length + content.tail().length)
+        ByteBuffer record = ByteBuffer.allocate(PREFIX_SIZE_BYTES + header.length + tail.length)
                 .putInt(0)
                 .putInt(header.length)
                 .put(header)
-                .put(content.tail());
+                .put(tail);
         return record.putInt(0, computeChecksum(messageId, record.array())).array();
     }
 
@@ -55,7 +68,7 @@ final class RecordCodec {
                     header.getKeysList(),
                     header.hasInput() ? header.getInput().toByteArray() : null,
                     chunks,
-                    tail);
+                    header.getIsCompressed() ? DECOMPRESSOR.get().decompress(tail, header.getTailSize()) : tail);
         } catch (InvalidProtocolBufferException exception) {
             throw new IllegalStateException("a record with a correct checksum is malformed", exception);
         }

@@ -26,8 +26,10 @@ final class ReplicaSelector {
     private static final int MAX_BATCH_SIZE = 16;
     private static final double MIN_HEDGE_DELAY_NANOS = 100e6;
 
-    /** A remote read costs CPU on two nodes, so it must save this much. */
-    private static final double REMOTE_PENALTY_NANOS = 20e6;
+    /** A remote read costs CPU on two nodes, so it must be this many times faster, and save this much. */
+    private static final double REMOTE_FACTOR = 4;
+
+    private static final double REMOTE_PENALTY_NANOS = 50e6;
 
     private static final class Read {
         final RecordLocation location;
@@ -113,8 +115,8 @@ final class ReplicaSelector {
         if (context.membership().isSuspected(nodeId)) {
             return Double.POSITIVE_INFINITY;
         }
-        return estimateCompletionNanos(context.peers().getPeer(nodeId))
-                + (nodeId == context.getNodeId() ? 0 : REMOTE_PENALTY_NANOS);
+        double completionNanos = estimateCompletionNanos(context.peers().getPeer(nodeId));
+        return nodeId == context.getNodeId() ? completionNanos : REMOTE_FACTOR * completionNanos + REMOTE_PENALTY_NANOS;
     }
 
     private double estimateCompletionNanos(PeerTable.Peer peer) {

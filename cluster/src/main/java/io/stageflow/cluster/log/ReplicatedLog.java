@@ -38,6 +38,7 @@ public final class ReplicatedLog implements MessageLog {
     private final LogMaintenance maintenance;
     private final ReleaseSender releases;
     private @Nullable StreamWriter writer;
+    private double sourceLoad;
 
     public ReplicatedLog(NodeEnvironment environment, Rpc rpc, Membership membership) {
         LogStore store = new LogStore(environment);
@@ -124,7 +125,12 @@ public final class ReplicatedLog implements MessageLog {
         if (writer == null || !writer.getStreamId().equals(stream.streamId)) {
             writer = new StreamWriter(context, appender, stream);
         }
-        return writer.append(content);
+        return writer.append(content, sourceLoad);
+    }
+
+    @Override
+    public void setSourceLoad(double sourceLoad) {
+        this.sourceLoad = sourceLoad;
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.stageflow.cluster.log;
 
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.log.StreamTable.KnownStream;
+import io.stageflow.core.control.BatchController;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.scheduler.EventLoop;
 import java.time.Duration;
@@ -17,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
  */
 final class StreamWriter {
     private static final long BATCH_INTERVAL_NANOS = Duration.ofMillis(4).toNanos();
+    private static final long MAX_BATCH_INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
     private static final int MAX_BATCH_SIZE_BYTES = Body.CHUNK_SIZE_BYTES;
 
     private final LogContext context;
@@ -52,7 +54,7 @@ final class StreamWriter {
         return stream.streamId;
     }
 
-    MessageLog.Append append(RecordContent content) {
+    MessageLog.Append append(RecordContent content, double sourceLoad) {
         MessageLog.Append append =
                 new MessageLog.Append(new MessageId(stream.streamId, ++lastSequence), new CompletableFuture<>());
         if (content.input() == null) {
@@ -70,7 +72,13 @@ final class StreamWriter {
             flushBatch();
         } else if (appends.size() == 1) {
             flushTimer = context.schedule(
-                    Math.max(0, lastFlushNanos + BATCH_INTERVAL_NANOS - context.getNanoTime()), this::flushBatch);
+                    Math.max(
+                            0,
+                            lastFlushNanos
+                                    + BatchController.scaleInterval(
+                                            BATCH_INTERVAL_NANOS, MAX_BATCH_INTERVAL_NANOS, sourceLoad)
+                                    - context.getNanoTime()),
+                    this::flushBatch);
         }
         return append;
     }

@@ -10,9 +10,21 @@ package io.stageflow.core.control;
 public final class BatchController {
     static final double TIME_SLICE_NANOS = 2e6;
 
+    private static final double LINGER_START_LOAD = 0.35;
     private static final double SMOOTHING_ITEM_COUNT = 64;
 
     private double serviceNanosPerItem = TIME_SLICE_NANOS / 4;
+
+    /**
+     * Returns the interval between batches that have a fixed cost, such as an fsync. Lingering buys throughput only
+     * when the node is saturated, so the interval grows from {@code minNanos} to {@code maxNanos} as the admission load
+     * approaches refusal.
+     */
+    public static long scaleInterval(long minNanos, long maxNanos, double sourceLoad) {
+        return minNanos
+                + (long) ((double) (maxNanos - minNanos)
+                        * Math.clamp((sourceLoad - LINGER_START_LOAD) / LINGER_START_LOAD, 0, 1));
+    }
 
     public int selectBatchSize(int queuedCount, int freeSlotCount) {
         return Math.clamp((long) (TIME_SLICE_NANOS / serviceNanosPerItem), 1, Math.ceilDiv(queuedCount, freeSlotCount));
