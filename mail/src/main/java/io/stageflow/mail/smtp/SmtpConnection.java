@@ -6,7 +6,6 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslContext;
@@ -119,11 +118,7 @@ final class SmtpConnection extends ChannelInboundHandlerAdapter {
     }
 
     void closeWithReply(Reply reply) {
-        if (reply == Reply.CLOSING && replies == null) {
-            // The reply, the TLS closure alert and the FIN share one segment. A close with unread input discards corked
-            // data, so a pending 250 is never corked.
-            channel.config().setOption(EpollChannelOption.TCP_CORK, true);
-        }
+
         sendReply(reply);
         closeChannel();
     }

@@ -1,0 +1,47 @@
+# Refusing and accepting SMTP connections cheaply
+
+## Problem
+
+At 10x load, goodput is (c - 10r) / (c - r) of peak, for acceptance cost c and refusal cost r. A C loop of `accept4`,
+`send` with `MSG_MORE` and `close` costs 18-19 µs on this kind of machine, which is the floor.
+
+## Method
+
+One event loop with a source that discards messages; a Python client opens 200 connections at a time from random
+loopback addresses. Figures are the loop thread's CPU time in three rounds of 8,000, after two warm-up rounds. The
+8-core virtual machine had a load average of 6 to 17. The refusal variants ran one after another, not alternately, and
+the same accepting code measured 77 and 147 µs at different times, so only large differences mean anything.
+
+| Refusal | µs | Bytes allocated |
+|---|---|---|
+| Chosen: raw descriptor, `MSG_MORE`, polling every 5 ms | 15.5, 20.9, 17.4 | 1 |
+| Without `MSG_MORE` | 40.1, 43.9, 37.2 | 0 |
+| Without polling: epoll wakes the loop for each connection | 27.6, 27.0, 27.6 | 0 |
+| Behind the PROXY protocol: a channel and Netty's decoder | 45.2, 44.4, 40.0 | 3,272 |
+
+Polling adds up to 5 ms to a greeting, and only while the node refuses. Parsing the PROXY header in the accept loop
+could close most of the last gap, but needs a parser of our own; it is not built.
+
+## Decisions
+
+- One `SO_REUSEPORT` listener per event loop, so no connection changes threads. The first binds without the option,
+  or a second server would silently share the port.
+- The refusal budget is half of the loop's elapsed time. A share of process CPU time was rejected without being built:
+  a node that waits for its disks spends all its CPU on refusals and would stop answering for no gain.
+- A session handles no input while it waits. DATA needs its 354 anyway, so a reply queue would add no concurrency, and
+  the 250 leaves in one write with the replies to the next pipelined envelope.
+- RCPT and DATA pipelined behind a refused MAIL repeat its 4xx. The usual 503 is a permanent code.
+
+## What failed
+
+- The first listener never accepted: a Netty 4.2 registration gets no events until operations are submitted.
+- `TCP_CORK` before the reply to QUIT (commit 96b5473) was expected to gain what `MSG_MORE` gains. In alternating runs a
+  connection cost 93-147 µs with it and 105-176 µs without, with medians near 130 for both. It was removed: the gain
+  did not show, and a close with unread input discards corked data.
+- A TLS connection costs 900-1,070 µs, against a roofline of 400-660 for handshake plus connection. In a wall-clock
+  profile, `send` had 691 samples and BoringSSL about 470, with little in Java. `OPENSSL_REFCNT` avoids a finalizer per
+  connection, but no gain was measurable here. Session tickets and the number of writes are untested candidates.
+- A test with Angus Mail 2.0.5 found extra dots in BDAT content. The client stuffs dots in chunks, contrary to
+  RFC 3030; the server stores what it gets.
+
+Jazzer ran 74,881 inputs in 76 s against the session, comparing two read sizes per input, and found nothing.
