@@ -71,7 +71,7 @@ export class NodeView {
   getCondition() {
     if (!this.hasAnswered()) return "down";
     if (this.slownessReasons.length > 0) return "slow";
-    if (!this.status.ready) return "recovering";
+    if (this.status.problems.length > 0) return "recovering";
     return this.status.state === "ACTIVE" ? "healthy" : "leaving";
   }
 

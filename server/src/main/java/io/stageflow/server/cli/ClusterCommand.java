@@ -72,8 +72,7 @@ final class ClusterCommand {
         ClusterFile.Node first = cluster.nodes().getFirst();
         if (!localCluster.isMailCluster()) {
             System.out.printf(
-                    "%d nodes are ready. Node 0: application %s, dashboard http://%s/%n",
-                    cluster.nodes().size(), first.smtp(), first.http());
+                    "The cluster is ready. Node 0: application %s, dashboard http://%s/%n", first.smtp(), first.http());
             return;
         }
         System.out.printf(
@@ -138,7 +137,7 @@ final class ClusterCommand {
                         node.sumMetric("source_accepted_requests"),
                         node.sumMetric("source_undelivered_requests"),
                         node.sumMetric("deferred_backlog_items"),
-                        node.ready() ? "ready" : String.join("; ", node.problems()),
+                        node.problems().isEmpty() ? "ready" : String.join("; ", node.problems()),
                         node.state() == NodeInfo.State.ACTIVE
                                 ? ""
                                 : node.holdsData() ? "; being replaced" : "; can be removed");

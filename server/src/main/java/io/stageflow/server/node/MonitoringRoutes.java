@@ -94,11 +94,16 @@ public final class MonitoringRoutes {
     private NodeStatus createStatus(Predicate<MetricSample> filter) {
         Map<String, Double> values = new TreeMap<>();
         readSamples().stream().filter(filter).forEach(sample -> values.put(sample.formatName(), sample.value()));
-        List<String> problems = environment.callOnEventLoop(node::listProblems);
+        List<String> problems = new ArrayList<>(environment.callOnEventLoop(node::listProblems));
+        boolean isReady = problems.isEmpty();
+        double unrepairedCount = values.getOrDefault("log_unrepaired_copysets", 0.0);
+        if (unrepairedCount > 0) {
+            problems.add("repairing %.0f copysets, whose bodies may have one copy".formatted(unrepairedCount));
+        }
         return new NodeStatus(
                 environment.getNodeId(),
                 ProcessHandle.current().pid(),
-                problems.isEmpty(),
+                isReady,
                 problems,
                 ProcessMetrics.getCpuSeconds(),
                 values);

@@ -7,7 +7,7 @@ import java.util.Map;
  * The response of {@code GET /status}.
  *
  * @param ready whether the node accepts requests and all its Raft groups have a leader
- * @param problems why it is not ready, and which nodes it awaits
+ * @param problems why it is not ready, which nodes it awaits, and repairs, during which it is ready
  * @param metrics by {@code name} or {@code name{label=value}}
  */
 public record NodeStatus(
