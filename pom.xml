@@ -193,6 +193,12 @@
       </modules>
     </profile>
     <profile>
+      <id>kafka</id>
+      <modules>
+        <module>examples/kafka-comparison</module>
+      </modules>
+    </profile>
+    <profile>
       <!-- Collects the jars that bin/stageflow runs. -->
       <id>libraries</id>
       <build>

@@ -26,7 +26,11 @@ public final class EventTotals implements Application<EventTotals.Event> {
 
     record HashedEvent(int amount, String digest) {}
 
-    record Total(String account, long eventCount, long amount, String lastDigest) {}
+    record Total(String account, long eventCount, long amount, String lastDigest) {
+        Total addEvent(HashedEvent event) {
+            return new Total(account, eventCount + 1, amount + event.amount(), event.digest());
+        }
+    }
 
     static final Codec<Event> EVENT = Json.createCodec(Event.class);
     static final Codec<HashedEvent> HASHED_EVENT = Json.createCodec(HashedEvent.class);
@@ -81,8 +85,7 @@ public final class EventTotals implements Application<EventTotals.Event> {
     static final class TotalStage implements KeyedStage<HashedEvent> {
         @Override
         public void applyItem(KeyedState state, HashedEvent event, BodyReference body) {
-            Total old = readTotal(state);
-            Total total = new Total(old.account(), old.eventCount() + 1, old.amount() + event.amount(), event.digest());
+            Total total = readTotal(state).addEvent(event);
             state.putValue("total", TOTAL, total);
             state.emitOutput(TOTAL.encode(total), body);
         }

@@ -152,6 +152,10 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
                 .toList();
     }
 
+    public EventLoop getEventLoop() {
+        return environment.getEventLoop();
+    }
+
     public Rpc getRpc() {
         return rpc;
     }

@@ -7,11 +7,13 @@ import io.stageflow.cluster.io.KeyValueStore.Mutation;
 import io.stageflow.cluster.log.proto.BatchHeader;
 import io.stageflow.cluster.log.proto.IndexedBatch;
 import io.stageflow.cluster.log.proto.StreamState;
+import io.stageflow.core.graph.BodyReference;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -113,6 +115,16 @@ final class LogIndex {
     List<RecordLocation> listFirstOfEachPair() {
         return listFirstLocations(
                 location -> RecordLocation.createPairKey(location.copysetId(), location.excludedSlot() + 1));
+    }
+
+    List<BodyReference> listCopies(MessageId messageId) {
+        return listFirstOfEachPair().stream()
+                .map(pair -> new RecordLocation(pair.copysetId(), pair.excludedSlot(), false, messageId))
+                .flatMap(original -> Stream.of(
+                        original, new RecordLocation(original.copysetId(), original.excludedSlot(), true, messageId)))
+                .filter(location -> findBatch(location) != null)
+                .map(RecordLocation::toReference)
+                .toList();
     }
 
     List<StreamId> listStoredStreams() {

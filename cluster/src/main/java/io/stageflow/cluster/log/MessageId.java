@@ -4,6 +4,16 @@ import io.stageflow.core.graph.BodyReference;
 
 /** The cluster-wide id of a record. Sequences start at 1. */
 public record MessageId(StreamId streamId, long sequence) {
+    /** Parses the result of {@link #toString}. */
+    public static MessageId parseText(String text) {
+        if (!text.matches("\\d+-\\d+-\\d+")) {
+            throw new IllegalArgumentException("expected NODE-EPOCH-SEQUENCE, three numbers");
+        }
+        String[] fields = text.split("-", -1);
+        return new MessageId(
+                new StreamId(Integer.parseInt(fields[0]), Long.parseLong(fields[1])), Long.parseLong(fields[2]));
+    }
+
     public static MessageId fromReference(BodyReference reference) {
         return RecordLocation.decode(reference.encoded()).messageId();
     }

@@ -180,7 +180,16 @@ public final class ReplicatedLog implements MessageLog {
                 : new ChunkedBody(content.chunks(), content.tail(), chunk -> readContent(chunk, priority));
     }
 
-    private CompletableFuture<RecordContent> readContent(BodyReference reference, Priority priority) {
+    /** Returns a reference for each copy of {@code messageId} in this node's index. Thread-safe. */
+    public CompletableFuture<List<BodyReference>> findLocalCopies(MessageId messageId) {
+        return CompletableFuture.supplyAsync(
+                        () -> context.store().queryIndex(Priority.CATCH_UP, index -> index.listCopies(messageId)),
+                        context.environment().getEventLoop())
+                .thenCompose(Function.identity());
+    }
+
+    /** Thread-safe. */
+    public CompletableFuture<RecordContent> readContent(BodyReference reference, Priority priority) {
         return CompletableFuture.supplyAsync(
                         () -> selector.readRecord(RecordLocation.decode(reference.encoded()), priority),
                         context.environment().getEventLoop())

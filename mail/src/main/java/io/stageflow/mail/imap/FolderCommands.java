@@ -155,7 +155,7 @@ record FolderCommands(ImapConnection connection, MailboxClient client, UserDirec
                                                         state.getLastClaimedUid() + 1, state.getLastUid() + 1),
                                                 MailboxClient.collectExpungedUids(reply)));
                                     case "UIDNEXT" -> state.getLastUid() + 1;
-                                    case "UIDVALIDITY" -> (long) folderId;
+                                    case "UIDVALIDITY" -> reply.getUidValidity();
                                     case "UNSEEN" -> state.getMessageCount() - state.getSeenCount();
                                     case "SIZE" -> state.getSizeBytes();
                                     default -> throw ImapException.createBad("The STATUS item is unknown");

@@ -28,8 +28,10 @@ record MaildirFolder(String name, Path directory) {
     static final String SUBSCRIPTIONS_FILE = "subscriptions";
     static final int MAX_KEYWORD_COUNT = 26;
     private static final long MAX_UID = 0xffffffffL;
-    /** A period separates levels in directory names, so one inside a name is written in modified UTF-7. */
-    private static final String ESCAPED_PERIOD = "&AC4-";
+    /**
+     * A period separates levels in directory names, so one inside a name is escaped as by Dovecot's listescape plugin.
+     */
+    private static final String ESCAPED_PERIOD = "\\2e";
 
     /** The files of a folder by UID. {@code lastUid} may exceed the highest of them. */
     record Listing(long uidValidity, long lastUid, NavigableMap<Long, Path> files) {}
@@ -39,7 +41,7 @@ record MaildirFolder(String name, Path directory) {
                 name,
                 name.equals(Folders.INBOX.getName())
                         ? root
-                        : root.resolve("." + name.replace(".", ESCAPED_PERIOD).replace('/', '.')));
+                        : root.resolve("." + escapeName(name).replace('/', '.')));
     }
 
     static List<MaildirFolder> listFolders(Path root) throws IOException {
@@ -72,8 +74,7 @@ record MaildirFolder(String name, Path directory) {
     static List<String> formatSubscriptions(List<String> names) {
         return Stream.concat(
                         Stream.of("V\t2", ""),
-                        names.stream()
-                                .map(name -> name.replace(".", ESCAPED_PERIOD).replace('/', '\t')))
+                        names.stream().map(name -> escapeName(name).replace('/', '\t')))
                 .toList();
     }
 
@@ -172,8 +173,12 @@ record MaildirFolder(String name, Path directory) {
         };
     }
 
+    private static String escapeName(String name) {
+        return name.replace("\\", "\\5c").replace(".", ESCAPED_PERIOD);
+    }
+
     private static String decodeName(String directoryName) {
-        return directoryName.replace('.', '/').replace(ESCAPED_PERIOD, ".");
+        return directoryName.replace('.', '/').replace(ESCAPED_PERIOD, ".").replace("\\5c", "\\");
     }
 
     private static boolean isMaildir(Path path) {

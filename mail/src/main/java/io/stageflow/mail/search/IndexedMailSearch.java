@@ -75,6 +75,15 @@ public final class IndexedMailSearch implements MailSearch {
         return matches.stream().map(IndexedMailSearch::sortDistinct).toList();
     }
 
+    /** Whether a member's index covers the output {@code sequence} of {@code mailbox}. Blocks. */
+    public boolean isIndexed(String mailbox, long sequence) {
+        IndexQuery query = IndexQuery.newBuilder()
+                .setAnalyzerVersion(IndexSchema.ANALYZER_VERSION)
+                .build();
+        return index.runQuery(mailbox, query.toByteArray(), sequence).join().stream()
+                .anyMatch(answer -> answer.coverage().contains(sequence));
+    }
+
     private void scanMessages(
             java.util.Iterator<MailSearch.Candidate> candidates, IndexQuery query, List<LongArrayList> matches)
             throws IOException {

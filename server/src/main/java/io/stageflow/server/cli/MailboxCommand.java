@@ -47,6 +47,9 @@ final class MailboxCommand {
                     Map.of("address", arguments.address, "maildir", arguments.maildir),
                     MigrationRoutes.Result.class);
             messageCount += step.progress().messageCount();
+            if (!step.progress().isComplete()) {
+                System.err.printf("%s: %d messages so far%n", arguments.address, messageCount);
+            }
         } while (!step.progress().isComplete());
         MigrationRoutes.Result total =
                 new MigrationRoutes.Result(step.directory(), new TransferProgress(messageCount, true));

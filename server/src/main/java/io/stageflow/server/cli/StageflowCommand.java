@@ -20,6 +20,7 @@ import picocli.CommandLine.Command;
             MailboxCommand.class,
             NodeCommand.class,
             QueueCommand.class,
+            TraceCommand.class,
             TrainCommand.class
         })
 public final class StageflowCommand {

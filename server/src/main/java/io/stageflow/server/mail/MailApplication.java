@@ -102,6 +102,7 @@ public final class MailApplication implements Application<Envelope> {
     public void startFrontEnds(Services<Envelope> services) throws IOException {
         addReindexRoute(services);
         UserDirectory directory = directoryConfiguration.startDirectory(services.metrics());
+        new TraceRoutes(services, directory).addRoutes();
         smtpServer = receiver.startServer(services, directory, tlsContext);
         new MigrationRoutes(migrationDirectory, services.runtime(), directory).addRoutes(services.adminServer());
         for (ImapSettings imapSettings : imapListeners) {

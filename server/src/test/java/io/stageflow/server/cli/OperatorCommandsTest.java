@@ -16,8 +16,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
-import java.util.Properties;
-import org.eclipse.angus.mail.smtp.SMTPTransport;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -87,7 +85,7 @@ class OperatorCommandsTest {
         Files.writeString(directory.resolve("signatures.ndb"), "Test.Letters:0:*:6162636465666768");
         cluster.runCommand("node reload").assertResult(0, "node 2: reloaded");
         assertThat(fetchCertificate()).isNotEqualTo(oldCertificate);
-        sendMessage(2, "user1", "abcdefgh");
+        cluster.sendMessage(2, "user1", "abcdefgh");
         try (Store store = Session.getInstance(new Properties()).getStore("imap")) {
             store.connect("127.0.0.1", cluster.getPort(1, "imap"), "user1@example.test", "secret");
             Folder junk = store.getFolder("Junk");
@@ -131,21 +129,5 @@ class OperatorCommandsTest {
 
     private static Object fetchCertificate() throws Exception {
         return cluster.fetchPath("/ready", "none").sslSession().orElseThrow().getPeerCertificates()[0];
-    }
-
-    /** Returns the queue id. */
-    private static String sendMessage(int nodeId, String user, String text) throws Exception {
-        Session session = Session.getInstance(new Properties());
-        MimeMessage message = new MimeMessage(
-                session,
-                new ByteArrayInputStream(
-                        "From: a@example.org\r\nTo: %s@example.test\r\nMessage-ID: <%<s@example.org>\r\n\r\n%s\r\n"
-                                .formatted(user, text)
-                                .getBytes(UTF_8)));
-        try (SMTPTransport transport = (SMTPTransport) session.getTransport("smtp")) {
-            transport.connect("127.0.0.1", cluster.getPort(nodeId, "smtp"), null, null);
-            transport.sendMessage(message, message.getAllRecipients());
-            return transport.getLastServerResponse().strip().replaceAll(".* ", "");
-        }
     }
 }

@@ -1,8 +1,12 @@
 package io.stageflow.server.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.server.tls.NodeCredentials;
+import jakarta.mail.Session;
+import jakarta.mail.internet.MimeMessage;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.URI;
@@ -16,11 +20,13 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Properties;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.eclipse.angus.mail.smtp.SMTPTransport;
 
 /**
  * Node processes configured as in production: mutual TLS, HTTPS with a token, three founders and seeds for the rest.
@@ -135,6 +141,22 @@ final class ProductionCluster implements AutoCloseable {
                             .header("Authorization", "Bearer " + token)
                             .build(),
                     HttpResponse.BodyHandlers.ofString());
+        }
+    }
+
+    /** Returns the queue id. */
+    String sendMessage(int nodeId, String user, String text) throws Exception {
+        Session session = Session.getInstance(new Properties());
+        MimeMessage message = new MimeMessage(
+                session,
+                new ByteArrayInputStream(
+                        "From: a@example.org\r\nTo: %s@example.test\r\nMessage-ID: <%<s@example.org>\r\n\r\n%s\r\n"
+                                .formatted(user, text)
+                                .getBytes(UTF_8)));
+        try (SMTPTransport transport = (SMTPTransport) session.getTransport("smtp")) {
+            transport.connect("127.0.0.1", getPort(nodeId, "smtp"), null, null);
+            transport.sendMessage(message, message.getAllRecipients());
+            return transport.getLastServerResponse().strip().replaceAll(".* ", "");
         }
     }
 
