@@ -36,8 +36,8 @@ could close most of the last gap, but needs a parser of our own; it is not built
 
 - The first listener never accepted: a Netty 4.2 registration gets no events until operations are submitted.
 - `TCP_CORK` before the reply to QUIT (commit 96b5473) was expected to gain what `MSG_MORE` gains. In alternating runs a
-  connection cost 93-147 µs with it and 105-176 µs without, with medians near 130 for both. It was removed: the gain
-  did not show, and a close with unread input discards corked data.
+  connection cost 93-147 µs with it and 105-176 µs without, with medians of 130 and 143. It was removed: the gain
+  is within the noise, and a close with unread input discards corked data.
 - A TLS connection costs 900-1,070 µs, against a roofline of 400-660 for handshake plus connection. In a wall-clock
   profile, `send` had 691 samples and BoringSSL about 470, with little in Java. `OPENSSL_REFCNT` avoids a finalizer per
   connection, but no gain was measurable here. Session tickets and the number of writes are untested candidates.
