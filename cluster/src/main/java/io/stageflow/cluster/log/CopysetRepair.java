@@ -42,6 +42,9 @@ final class CopysetRepair {
     /** Repair waits this many times the duration of each step, which grows with the load on both nodes. */
     private static final int REPAIR_PAUSE_FACTOR = 9;
 
+    /** A long step has mostly waited in queues, so its pause is only this long, or as long as the step. */
+    private static final Duration LONG_STEP_PAUSE = Duration.ofMillis(250);
+
     private final LogContext context;
     private final Function<BatchHeader, CompletableFuture<Void>> batchCopier;
     private final int copysetId;
@@ -235,10 +238,14 @@ final class CopysetRepair {
             Futures.handleResult(
                     context.environment(),
                     missingBatches.isEmpty() ? listPage() : copyBatches(),
-                    _ -> context.schedule(
-                            Math.min(LogMethods.TIMEOUT.toNanos(), pauseFactor * (context.getNanoTime() - startNanos)),
-                            this::runStep),
+                    _ -> context.schedule(computePauseNanos(context.getNanoTime() - startNanos), this::runStep),
                     done::completeExceptionally);
+        }
+
+        private long computePauseNanos(long stepNanos) {
+            return Math.min(
+                    pauseFactor * stepNanos,
+                    Math.clamp(stepNanos, LONG_STEP_PAUSE.toNanos(), LogMethods.TIMEOUT.toNanos()));
         }
 
         private CompletableFuture<Void> listPage() {

@@ -47,6 +47,9 @@ final class LogStore {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(LogStore.class);
     private static final int MAX_COMMIT_SIZE_BYTES = 2 << 20;
+    /** Bounds the segment bytes that the next start must index again. */
+    private static final int INDEX_FLUSH_INTERVAL_BYTES = 256 << 20;
+
     private static final int READ_THREAD_COUNT = 4;
     private static final Duration SPACE_CHECK_INTERVAL = Duration.ofMillis(250);
     private static final int FAILURE_CHECK_COUNT = 8;
@@ -67,6 +70,7 @@ final class LogStore {
     private CompletableFuture<Void> lastEntryDurable = CompletableFuture.completedFuture(null);
     private long pendingBytes;
     private long writtenBytes;
+    private long writtenBytesAtFlush;
     private long syncCount;
     private boolean isCommitting;
     private boolean hasFreeSpace = true;
@@ -302,6 +306,17 @@ final class LogStore {
     /** The reserve lets the partitions and the index store what has been accepted, which the memory budget bounds. */
     private void checkFreeSpace() {
         remainingFailureChecks = Math.max(0, remainingFailureChecks - 1);
+        if (writtenBytes - writtenBytesAtFlush >= INDEX_FLUSH_INTERVAL_BYTES) {
+            writtenBytesAtFlush = writtenBytes;
+            Futures.handleResult(
+                    environment,
+                    readExecutor.submit(Priority.REPAIR, () -> {
+                        environment.getKeyValueStore().flush();
+                        return true;
+                    }),
+                    _ -> {},
+                    failure -> LOGGER.warn("Cannot flush the log index: {}", failure.toString()));
+        }
         readExecutor
                 .submit(Priority.ACCEPTED, environment.getDisk()::getFreeBytes)
                 .whenComplete((freeBytes, failure) -> {
