@@ -76,12 +76,8 @@ final class ClusterCommand {
             return;
         }
         System.out.printf(
-                "%d nodes are ready. Node 0: SMTP %s, IMAP %s, http://%s/%nAll addresses and the IMAP password are in %s%n",
-                cluster.nodes().size(),
-                first.smtp(),
-                first.imap(),
-                first.http(),
-                option.directory.resolve("cluster.json"));
+                "The cluster is ready. Node 0: SMTP %s, IMAP %s, http://%s/%nAll addresses and the IMAP password are in %s%n",
+                first.smtp(), first.imap(), first.http(), option.directory.resolve("cluster.json"));
     }
 
     @Command(name = "restart-node", description = "Start a node again with whatever its data directory holds.")
