@@ -40,7 +40,7 @@ final class ReleaseReceiver {
                                         .map(this::storeRelease)
                                         .toList()))
                                 .thenApply(results -> Packet.of(ReleaseResponse.newBuilder()
-                                        .addAllIsStored(results)
+                                        .addAllIsStored(results).setMapEpoch(context.getMap().epoch())
                                         .build())));
     }
 

@@ -21,7 +21,7 @@ final class ReleaseSender {
     /** Longer than a heartbeat interval, so that the holders normally have the checkpoint at the first attempt. */
     private static final Duration DISCARD_INTERVAL = Duration.ofSeconds(1);
 
-    private record PendingRelease(ReleaseEntry entry, CompletableFuture<Boolean> isStored) {}
+    private record PendingRelease(ReleaseEntry entry, long mapEpoch, CompletableFuture<Boolean> isStored) {}
 
     private final LogContext context;
     private Map<Integer, List<PendingRelease>> pendingByNode = new TreeMap<>();
@@ -49,7 +49,7 @@ final class ReleaseSender {
                     context.environment().getEventLoop().execute(this::sendBatches);
                 }
                 PendingRelease pending =
-                        new PendingRelease(Releases.createEntry(location, releases), new CompletableFuture<>());
+                        new PendingRelease(Releases.createEntry(location, releases), context.getMap().epoch(), new CompletableFuture<>());
                 pendingByNode.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(pending);
                 isStored = isStored.thenCombine(pending.isStored(), Boolean::logicalAnd);
             }
@@ -146,7 +146,9 @@ final class ReleaseSender {
                 .build();
         return context.call(nodeId, LogMethods.RELEASE, request).thenAccept(response -> {
             for (int index = 0; index < batch.size(); index++) {
-                batch.get(index).isStored().complete(response.getIsStored(index));
+                // Under a newer map, the pair may have a member that copied the record without this release.
+PendingRelease release = batch.get(index);
+release.isStored().complete(response.getIsStored(index) && response.getMapEpoch() <= release.mapEpoch());
             }
         });
     }

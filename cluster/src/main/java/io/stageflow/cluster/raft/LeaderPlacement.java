@@ -52,9 +52,12 @@ final class LeaderPlacement {
     private static int findLeastLoadedMember(ClusterMap map, int groupId, Map<Integer, Integer> leaderCounts) {
         return Collections.min(map.getGroupCopyset(groupId).nodeIds(), Comparator.comparingDouble(nodeId -> {
             NodeInfo node = map.nodes().get(nodeId);
-            return node != null && node.state() == NodeInfo.State.ACTIVE
+            if (node == null || node.state() == NodeInfo.State.LOST) {
+return Double.POSITIVE_INFINITY;
+}
+return node.state() == NodeInfo.State.ACTIVE
                     ? (leaderCounts.getOrDefault(nodeId, 0) + 1) / node.weight()
-                    : Double.POSITIVE_INFINITY;
+                    : Double.MAX_VALUE;
         }));
     }
 }
