@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 /** One seeded run: load and faults, then the liveness checks on the healed cluster. */
 public final class Scenario {
     private static final int[] FAULT_PHASE_SECONDS = {10, 15, 15, 45};
-    private static final Duration LIVENESS_TIMEOUT = Duration.ofSeconds(120);
+    private static final Duration LIVENESS_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
     private static final int[] CLUSTER_SIZES = {3, 3, 4, 4, 5, 5, 6, 7};
 

@@ -1,0 +1,48 @@
+# The fault simulation
+
+## Problem
+
+Recovery has many interleavings that a test on real processes meets rarely and never twice. The simulation must run
+production code, be reproducible, and be able to fail.
+
+## Decisions
+
+- **Tasks are atomic.** A power loss inside a task throws from its n-th disk operation. Timestamping each operation and
+  undoing the later ones was rejected on paper: shared memory could leak a task's future to the event loop, which would
+  report failures that cannot happen.
+- **The checker does not trust the log.** Every body ends in a marker, and the checker finds markers in the sectors that
+  reach a device. It needs no knowledge of the log's format.
+- **Each seed enables a subset of the faults**, because with all of them little work completes. Two sessions start 10
+  microseconds to 50 ms before each fault, so that it hits requests in flight.
+- **Planted bugs are `sed` scripts.** A patch breaks whenever a neighbouring line changes.
+
+## The first scenario was too mild
+
+With one fault per 0.3 to 2.5 s for 15 s, and at most one join, drain and loss each, 1 of 300 seeds failed. With up to five map
+changes, phases of up to 45 s, shorter and more frequent faults and small memory budgets, 150 of 4,000 failed on the same
+log and Raft code. Nearly every defect needed a slot move or a declaration of loss together with another fault.
+
+## Defects found
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A confirmed declaration of loss vanished | The node that took it was removed before a heartbeat carried it | Store it on three nodes first |
+| Acknowledged bodies lost | During a move, the other member of the pair lost its disk or had a flipped bit; the source still had the data, but nobody asked it | Reads, catch-up and repair use the source; the target waits for complete peers |
+| A body with one copy | A rolled-back node caught up from former members, by its old map | Both sides need the same epoch |
+| A move to a lost target never ended | The other members counted as incomplete while the source still voted | Only the target waits for that |
+| A move never ended | With no active member, the preferred leader was the lost one | Prefer a draining member |
+| A group without a leader | A wrong pre-vote term; only a learner had the best log | See the Raft entries |
+| Acknowledgment after a failed predecessor | A commit that found no stream did not end its session | It does |
+| Reference to a hedge loser with one copy | A drained leader has no partners, so its replay skipped the copy | That replay fails, and the next leader's runs |
+| Delivery past a gap, and out of order | The replay ignored predecessors, and missed records that a move shifted | See `partition-replay.md` |
+| A body never reclaimed | The old pair confirmed a release that the move's target had not copied | The response carries the epoch |
+
+## Wrong guesses
+
+- Acknowledged requests that were never applied looked like a stream floor raised by a writer with new partners.
+  Disabling the floor left all three seeds failing; the cause was the move above.
+- The most frequent early failure (I4) was the checker's. It counted synced sectors only, but a write that survives a
+  power loss is durable too.
+- The first version of "acknowledge after one copy" was caught only because nothing was acknowledged at all: the
+  incarnation check rejected the faked second response. The first version of "seal without fencing" removed only the
+  replica's check and lost nothing in 300 seeds, probably because writers also stop when a heartbeat tells them of the fence.
