@@ -113,7 +113,9 @@ final class CopysetRepair {
                         REPAIR_PAUSE_FACTOR),
                 this::repair,
                 () -> {
-                    self.repairedCopysetIds.add(copysetId);
+                    // A second pass finds what this node had confirmed and lost, and its peer stored only during the
+                    // first.
+                    isRepairRequested |= self.repairedCopysetIds.add(copysetId);
                     scheduleRepair();
                 });
     }

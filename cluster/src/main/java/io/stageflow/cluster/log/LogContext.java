@@ -2,6 +2,7 @@ package io.stageflow.cluster.log;
 
 import com.google.protobuf.MessageLite;
 import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.log.proto.ReadResponse;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.membership.NodeInfo;
@@ -9,6 +10,8 @@ import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.cluster.rpc.Rpc;
 import io.stageflow.cluster.rpc.RpcMethod;
 import io.stageflow.core.scheduler.EventLoop;
+import io.stageflow.core.scheduler.Priority;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** What all parts of one node's message log use. */
@@ -25,6 +28,14 @@ record LogContext(
 
     ClusterMap getMap() {
         return membership.getMap();
+    }
+
+    CompletableFuture<Packet<ReadResponse>> readLocalRecords(List<RecordLocation> locations, Priority priority) {
+        ReadResponse response = ReadResponse.newBuilder()
+                .setMapEpoch(getMap().epoch())
+                .addAllRepairedCopysetIds(peers.getPeer(getNodeId()).repairedCopysetIds)
+                .build();
+        return store.readRecords(locations, priority).thenApply(records -> new Packet<>(response, records));
     }
 
     long getNanoTime() {

@@ -91,9 +91,7 @@ final class LogReplica {
         List<RecordLocation> locations = request.getLocationsList().stream()
                 .map(location -> RecordLocation.decode(location.toByteArray()))
                 .toList();
-        return context.store()
-                .readRecords(locations, Priority.valueOf(request.getPriority()))
-                .thenApply(records -> new Packet<>(ReadResponse.getDefaultInstance(), records));
+        return context.readLocalRecords(locations, Priority.valueOf(request.getPriority()));
     }
 
     private CompletableFuture<StreamExchange> exchangeStreams(int senderNodeId, StreamExchange request) {

@@ -40,7 +40,8 @@ final class ReleaseReceiver {
                                         .map(this::storeRelease)
                                         .toList()))
                                 .thenApply(results -> Packet.of(ReleaseResponse.newBuilder()
-                                        .addAllIsStored(results).setMapEpoch(context.getMap().epoch())
+                                        .addAllIsStored(results)
+                                        .setMapEpoch(context.getMap().epoch())
                                         .build())));
     }
 

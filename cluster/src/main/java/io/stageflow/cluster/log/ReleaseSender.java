@@ -48,8 +48,10 @@ final class ReleaseSender {
                 if (pendingByNode.isEmpty()) {
                     context.environment().getEventLoop().execute(this::sendBatches);
                 }
-                PendingRelease pending =
-                        new PendingRelease(Releases.createEntry(location, releases), context.getMap().epoch(), new CompletableFuture<>());
+                PendingRelease pending = new PendingRelease(
+                        Releases.createEntry(location, releases),
+                        context.getMap().epoch(),
+                        new CompletableFuture<>());
                 pendingByNode.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(pending);
                 isStored = isStored.thenCombine(pending.isStored(), Boolean::logicalAnd);
             }
@@ -147,8 +149,9 @@ final class ReleaseSender {
         return context.call(nodeId, LogMethods.RELEASE, request).thenAccept(response -> {
             for (int index = 0; index < batch.size(); index++) {
                 // Under a newer map, the pair may have a member that copied the record without this release.
-PendingRelease release = batch.get(index);
-release.isStored().complete(response.getIsStored(index) && response.getMapEpoch() <= release.mapEpoch());
+                PendingRelease release = batch.get(index);
+                release.isStored()
+                        .complete(response.getIsStored(index) && response.getMapEpoch() <= release.mapEpoch());
             }
         });
     }

@@ -3,6 +3,7 @@ package io.stageflow.cluster.log;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.Mechanism;
 import io.stageflow.cluster.log.proto.ReadRequest;
+import io.stageflow.cluster.log.proto.ReadResponse;
 import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.core.graph.BodyReclaimedException;
 import io.stageflow.core.graph.UnavailableException;
@@ -34,13 +35,15 @@ final class ReplicaSelector {
     private static final class Read {
         final RecordLocation location;
         final Priority priority;
+        final long mapEpoch;
         final List<Integer> untriedNodeIds;
         final CompletableFuture<byte[]> record = new CompletableFuture<>();
         int outstandingCount;
         boolean hasUnansweredCopy;
         boolean isReclaimed;
 
-        Read(RecordLocation location, Priority priority, List<Integer> nodeIds) {
+        Read(RecordLocation location, Priority priority, long mapEpoch, List<Integer> nodeIds) {
+            this.mapEpoch = mapEpoch;
             this.location = location;
             this.priority = priority;
             this.untriedNodeIds = new ArrayList<>(nodeIds);
@@ -70,7 +73,7 @@ final class ReplicaSelector {
             return CompletableFuture.failedFuture(
                     new UnavailableException("this node's map lacks copysetId=" + location.copysetId()));
         }
-        Read read = new Read(location, priority, location.listNodeIds(context.getMap()));
+        Read read = new Read(location, priority, context.getMap().epoch(), location.listNodeIds(context.getMap()));
         context.getMap()
                 .copysets()
                 .get(location.copysetId())
@@ -163,10 +166,12 @@ final class ReplicaSelector {
                 context.environment(),
                 requestRecords(
                         destination, reads.stream().map(read -> read.location).toList()),
-                records -> {
+                response -> {
                     peer.readLatencyPerRecord.recordSample(
                             (double) (context.getNanoTime() - startNanos) / queuedCount, context.getNanoTime());
-                    completeReads.accept(records);
+                    reads.forEach(read ->
+                            read.hasUnansweredCopy |= !isAbsenceFinal(read, destination.nodeId(), response.message()));
+                    completeReads.accept(response.attachments());
                 },
                 _ -> {
                     peer.readLatencyPerRecord.recordFailure(context.getNanoTime());
@@ -175,17 +180,28 @@ final class ReplicaSelector {
                 });
     }
 
-    private CompletableFuture<List<byte[]>> requestRecords(Destination destination, List<RecordLocation> locations) {
+    /**
+     * Whether a record that {@code nodeId} lacks will not arrive there, and the reader asked the right nodes. Repair
+     * cannot wait for its own end, so for it the map suffices.
+     */
+    private boolean isAbsenceFinal(Read read, int nodeId, ReadResponse response) {
+        return response.getMapEpoch() == read.mapEpoch
+                && (read.priority == Priority.REPAIR
+                        || response.getRepairedCopysetIdsList().contains(read.location.copysetId())
+                        || !read.location.listNodeIds(context.getMap()).contains(nodeId));
+    }
+
+    private CompletableFuture<Packet<ReadResponse>> requestRecords(
+            Destination destination, List<RecordLocation> locations) {
         if (destination.nodeId() == context.getNodeId()) {
             localCount += locations.size();
-            return context.store().readRecords(locations, destination.priority());
+            return context.readLocalRecords(locations, destination.priority());
         }
         remoteCount += locations.size();
         ReadRequest.Builder request =
                 ReadRequest.newBuilder().setPriority(destination.priority().name());
         locations.forEach(location -> request.addLocations(location.toByteString()));
         return context.rpc()
-                .call(destination.nodeId(), LogMethods.READ, Packet.of(request.build()), LogMethods.TIMEOUT)
-                .thenApply(Packet::attachments);
+                .call(destination.nodeId(), LogMethods.READ, Packet.of(request.build()), LogMethods.TIMEOUT);
     }
 }

@@ -59,6 +59,9 @@ public final class ClusterAdministration {
      * its address and weight.
      */
     public CompletableFuture<ClusterMap> joinNode(NodeInfo node) {
+        // A delayed join must not undo a drain that began after it.
+        NodeInfo knownNode = membership.getMap().nodes().get(node.nodeId());
+        boolean endsDrain = knownNode != null && knownNode.state() == NodeInfo.State.DRAINING;
         return runOnEventLoop(() -> membership.changeMap(map -> {
             int nodeId = node.nodeId();
             NodeInfo existingNode = map.nodes().get(nodeId);
@@ -77,7 +80,8 @@ public final class ClusterAdministration {
                                     && !map.isLost(other.nodeId())
                                     && other.address().equals(node.address())),
                     "address=%s belongs to another node".formatted(node.address()));
-            return map.withNode(node.withState(NodeInfo.State.ACTIVE));
+            return map.withNode(
+                    node.withState(existingNode == null || endsDrain ? NodeInfo.State.ACTIVE : existingNode.state()));
         }));
     }
 

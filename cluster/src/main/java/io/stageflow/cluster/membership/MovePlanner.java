@@ -135,13 +135,11 @@ final class MovePlanner {
 
     /** A member is down only if neither this node nor any other member hears from it. */
     private boolean isLeaving(Copyset copyset, int memberId) {
-        // A target already holds new bodies, so it leaves before the end of its move only if it is lost.
-        if (map.isLost(memberId)
-                || (map.getNode(memberId).state() == NodeInfo.State.DRAINING && !copyset.isMoveTarget(memberId))) {
+
+        if (map.getNode(memberId).state() != NodeInfo.State.ACTIVE) {
             return true;
         }
-        return !copyset.isMoveTarget(memberId)
-                && !healthByNodeId.containsKey(memberId)
+        return !healthByNodeId.containsKey(memberId)
                 && listOtherMembers(copyset, memberId).stream()
                         .allMatch(otherId ->
                                 getHealth(otherId).getDownNodeIdsList().contains(memberId));
@@ -151,10 +149,13 @@ final class MovePlanner {
         return canMove(slot.copyset(), slot.member().node.nodeId());
     }
 
-    /** Lost members are replaced first, because the remaining ones hold the only copy of some data. */
+    /**
+     * Lost members are replaced first, because the remaining ones hold the only copy of some data. A target already
+     * holds new bodies, so it leaves before the end of its move only if it is lost.
+     */
     private boolean canMove(Copyset copyset, int memberId) {
         boolean isNextSlot = copyset.move() != null
-                ? copyset.move().targetNodeId() == memberId
+                ? copyset.isMoveTarget(memberId) && map.isLost(memberId)
                 : map.isLost(memberId) || copyset.nodeIds().stream().noneMatch(map::isLost);
         return isNextSlot
                 && startedMoveCount < MAX_STARTED_MOVE_COUNT

@@ -53,9 +53,9 @@ final class LeaderPlacement {
         return Collections.min(map.getGroupCopyset(groupId).nodeIds(), Comparator.comparingDouble(nodeId -> {
             NodeInfo node = map.nodes().get(nodeId);
             if (node == null || node.state() == NodeInfo.State.LOST) {
-return Double.POSITIVE_INFINITY;
-}
-return node.state() == NodeInfo.State.ACTIVE
+                return Double.POSITIVE_INFINITY;
+            }
+            return node.state() == NodeInfo.State.ACTIVE
                     ? (leaderCounts.getOrDefault(nodeId, 0) + 1) / node.weight()
                     : Double.MAX_VALUE;
         }));

@@ -69,6 +69,15 @@ class MovePlannerTest {
         assertThat(MovePlanner.planMap(map, health).copysets().getFirst()).isEqualTo(copyset);
     }
 
+    @Test
+    void keepsTheTargetOfAMoveWhenAnEmptyNodeJoins() {
+        map = Placement.createInitialMap(PlacementTest.createNodes(3, 3), 3);
+        PlacementTest.createNodes(5, 5).forEach(node -> map = map.withNode(node));
+        Map<Integer, NodeHealth> healthBeforeCopy = createHealth();
+        map.copysets().forEach(copyset -> map = map.withCopyset(copyset.replaceMember(0, 3)));
+        assertThat(MovePlanner.planMap(map, healthBeforeCopy)).isEqualTo(map);
+    }
+
     private long countMovesUntilStable() {
         long moveCount = 0;
         for (int round = 0; round < 1000; round++) {
