@@ -131,7 +131,7 @@ public final class HttpFrontEnd<I> {
                         new HttpRequestDecoder(),
                         new HttpResponseEncoder(),
                         new HttpObjectAggregator(MAX_BODY_SIZE_BYTES) {
-                            /** The default response would overtake those of earlier pipelined requests. */
+                            // The default response would overtake those of earlier pipelined requests.
                             @Override
                             protected void handleOversizedMessage(
                                     io.netty.channel.ChannelHandlerContext context,
