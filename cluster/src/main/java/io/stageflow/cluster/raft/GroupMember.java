@@ -188,14 +188,25 @@ final class GroupMember {
             // The backoff lets an election finish on disks whose fsync takes longer than the first timeouts.
             int minTicks = 1 << Math.min(electionCount++ / 2, MAX_ELECTION_BACKOFF_EXPONENT);
             ticksUntilElection = 1 + minTicks + context.environment.getRandom().nextInt(minTicks + 1);
-            if (!isLogFailing && canCampaign()) {
-                startElection();
+            if (!isLogFailing) {
+                scheduleElection();
             }
         }
         if (getLeaderId() != null && state.getApplied().getTerm() == log.getCurrentTerm()) {
             restriction.setSuspectsLoss(false);
         }
         releaseMemory();
+    }
+
+    /** Members whose ticks coincide would split their votes, so each waits for a random part of a tick. */
+    private void scheduleElection() {
+        int term = log.getCurrentTerm();
+        long delayNanos = context.environment.getRandom().nextLong(RaftContext.TICK_INTERVAL.toNanos());
+        context.environment.getEventLoop().schedule(delayNanos, () -> {
+            if (isRunning && getLeaderId() == null && log.getCurrentTerm() == term && canCampaign()) {
+                startElection();
+            }
+        });
     }
 
     private void startElection() {

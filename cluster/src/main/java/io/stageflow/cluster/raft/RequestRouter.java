@@ -170,8 +170,9 @@ final class RequestRouter {
             route.targetId = hint.hasLeaderId()
                     ? hint.getLeaderId()
                     : nodeIds.get((nodeIds.indexOf(route.targetId) + 1) % nodeIds.size());
+            boolean isNewLeader = hint.getTerm() > route.term;
             route.term = hint.getTerm();
-            if (hint.hasLeaderId() && request.targetId != route.targetId) {
+            if (isNewLeader) {
                 redirectRequests(route);
             }
         }

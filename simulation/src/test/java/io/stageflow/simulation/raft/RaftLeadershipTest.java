@@ -65,6 +65,14 @@ class RaftLeadershipTest {
     }
 
     @Test
+    void slowCpuBelowTheTransferMarginKeepsLatencyLow() {
+        RaftCluster cluster = startCluster(_ -> {});
+        cluster.nodes.getMachine(0).setCpuSlowdown(200);
+        assertThat(cluster.measureLatency(Duration.ofSeconds(14), 0.99)).isLessThan(Duration.ofMillis(20));
+        cluster.verifyReplicas();
+    }
+
+    @Test
     void uniformSlownessMovesNoLeader() {
         RaftCluster cluster = startCluster(_ -> {});
         double transferCount = cluster.sumMetric("raft_leadership_transfers");
