@@ -23,7 +23,12 @@ public final class ImapClient implements Closeable {
     private boolean isAuthenticated;
 
     public void connect(InetSocketAddress target) throws IOException {
-        socket.connect(target, null);
+        connect(target, LineSocket.DEFAULT_TIMEOUT);
+    }
+
+    /** {@code timeout} applies to connecting and to each read. */
+    public void connect(InetSocketAddress target, Duration timeout) throws IOException {
+        socket.connect(target, null, timeout);
         String greeting = socket.readLine();
         if (!greeting.startsWith("* OK")) {
             throw new IOException("Unexpected greeting=" + greeting);

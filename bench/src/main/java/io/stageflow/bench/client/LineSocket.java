@@ -20,19 +20,19 @@ import org.jspecify.annotations.Nullable;
 /** A blocking connection of a line-based protocol, for use on one virtual thread. */
 final class LineSocket implements Closeable {
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
-    private static final Duration READ_TIMEOUT = Duration.ofSeconds(30);
+    static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
 
     private final Socket socket = new Socket(Proxy.NO_PROXY);
     private InputStream input = InputStream.nullInputStream();
     private OutputStream output = OutputStream.nullOutputStream();
 
-    void connect(InetSocketAddress target, @Nullable InetAddress source) throws IOException {
+    void connect(InetSocketAddress target, @Nullable InetAddress source, Duration timeout) throws IOException {
         socket.setTcpNoDelay(true);
-        socket.setSoTimeout((int) READ_TIMEOUT.toMillis());
+        socket.setSoTimeout((int) timeout.toMillis());
         if (source != null) {
             socket.bind(new InetSocketAddress(source, 0));
         }
-        socket.connect(target, (int) CONNECT_TIMEOUT.toMillis());
+        socket.connect(target, (int) Math.min(timeout.toMillis(), CONNECT_TIMEOUT.toMillis()));
         openStreams(socket);
     }
 

@@ -23,7 +23,7 @@ public final class SmtpClient implements Closeable {
 
     /** Returns false if the server refuses the connection with a reply. */
     public boolean connect(InetSocketAddress target, @Nullable InetAddress source, boolean usesTls) throws IOException {
-        socket.connect(target, source);
+        socket.connect(target, source, LineSocket.DEFAULT_TIMEOUT);
         if (readReply() != 220 || sendCommand(HELLO) != 250 || (usesTls && sendCommand("STARTTLS\r\n") != 220)) {
             return false;
         }

@@ -12,6 +12,9 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class DeliveryProbe {
     private static final long SAMPLE_INTERVAL_NANOS = Duration.ofMillis(40).toNanos();
+    /** A node that is slow to serve IMAP says nothing about the delivery, so the probe asks the next one. */
+    private static final Duration MIN_NODE_TIMEOUT = Duration.ofMillis(300);
+
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
     private final ClusterFile cluster;
@@ -45,7 +48,7 @@ final class DeliveryProbe {
     /** Returns false if {@code node} failed before the measurement ended. */
     private boolean pollMailbox(ClusterFile.Node node, int mailbox, long acceptedNanos) throws InterruptedException {
         try (ImapClient client = new ImapClient()) {
-            client.connect(node.getImapAddress());
+            client.connect(node.getImapAddress(), MIN_NODE_TIMEOUT.plusNanos((System.nanoTime() - acceptedNanos) / 2));
             client.logIn(cluster.formatAddress(mailbox), cluster.imapPassword());
             while (client.listNonEmptyFolders().isEmpty() && !hasExpired(acceptedNanos)) {
                 sleepInProportionToAge(acceptedNanos);

@@ -38,7 +38,7 @@ public final class LoadGenerator implements AutoCloseable {
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(35);
     private static final long SCHEDULING_INTERVAL_NANOS = 500_000;
 
-    private record Retry(long dueNanos, Plan plan) {}
+    private record Retry(long dueNanos, long contentNumber) {}
 
     /** Each node has its own limit, so that one which does not answer cannot use up the connections to the others. */
     private record Target(InetSocketAddress address, AtomicInteger connectionCount) {}
@@ -52,7 +52,8 @@ public final class LoadGenerator implements AutoCloseable {
     private final SplittableRandom random;
     private final List<Target> targets;
     private final @Nullable SenderConnection[] slots = new SenderConnection[MAX_SLOT_COUNT];
-    private final Queue<Retry> retries = new LinkedBlockingQueue<>(MAX_RETRY_COUNT);
+    private final Queue<Retry> spamRetries = new LinkedBlockingQueue<>(MAX_RETRY_COUNT);
+    private final Queue<Retry> legitimateRetries = new LinkedBlockingQueue<>(MAX_RETRY_COUNT);
     private final Semaphore connectionPermits = new Semaphore(MAX_CONNECTION_COUNT);
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private final Thread scheduler =
@@ -123,10 +124,8 @@ public final class LoadGenerator implements AutoCloseable {
 
     void completePlan(Plan plan, List<Long> deferredNumbers) {
         completedCount.addAndGet(plan.contentNumbers().size() - (long) deferredNumbers.size());
-        if (!deferredNumbers.isEmpty()) {
-            retries.offer(
-                    new Retry(System.nanoTime() + RETRY_DELAY.toNanos(), new Plan(plan.sender(), deferredNumbers)));
-        }
+        long dueNanos = System.nanoTime() + RETRY_DELAY.toNanos();
+        deferredNumbers.forEach(contentNumber -> getRetries(plan.sender()).offer(new Retry(dueNanos, contentNumber)));
         connectionPermits.release();
     }
 
@@ -185,24 +184,27 @@ public final class LoadGenerator implements AutoCloseable {
         return takesArrivals ? connection : null;
     }
 
+    /** The mix decides every connection, and retries only fill it, so refusals do not change the offered mix. */
     private @Nullable Plan takePlan(long nowNanos) {
-        Retry retry = retries.peek();
-        if (retry != null && retry.dueNanos() <= nowNanos) {
-            return retries.remove().plan();
-        }
-        if (remainingCount == 0) {
-            return null;
-        }
         MessageMix.Sender sender = traffic.mix().drawSender(random);
+        Queue<Retry> retries = getRetries(sender);
+        List<Long> contentNumbers = new ArrayList<>();
+        while (contentNumbers.size() < sender.messageCount()
+                && !retries.isEmpty()
+                && retries.element().dueNanos() <= nowNanos) {
+            contentNumbers.add(retries.remove().contentNumber());
+        }
         // The last messages of a finite run still spread over all connections.
-        long count = Math.min(sender.messageCount(), Math.ceilDiv(remainingCount, usedSlotCount));
-        remainingCount -= count;
-        nextContentNumber += count;
-        return new Plan(
-                sender,
-                LongStream.range(nextContentNumber - count, nextContentNumber)
-                        .boxed()
-                        .toList());
+        long newCount =
+                Math.min(sender.messageCount() - contentNumbers.size(), Math.ceilDiv(remainingCount, usedSlotCount));
+        LongStream.range(nextContentNumber, nextContentNumber + newCount).forEach(contentNumbers::add);
+        remainingCount -= newCount;
+        nextContentNumber += newCount;
+        return contentNumbers.isEmpty() ? null : new Plan(sender, contentNumbers);
+    }
+
+    private Queue<Retry> getRetries(MessageMix.Sender sender) {
+        return sender.isSpam() ? spamRetries : legitimateRetries;
     }
 
     private void resizeSlots(int slotCount) {

@@ -17,6 +17,7 @@ import java.util.stream.Collectors;
  */
 public record Report(
         String scenario, Map<String, Object> figures, List<String> failures, List<TimelinePoint> timeline) {
+    public static final String CHECK_INTERVAL_FIGURE = "checked_one_mailbox_in";
     public static final String PEAK_FIGURE = "peak_messages_per_second";
 
     /** Combines the JSON reports of generators that ran at the same time. Each has checked its own history. */
@@ -38,16 +39,20 @@ public record Report(
     }
 
     public String formatText() {
-        StringBuilder text = new StringBuilder(
-                failures.isEmpty()
-                        ? "PASSED: every accepted message is in its mailboxes once, in connection order and byte for byte\n"
-                        : "");
-        failures.forEach(failure -> text.append("FAILED: ").append(failure).append('\n'));
-        figures.forEach((name, value) -> text.append(name)
-                .append(' ')
-                .append(ClusterMonitor.JSON.writeValueAsString(value))
-                .append('\n'));
-        return text.toString();
+        String scope = figures.get(CHECK_INTERVAL_FIGURE) instanceof Integer interval && interval > 1
+                ? " on a sample of 1 in " + interval + " mailboxes"
+                : "";
+        String verdict = failures.isEmpty()
+                ? "PASSED" + scope
+                        + ": every accepted message is in its mailboxes once, in connection order and byte for byte\n"
+                : failures.stream().map(failure -> "FAILED: " + failure + "\n").collect(Collectors.joining());
+        return verdict + formatFigures();
+    }
+
+    public String formatFigures() {
+        return figures.entrySet().stream()
+                .map(figure -> figure.getKey() + " " + ClusterMonitor.JSON.writeValueAsString(figure.getValue()) + "\n")
+                .collect(Collectors.joining());
     }
 
     /** Writes the charts alone if the name of {@code file} ends in {@code .svg}, and otherwise an HTML page. */

@@ -215,11 +215,16 @@ public final class BenchRun implements AutoCloseable {
      * {@code searchInterval}.
      */
     void verifyMailboxes(int searchInterval) throws IOException, InterruptedException {
+        int mailboxInterval = Math.max(1, options.mailboxCheckInterval);
+        report.figures().put(Report.CHECK_INTERVAL_FIGURE, mailboxInterval);
+        report.formatFigures().lines().forEach(line -> System.out.println("unchecked: " + line));
         System.out.printf(
                 Locale.ROOT,
-                "Checking %,d transactions over IMAP%n",
-                history.listTransactions().size());
-        HistoryChecker.Result result = MailboxVerifier.verifyHistory(monitor.cluster(), history, searchInterval);
+                "Checking %,d transactions over IMAP, in 1 of %d mailboxes%n",
+                history.listTransactions().size(),
+                mailboxInterval);
+        HistoryChecker.Result result =
+                MailboxVerifier.verifyHistory(monitor.cluster(), history, mailboxInterval, searchInterval);
         report.figures().put("check", result);
         requireThat(result.deliveryCount() > 0, "No message was delivered");
         report.failures().addAll(result.examples());

@@ -81,6 +81,12 @@ public final class LoadOptions {
     @Option(names = "--seconds-per-line", paramLabel = "N", description = "Print the progress of one second in N.")
     int secondsPerLine = 1;
 
+    @Option(
+            names = "--check-one-in",
+            paramLabel = "N",
+            description = "Read back only one mailbox in N. For experiments only.")
+    int mailboxCheckInterval = 1;
+
     public long getSeed() {
         return seed;
     }
