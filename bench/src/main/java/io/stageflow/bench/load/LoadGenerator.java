@@ -6,6 +6,7 @@ import io.stageflow.bench.load.SenderConnection.Plan;
 import io.stageflow.bench.mix.MessageMix;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
