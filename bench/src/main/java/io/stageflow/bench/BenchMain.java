@@ -75,7 +75,7 @@ public final class BenchMain implements Callable<Integer> {
 
     @Option(
             names = "--pin",
-            description = "Give each local node one CPU of its own and the generator the rest (needs taskset).")
+            description = "Pin each local node to --node-cores CPUs and the generator to the rest (needs taskset).")
     private boolean pinsCpus;
 
     @Option(

@@ -33,7 +33,8 @@ public final class LocalCluster implements AutoCloseable {
     private final Thread shutdownHook = new Thread(this::stopNodes, "stop-cluster");
     private final CpuAllowance allowance;
     private final @Nullable CpuQuotas quotas;
-    private final int cpuCount = Runtime.getRuntime().availableProcessors();
+    private final List<String> allowedCpus;
+    private final int nodeCpuCount;
     private boolean isCpuLimited;
     private boolean keepsDirectory;
 
@@ -42,9 +43,11 @@ public final class LocalCluster implements AutoCloseable {
      * start}.
      */
     public LocalCluster(int nodeCount, CpuAllowance allowance, List<String> options) throws IOException {
-        if (allowance.isPinned() && cpuCount <= nodeCount) {
-            throw new IOException("Pinning needs more CPUs than nodes, but cpuCount=%d and nodeCount=%d"
-                    .formatted(cpuCount, nodeCount));
+        allowedCpus = listAllowedCpus();
+        nodeCpuCount = (int) Math.ceil(nodeCount * allowance.coreCount());
+        if (allowance.isPinned() && allowedCpus.size() <= nodeCpuCount) {
+            throw new IOException("Pinning needs a CPU for the generator, but cpuCount=%d and nodeCpuCount=%d"
+                    .formatted(allowedCpus.size(), nodeCpuCount));
         }
         this.allowance = allowance;
         quotas = allowance.cgroup() == null ? null : new CpuQuotas(allowance.cgroup());
@@ -105,7 +108,9 @@ public final class LocalCluster implements AutoCloseable {
     public void setCpuSpeed(List<Integer> nodeIds, double speed) throws IOException {
         for (ClusterFile.Node node : findNodes(nodeIds)) {
             if (allowance.isPinned()) {
-                pinProcess(node.pid(), String.valueOf(node.id()));
+                int firstIndex = (int) (node.id() * allowance.coreCount());
+                pinProcess(node.pid(), String.join(",", allowedCpus.subList(firstIndex, (int)
+                        Math.ceil((node.id() + 1) * allowance.coreCount()))));
             }
             if (quotas != null) {
                 quotas.setQuota(node, allowance.coreCount() * speed);
@@ -114,8 +119,18 @@ public final class LocalCluster implements AutoCloseable {
         if (allowance.isPinned()) {
             pinProcess(
                     ProcessHandle.current().pid(),
-                    openMonitor().cluster().nodes().size() + "-" + (cpuCount - 1));
+                    String.join(",", allowedCpus.subList(nodeCpuCount, allowedCpus.size())));
         }
+    }
+
+    private static List<String> listAllowedCpus() throws IOException {
+        String mask =
+                Files.readString(Path.of("/proc/self/status")).replaceAll("(?s).*Cpus_allowed:\\s*(\\S+).*", "$1");
+        java.math.BigInteger bits = new java.math.BigInteger(mask.replace(",", ""), 16);
+        return IntStream.range(0, bits.bitLength())
+                .filter(bits::testBit)
+                .mapToObj(String::valueOf)
+                .toList();
     }
 
     public long sumWrittenBytes() throws IOException {

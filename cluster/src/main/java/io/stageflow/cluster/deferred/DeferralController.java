@@ -17,8 +17,8 @@ final class DeferralController {
     /** Ends deferral when intake is too low to fill the cap, as when the overload is not one of CPU time. */
     static final long MAX_AGE_NANOS = Duration.ofMinutes(5).toNanos();
 
-    private static final double OVERLOAD_START_LOAD = 0.9;
-    private static final double OVERLOAD_END_LOAD = 0.7;
+    private static final double OVERLOAD_START_LOAD = 0.5;
+    private static final double OVERLOAD_END_LOAD = 0.35;
     private static final double LOAD_SMOOTHING = 0.3;
     /** The cost is a mean over about this many outputs. A shorter window would move the cap faster than the backlog. */
     private static final double COST_WINDOW_COUNT = 200_000;

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class ThreadPool implements TaskExecutor {
     private static final long IDLE_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
 
-    private final String name;
+    private final java.util.concurrent.ThreadFactory threadFactory;
     private final int maxThreadCount;
     private final EventLoop eventLoop;
     private final ReentrantLock lock = new ReentrantLock();
@@ -26,7 +26,11 @@ public final class ThreadPool implements TaskExecutor {
     private int idleThreadCount;
 
     public ThreadPool(String name, int maxThreadCount, EventLoop eventLoop) {
-        this.name = name;
+        this(Thread.ofPlatform().name(name).priority(Thread.NORM_PRIORITY), maxThreadCount, eventLoop);
+    }
+
+    ThreadPool(Thread.Builder.OfPlatform threadBuilder, int maxThreadCount, EventLoop eventLoop) {
+        this.threadFactory = threadBuilder.daemon().factory();
         this.maxThreadCount = maxThreadCount;
         this.eventLoop = eventLoop;
     }
@@ -52,7 +56,7 @@ public final class ThreadPool implements TaskExecutor {
     private void wakeThread() {
         if (queue.size() > idleThreadCount && threadCount < maxThreadCount) {
             threadCount++;
-            Thread.ofPlatform().name(name).daemon().start(this::runTasks);
+            threadFactory.newThread(this::runTasks).start();
         }
         taskAdded.signal();
     }

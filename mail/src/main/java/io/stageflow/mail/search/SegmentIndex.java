@@ -142,6 +142,14 @@ final class SegmentIndex implements java.io.Closeable {
                 .setMergePolicy(mergePolicy)
                 .setMergeScheduler(new ConcurrentMergeScheduler() {
                     @Override
+                    protected synchronized MergeThread getMergeThread(
+                            MergeSource source, org.apache.lucene.index.MergePolicy.OneMerge merge) throws IOException {
+                        MergeThread thread = super.getMergeThread(source, merge);
+                        thread.setPriority(Thread.MIN_PRIORITY);
+                        return thread;
+                    }
+
+                    @Override
                     protected void handleMergeException(Throwable failure) {
                         // The default ends the thread with an uncaught exception. The next commit fails instead.
                         LOGGER.warn("An index merge failed: {}", failure.toString());

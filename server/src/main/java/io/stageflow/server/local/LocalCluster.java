@@ -169,7 +169,7 @@ public final class LocalCluster {
         if (basePort == 0) {
             // Below the ephemeral range, where outgoing connections could take the ports of a stopped node.
             basePort = new SplittableRandom()
-                    .ints(100, 20_000, 30_000)
+                    .ints(100, 3_000, 10_000)
                     .filter(port -> LocalLayout.findBusyPort(port, nodeCount).isEmpty())
                     .findFirst()
                     .orElseThrow(() -> new UserError("no free port range was found for --nodes " + nodeCount));
@@ -265,6 +265,10 @@ public final class LocalCluster {
         return process.pid();
     }
 
+    private static boolean hasFailed(@Nullable Process process) {
+        return process != null && !process.isAlive() && process.exitValue() != NodeProcess.EXCLUDED_EXIT_CODE;
+    }
+
     private void awaitNodes(List<ClusterFile.Node> nodes, Predicate<NodeStatus> condition)
             throws IOException, InterruptedException {
         AdminClient client = new AdminClient(List.of(), null);
@@ -287,6 +291,10 @@ public final class LocalCluster {
                                     node.id(),
                                     logFile,
                                     String.join("\n", lines.subList(Math.max(0, lines.size() - 20), lines.size()))));
+                }
+                if (nodes.stream()
+                        .anyMatch(other -> other.id() > node.id() && hasFailed(launchedProcesses.get(other.id())))) {
+                    break; // This node may be waiting for that one, whose turn reports the failure.
                 }
                 if (Instant.now().isAfter(deadline)) {
                     throw new UserError("node %d did not become ready: %s; see %s"

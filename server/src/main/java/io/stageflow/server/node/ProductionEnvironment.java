@@ -14,6 +14,7 @@ import io.stageflow.cluster.transport.TransportConfig;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.scheduler.TaskExecutor;
 import io.stageflow.core.scheduler.ThreadPool;
+import io.stageflow.core.scheduler.TieredExecutor;
 import io.stageflow.server.tls.NodeCredentials;
 import java.io.IOException;
 import java.util.SplittableRandom;
@@ -33,7 +34,7 @@ final class ProductionEnvironment implements NodeEnvironment {
     private final RandomGenerator random = new SplittableRandom(new java.security.SecureRandom().nextLong());
     private final NettyEventLoop eventLoop = new NettyEventLoop("event-loop", this::halt);
     private final TaskExecutor workers =
-            new ThreadPool("worker", Runtime.getRuntime().availableProcessors(), eventLoop);
+            new TieredExecutor("worker", Runtime.getRuntime().availableProcessors(), eventLoop);
     private final NettyTransport transport;
     private final FileDisk disk;
     private final KeyValueStore store;
