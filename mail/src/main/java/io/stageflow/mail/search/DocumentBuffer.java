@@ -57,7 +57,7 @@ final class DocumentBuffer {
         endDocument(
                 result.key().hashCode(),
                 result.sequence(),
-                document.getHeaderSummary().toByteArray());
+                document.getSummary().toByteArray());
     }
 
     /**

@@ -8,14 +8,14 @@ import org.apache.lucene.util.BytesRef;
 
 /** The fields and terms of the index. */
 final class IndexSchema {
-    /** Increase it with any change to text extraction, tokenization, {@link HeaderSummary} or this class. */
-    static final int ANALYZER_VERSION = 1;
+    /** Increase it with any change to text extraction, tokenization, {@link DocumentSummary} or this class. */
+    static final int ANALYZER_VERSION = 2;
 
     /** The only inverted field, without frequencies or positions. The first byte of a term is its kind. */
     static final String TERMS_FIELD = "terms";
     /** Numeric doc values: the output sequence. */
     static final String SEQUENCE_FIELD = "sequence";
-    /** Binary doc values: the {@link HeaderSummary}. */
+    /** Binary doc values: the {@link DocumentSummary}. */
     static final String SUMMARY_FIELD = "summary";
 
     /** Term kind: a word of the body. */
@@ -29,12 +29,23 @@ final class IndexSchema {
     /** Longer words are truncated in the index, and a search for one verifies its candidates. */
     static final int MAX_WORD_BYTES = 32;
 
-    private static final byte MAILBOX = 'm';
+    private static final int MIN_INVERTED_BYTES = 3;
+private static final byte MAILBOX = 'm';
     private static final byte IDENTIFIER = 'i';
 
     private IndexSchema() {}
 
-    static BytesRef createTerm(byte kind, byte[] value) {
+    /// Returns how much of a word is inverted: up to its first digit, but at least three bytes. Most distinct words of mail
+/// are numbers and identifiers that occur once, and a term costs far more than a posting, so the document stores
+/// such words whole in its [DocumentSummary] instead.
+static int findInvertedLength(byte[] word, int offset, int length) {
+  for (int index = 0; index < length - 1; index++) {
+    if ((word[offset + index] & 0xf0) == '0') { return Math.min(length, Math.max(index + 1, MIN_INVERTED_BYTES)); }
+  }
+  return length;
+}
+
+static BytesRef createTerm(byte kind, byte[] value) {
         return new BytesRef(
                 ByteBuffer.allocate(1 + value.length).put(kind).put(value).array());
     }

@@ -1,5 +1,7 @@
 package io.stageflow.mail.search;
 
+import java.util.function.Predicate;
+
 import static org.apache.lucene.search.DocIdSetIterator.NO_MORE_DOCS;
 
 import io.stageflow.mail.proto.IndexAnswer;
@@ -77,7 +79,7 @@ final class MailboxQuery {
     }
 
     private static byte[] truncateWord(byte[] word) {
-        return Arrays.copyOf(word, Math.min(word.length, IndexSchema.MAX_WORD_BYTES));
+        return Arrays.copyOf(word, IndexSchema.findInvertedLength(word, 0, Math.min(word.length, IndexSchema.MAX_WORD_BYTES)));
     }
 
     void searchSegment(LeafReader segment) throws IOException {
@@ -104,7 +106,7 @@ final class MailboxQuery {
                             && phrase.words().getFirst().length <= IndexSchema.MAX_WORD_BYTES;
                     collectSequences(
                             segment,
-                            filterByWords(terms, phrase, documents),
+                            filterByWords(segment, terms, phrase, documents),
                             isExact ? hits::addMatch : hits::addCandidate);
                 }
             }
@@ -114,7 +116,7 @@ final class MailboxQuery {
     private static void searchField(
             LeafReader segment, FixedBitSet documents, CompiledCondition.FieldValue field, Hits hits)
             throws IOException {
-        int fieldIndex = HeaderSummary.FIELD_NAMES.indexOf(field.name());
+        int fieldIndex = DocumentSummary.FIELD_NAMES.indexOf(field.name());
         if (fieldIndex < 0) {
             collectSequences(segment, documents, hits::addCandidate);
             return;
@@ -124,7 +126,7 @@ final class MailboxQuery {
         BinaryDocValues summaries = segment.getBinaryDocValues(IndexSchema.SUMMARY_FIELD);
         DocIdSetIterator iterator = new BitSetIterator(documents, 0);
         while (iterator.nextDoc() != NO_MORE_DOCS && summaries.advanceExact(iterator.docID())) {
-            switch (HeaderSummary.evaluateField(summaries.binaryValue(), fieldIndex, field.predicate())) {
+            switch (DocumentSummary.evaluateField(summaries.binaryValue(), fieldIndex, field.predicate())) {
                 case MATCH -> matches.set(iterator.docID());
                 case UNKNOWN -> candidates.set(iterator.docID());
                 case NO_MATCH -> {}
@@ -135,7 +137,7 @@ final class MailboxQuery {
     }
 
     /** Returns the {@code documents} that contain every word of {@code phrase}, at any position. */
-    private static FixedBitSet filterByWords(TermsEnum terms, CompiledCondition.Phrase phrase, FixedBitSet documents)
+    private static FixedBitSet filterByWords(LeafReader segment, TermsEnum terms, CompiledCondition.Phrase phrase, FixedBitSet documents)
             throws IOException {
         FixedBitSet remaining = documents;
         for (int index = 0; index < phrase.words().size() && !remaining.scanIsEmpty(); index++) {
@@ -147,10 +149,22 @@ final class MailboxQuery {
                 matches.or(filterByTerm(
                         terms, IndexSchema.createTerm(IndexSchema.HEADER_WORD, indexedWord), isPrefix, remaining));
             }
-            remaining = matches;
-        }
-        return remaining;
-    }
+            byte[] word = phrase.words().get(index);
+int storedLength = Math.min(word.length, IndexSchema.MAX_WORD_BYTES);
+if (indexedWord.length < storedLength) { retainStoredWord(segment, Arrays.copyOf(word, storedLength), phrase.includesHeaders(), matches); }
+remaining = matches; } return remaining; }
+
+/// Clears the `documents` whose summary has no word that starts with `word`.
+private static void retainStoredWord(LeafReader segment, byte[] word, boolean includesHeaders, FixedBitSet documents) throws IOException {
+  byte[] bodyEntry = IndexSchema.createTerm(DocumentSummary.BODY_SEPARATOR, word).bytes;
+  byte[] headerEntry = IndexSchema.createTerm(DocumentSummary.HEADER_SEPARATOR, word).bytes;
+  Predicate<BytesRef> hasWord = words -> CompiledCondition.containsBytes(words, bodyEntry) || (includesHeaders && CompiledCondition.containsBytes(words, headerEntry));
+  BinaryDocValues summaries = segment.getBinaryDocValues(IndexSchema.SUMMARY_FIELD);
+  DocIdSetIterator iterator = new BitSetIterator(documents, 0);
+  while (iterator.nextDoc() != NO_MORE_DOCS && summaries.advanceExact(iterator.docID())) {
+   if (DocumentSummary.evaluateField(summaries.binaryValue(), DocumentSummary.WORDS_INDEX, hasWord) != DocumentSummary.Verdict.MATCH) { documents.clear(iterator.docID()); }
+  }
+}
 
     /**
      * Skips through each postings list along {@code documents}, so other mailboxes' postings are mostly not decoded.

@@ -79,7 +79,7 @@ final class IndexAlternatives {
                         result.key(),
                         IndexDocument.newBuilder()
                                 .setAnalyzerVersion(IndexSchema.ANALYZER_VERSION)
-                                .setHeaderSummary(ByteString.copyFrom(result.value()))
+                                .setSummary(ByteString.copyFrom(result.value()))
                                 .build()
                                 .toByteArray()));
             }
