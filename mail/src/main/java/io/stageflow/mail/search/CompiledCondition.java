@@ -88,7 +88,10 @@ sealed interface CompiledCondition {
     static boolean containsBytes(BytesRef value, byte[] text) {
         for (int start = value.offset; start + text.length <= value.offset + value.length; start++) {
             if (text.length == 0
-                    || (((value.bytes[start] ^ text[0]) | (value.bytes[start + text.length - 1] ^ text[text.length - 1])) == 0 && Arrays.equals(value.bytes, start, start + text.length, text, 0, text.length))) {
+                    || (((value.bytes[start] ^ text[0])
+                                            | (value.bytes[start + text.length - 1] ^ text[text.length - 1]))
+                                    == 0
+                            && Arrays.equals(value.bytes, start, start + text.length, text, 0, text.length))) {
                 return true;
             }
         }

@@ -42,9 +42,7 @@ final class DocumentBuffer {
         paddedTerms =
                 org.apache.lucene.util.ArrayUtil.growNoCopy(paddedTerms, termBytes + TermDictionary.PADDING_BYTES);
         terms.copyTo(paddedTerms, 0);
-        for (int offset = 0; offset < termBytes; offset += 1 + paddedTerms[offset]) {
-            dictionary.prefetchTerm(paddedTerms, offset + 1, paddedTerms[offset]);
-        }
+        dictionary.prefetchTerms(paddedTerms, termBytes);
         for (int offset = 0; offset < termBytes; offset += 1 + paddedTerms[offset]) {
             documentTermIds.add(dictionary.addTerm(paddedTerms, offset + 1, paddedTerms[offset]));
         }

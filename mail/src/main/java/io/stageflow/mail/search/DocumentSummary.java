@@ -8,15 +8,17 @@ import org.apache.lucene.util.BytesRefBuilder;
 
 /**
  * The folded values of the header fields that clients search most, stored with each document so that a substring search
- * reads no body, and the words that are only partly inverted. Each entry is the field's index in {@link #FIELD_NAMES}, a length of two bytes and the value.
+ * reads no body, and the words that are only partly inverted. Each entry is the field's index in {@link #FIELD_NAMES},
+ * a length of two bytes and the value.
  */
 final class DocumentSummary {
     static final List<String> FIELD_NAMES = List.of("from", "to", "cc", "bcc", "subject", "date", "message-id");
-    /// The index of entries that hold partly inverted words, each preceded by the separator of its kind.
-static final int WORDS_INDEX = 127;
-static final byte BODY_SEPARATOR = 1;
-static final byte HEADER_SEPARATOR = 2;
-private static final int MAX_VALUE_BYTES = 4096;
+    /** The index of entries that hold partly inverted words, each preceded by the separator of its kind. */
+    static final int WORDS_INDEX = 127;
+
+    static final byte BODY_SEPARATOR = 1;
+    static final byte HEADER_SEPARATOR = 2;
+    private static final int MAX_VALUE_BYTES = 4096;
     /** The length of an entry without a value: the field's remaining values did not fit. */
     private static final int OMITTED = 0xffff;
 
@@ -28,11 +30,13 @@ private static final int MAX_VALUE_BYTES = 4096;
     }
 
     private final BytesRefBuilder entries = new BytesRefBuilder();
-    private int omittedFieldMask; private int wordsStart;
+    private int omittedFieldMask;
+    private int wordsStart;
 
     void clear() {
         entries.clear();
-        omittedFieldMask = 0; wordsStart = 0;
+        omittedFieldMask = 0;
+        wordsStart = 0;
     }
 
     void addField(String name, String value) {
@@ -52,21 +56,25 @@ private static final int MAX_VALUE_BYTES = 4096;
         }
     }
 
-    /// Adds a word. No field may follow it.
-void addWord(BytesRef word, boolean isInBody) {
-  int end = entries.length();
-  entries.grow(end + 4 + word.length + TermDictionary.PADDING_BYTES);
-  byte[] bytes = entries.bytes();
-  if (wordsStart == 0 || end - wordsStart > MAX_VALUE_BYTES) { bytes[end] = WORDS_INDEX; end += 3; wordsStart = end; }
-  bytes[end++] = isInBody ? BODY_SEPARATOR : HEADER_SEPARATOR;
-  TermDictionary.copyTerm(word.bytes, word.offset, bytes, end, word.length);
-  end += word.length;
-  bytes[wordsStart - 2] = (byte) ((end - wordsStart) >> 8);
-  bytes[wordsStart - 1] = (byte) (end - wordsStart);
-  entries.setLength(end);
-}
+    /** Adds a word. No field may follow it. */
+    void addWord(BytesRef word, boolean isInBody) {
+        int end = entries.length();
+        entries.grow(end + 4 + word.length + TermDictionary.PADDING_BYTES);
+        byte[] bytes = entries.bytes();
+        if (wordsStart == 0 || end - wordsStart > MAX_VALUE_BYTES) {
+            bytes[end] = WORDS_INDEX;
+            end += 3;
+            wordsStart = end;
+        }
+        bytes[end++] = isInBody ? BODY_SEPARATOR : HEADER_SEPARATOR;
+        TermDictionary.copyTerm(word.bytes, word.offset, bytes, end, word.length);
+        end += word.length;
+        bytes[wordsStart - 2] = (byte) ((end - wordsStart) >> 8);
+        bytes[wordsStart - 1] = (byte) (end - wordsStart);
+        entries.setLength(end);
+    }
 
-ByteString toByteString() {
+    ByteString toByteString() {
         return ByteString.copyFrom(entries.bytes(), 0, entries.length());
     }
 

@@ -30,22 +30,30 @@ final class IndexSchema {
     static final int MAX_WORD_BYTES = 32;
 
     private static final int MIN_INVERTED_BYTES = 3;
-private static final byte MAILBOX = 'm';
+    private static final byte MAILBOX = 'm';
     private static final byte IDENTIFIER = 'i';
 
     private IndexSchema() {}
 
-    /// Returns how much of a word is inverted: up to its first digit, but at least three bytes. Most distinct words of mail
-/// are numbers and identifiers that occur once, and a term costs far more than a posting, so the document stores
-/// such words whole in its [DocumentSummary] instead.
-static int findInvertedLength(byte[] word, int offset, int length) {
-  for (int index = 0; index < length - 1; index++) {
-    if ((word[offset + index] & 0xf0) == '0') { return Math.min(length, Math.max(index + 1, MIN_INVERTED_BYTES)); }
-  }
-  return length;
-}
+    /**
+     * Returns how much of a padded word is inverted: up to its first digit, but at least three bytes. Most distinct
+     * words of mail are numbers and identifiers that occur once, and a term costs far more than a posting, so the
+     * document stores such words whole in its {@link DocumentSummary} instead.
+     */
+    static int findInvertedLength(byte[] word, int offset, int length) {
+        for (int index = 0; index < length; index += Long.BYTES) {
+            // Of the bytes of a word, only digits have both high bits clear.
+            long bytes = (long) org.apache.lucene.util.BitUtil.VH_BE_LONG.get(word, offset + index);
+            int digitIndex =
+                    index + Long.numberOfLeadingZeros(~(bytes | (bytes << 1)) & 0x8080808080808080L) / Byte.SIZE;
+            if (digitIndex < Math.min(length, index + Long.BYTES)) {
+                return Math.min(length, Math.max(digitIndex + 1, MIN_INVERTED_BYTES));
+            }
+        }
+        return length;
+    }
 
-static BytesRef createTerm(byte kind, byte[] value) {
+    static BytesRef createTerm(byte kind, byte[] value) {
         return new BytesRef(
                 ByteBuffer.allocate(1 + value.length).put(kind).put(value).array());
     }

@@ -158,6 +158,7 @@ final class IndexStore implements DeferredStore {
     private void updateCommitNeed() {
         long committingBytes = committingBuffer == null ? 0 : committingBuffer.getSizeBytes();
         isCommitNeeded = activeBuffer.getSizeBytes() + committingBytes + (long) BYTES_PER_DELETION * deletions.size()
-                > memoryBytes;
+                        > memoryBytes
+                || activeBuffer.dictionary.getTermCount() > TermDictionary.MAX_TERM_COUNT / 2;
     }
 }

@@ -1,7 +1,5 @@
 package io.stageflow.mail.search;
 
-import java.util.function.Predicate;
-
 import static org.apache.lucene.search.DocIdSetIterator.NO_MORE_DOCS;
 
 import io.stageflow.mail.proto.IndexAnswer;
@@ -12,6 +10,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import org.apache.lucene.index.BinaryDocValues;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.NumericDocValues;
@@ -79,7 +78,12 @@ final class MailboxQuery {
     }
 
     private static byte[] truncateWord(byte[] word) {
-        return Arrays.copyOf(word, IndexSchema.findInvertedLength(word, 0, Math.min(word.length, IndexSchema.MAX_WORD_BYTES)));
+        return Arrays.copyOf(
+                word,
+                IndexSchema.findInvertedLength(
+                        Arrays.copyOf(word, word.length + TermDictionary.PADDING_BYTES),
+                        0,
+                        Math.min(word.length, IndexSchema.MAX_WORD_BYTES)));
     }
 
     void searchSegment(LeafReader segment) throws IOException {
@@ -137,7 +141,8 @@ final class MailboxQuery {
     }
 
     /** Returns the {@code documents} that contain every word of {@code phrase}, at any position. */
-    private static FixedBitSet filterByWords(LeafReader segment, TermsEnum terms, CompiledCondition.Phrase phrase, FixedBitSet documents)
+    private static FixedBitSet filterByWords(
+            LeafReader segment, TermsEnum terms, CompiledCondition.Phrase phrase, FixedBitSet documents)
             throws IOException {
         FixedBitSet remaining = documents;
         for (int index = 0; index < phrase.words().size() && !remaining.scanIsEmpty(); index++) {
@@ -150,21 +155,31 @@ final class MailboxQuery {
                         terms, IndexSchema.createTerm(IndexSchema.HEADER_WORD, indexedWord), isPrefix, remaining));
             }
             byte[] word = phrase.words().get(index);
-int storedLength = Math.min(word.length, IndexSchema.MAX_WORD_BYTES);
-if (indexedWord.length < storedLength) { retainStoredWord(segment, Arrays.copyOf(word, storedLength), phrase.includesHeaders(), matches); }
-remaining = matches; } return remaining; }
+            int storedLength = Math.min(word.length, IndexSchema.MAX_WORD_BYTES);
+            if (indexedWord.length < storedLength) {
+                retainStoredWord(segment, Arrays.copyOf(word, storedLength), phrase.includesHeaders(), matches);
+            }
+            remaining = matches;
+        }
+        return remaining;
+    }
 
-/// Clears the `documents` whose summary has no word that starts with `word`.
-private static void retainStoredWord(LeafReader segment, byte[] word, boolean includesHeaders, FixedBitSet documents) throws IOException {
-  byte[] bodyEntry = IndexSchema.createTerm(DocumentSummary.BODY_SEPARATOR, word).bytes;
-  byte[] headerEntry = IndexSchema.createTerm(DocumentSummary.HEADER_SEPARATOR, word).bytes;
-  Predicate<BytesRef> hasWord = words -> CompiledCondition.containsBytes(words, bodyEntry) || (includesHeaders && CompiledCondition.containsBytes(words, headerEntry));
-  BinaryDocValues summaries = segment.getBinaryDocValues(IndexSchema.SUMMARY_FIELD);
-  DocIdSetIterator iterator = new BitSetIterator(documents, 0);
-  while (iterator.nextDoc() != NO_MORE_DOCS && summaries.advanceExact(iterator.docID())) {
-   if (DocumentSummary.evaluateField(summaries.binaryValue(), DocumentSummary.WORDS_INDEX, hasWord) != DocumentSummary.Verdict.MATCH) { documents.clear(iterator.docID()); }
-  }
-}
+    /** Clears the {@code documents} whose summary has no word that starts with {@code word}. */
+    private static void retainStoredWord(
+            LeafReader segment, byte[] word, boolean includesHeaders, FixedBitSet documents) throws IOException {
+        byte[] bodyEntry = IndexSchema.createTerm(DocumentSummary.BODY_SEPARATOR, word).bytes;
+        byte[] headerEntry = IndexSchema.createTerm(DocumentSummary.HEADER_SEPARATOR, word).bytes;
+        Predicate<BytesRef> hasWord = words -> CompiledCondition.containsBytes(words, bodyEntry)
+                || (includesHeaders && CompiledCondition.containsBytes(words, headerEntry));
+        BinaryDocValues summaries = segment.getBinaryDocValues(IndexSchema.SUMMARY_FIELD);
+        DocIdSetIterator iterator = new BitSetIterator(documents, 0);
+        while (iterator.nextDoc() != NO_MORE_DOCS && summaries.advanceExact(iterator.docID())) {
+            if (DocumentSummary.evaluateField(summaries.binaryValue(), DocumentSummary.WORDS_INDEX, hasWord)
+                    != DocumentSummary.Verdict.MATCH) {
+                documents.clear(iterator.docID());
+            }
+        }
+    }
 
     /**
      * Skips through each postings list along {@code documents}, so other mailboxes' postings are mostly not decoded.

@@ -2,6 +2,7 @@ package io.stageflow.mail.search;
 
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
@@ -10,27 +11,38 @@ import org.apache.lucene.util.MSBRadixSorter;
 /**
  * Assigns consecutive ids to distinct terms. Not thread-safe.
  *
- * <p>This lookup is the largest cost of indexing. A slot holds a term's first eight bytes and its length beside the id,
- * so most lookups touch one cache line; Lucene's {@code BytesRefHash} touches three
- * ({@code journal/index-inversion.md}).
+ * <p>This lookup is the largest cost of indexing. A slot holds a term's first 12 bytes and its length beside the id, so
+ * most lookups touch one cache line ({@code journal/index-inversion.md}).
  */
 final class TermDictionary {
-    /** Terms are read a word at a time, so an array must have this many bytes after its last term. */
-    static final int PADDING_BYTES = Long.BYTES;
+    /** Terms are read 16 bytes at a time, so an array must have this many bytes after its last term. */
+    static final int PADDING_BYTES = 2 * Long.BYTES;
+    /** Ids have 24 bits. The owner stops adding terms well before this count. */
+    static final int MAX_TERM_COUNT = 1 << 24;
 
+    private static final int INLINE_BYTES = 12;
     private static final VarHandle LONG_VIEW = BitUtil.VH_BE_LONG;
+    /** By term length. A table avoids a branch that the processor cannot predict. */
+    private static final long[] HEAD_MASKS = IntStream.rangeClosed(0, INLINE_BYTES)
+            .mapToLong(length -> length >= Long.BYTES ? -1 : ~(-1L >>> (Byte.SIZE * length)))
+            .toArray();
+
+    private static final long[] TAG_MASKS = IntStream.rangeClosed(0, INLINE_BYTES)
+            .mapToLong(length -> HEAD_MASKS[Math.max(0, length - Long.BYTES)])
+            .toArray();
 
     /** Random, so that a sender cannot choose terms that collide. */
     private final long hashMultiplier =
             java.util.concurrent.ThreadLocalRandom.current().nextLong() | 1;
-    /** Pairs of head and {@code length << 32 | id}. A length of 0 is a free slot. */
+    /** Pairs of a head (bytes 0 to 7) and a tag (bytes 8 to 11, the length, the id). A tag of 0 is a free slot. */
     private long[] slots;
 
     private byte[] bytes = new byte[1024];
     private int[] offsets = new int[128];
     private int termCount;
+    private int[] prefetchSlots = new int[0];
 
-    @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads of prefetchTerm.
+    @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads of prefetchTerms.
     private long prefetchSum;
 
     /** Creates a dictionary; {@code slotCount} is a power of two. */
@@ -41,32 +53,48 @@ final class TermDictionary {
     /** Returns the id of a term that is not empty. */
     int addTerm(byte[] source, int offset, int length) {
         long head = readWord(source, offset, length);
+        long tag = createTag(source, offset, length);
         int mask = slots.length - 2;
-        for (int slot = findFirstSlot(head, source, offset, length); ; slot = (slot + 2) & mask) {
+        for (int slot = findFirstSlot(head, tag, source, offset, length); ; slot = (slot + 2) & mask) {
             long entry = slots[slot + 1];
             if (entry == 0) {
-                return insertTerm(slot, head, source, offset, length);
+                return insertTerm(slot, head, tag, source, offset, length);
             }
-            if (slots[slot] == head
-                    && (entry >>> 32) == length
-                    && (length <= Long.BYTES || hasTail((int) entry, source, offset, length))) {
-                return (int) entry;
+            int termId = (int) entry & (MAX_TERM_COUNT - 1);
+            if (((slots[slot] ^ head) | (entry ^ tag ^ termId)) == 0
+                    && (length <= INLINE_BYTES
+                            || Arrays.equals(
+                                    bytes, offsets[termId], offsets[termId + 1], source, offset, offset + length))) {
+                return termId;
             }
         }
     }
 
-    /**
-     * Loads the slot of a term into the cache. The misses of consecutive calls overlap, unlike those of
-     * {@link #addTerm}.
-     */
-    void prefetchTerm(byte[] source, int offset, int length) {
-        prefetchSum += slots[findFirstSlot(readWord(source, offset, length), source, offset, length)];
+    /** Loads the slots of length-prefixed terms into the cache. In this short loop the cache misses overlap. */
+    void prefetchTerms(byte[] terms, int termBytes) {
+        prefetchSlots = ArrayUtil.growNoCopy(prefetchSlots, termBytes / 2);
+        int count = 0;
+        for (int offset = 0; offset < termBytes; offset += 1 + terms[offset]) {
+            int length = terms[offset];
+            prefetchSlots[count++] = findFirstSlot(
+                    readWord(terms, offset + 1, length),
+                    createTag(terms, offset + 1, length),
+                    terms,
+                    offset + 1,
+                    length);
+        }
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            sum += slots[prefetchSlots[index]];
+        }
+        prefetchSum = sum;
     }
 
-    /** Copies a term between padded arrays. Most terms take one load and one store. */
+    /** Copies a term between padded arrays. Most terms take two loads and two stores. */
     static void copyTerm(byte[] source, int sourceOffset, byte[] target, int targetOffset, int length) {
         LONG_VIEW.set(target, targetOffset, (long) LONG_VIEW.get(source, sourceOffset));
-        if (length > Long.BYTES) {
+        LONG_VIEW.set(target, targetOffset + Long.BYTES, (long) LONG_VIEW.get(source, sourceOffset + Long.BYTES));
+        if (length > 2 * Long.BYTES) {
             System.arraycopy(source, sourceOffset, target, targetOffset, length);
         }
     }
@@ -99,7 +127,7 @@ final class TermDictionary {
 
     /** Returns the ids in the order of their terms. */
     int[] sortTermIds() {
-        int[] termIds = java.util.stream.IntStream.range(0, termCount).toArray();
+        int[] termIds = IntStream.range(0, termCount).toArray();
         long[] heads = new long[termCount];
         Arrays.setAll(heads, termId -> readWord(bytes, offsets[termId], offsets[termId + 1] - offsets[termId]));
         new MSBRadixSorter(Integer.MAX_VALUE) {
@@ -122,24 +150,17 @@ final class TermDictionary {
         return termIds;
     }
 
-    private boolean hasTail(int termId, byte[] source, int offset, int length) {
-        for (int position = Long.BYTES; position < length; position += Long.BYTES) {
-            if (readWord(bytes, offsets[termId] + position, length - position)
-                    != readWord(source, offset + position, length - position)) {
-                return false;
-            }
-        }
-        return true;
-    }
-
-    private int insertTerm(int slot, long head, byte[] source, int offset, int length) {
+    private int insertTerm(int slot, long head, long tag, byte[] source, int offset, int length) {
         int termId = termCount++;
-        offsets = ArrayUtil.grow(offsets, termCount + 1);
-        offsets[termCount] = offsets[termId] + length;
-        bytes = ArrayUtil.grow(bytes, offsets[termCount] + PADDING_BYTES);
+        int end = offsets[termId] + length;
+        if (termCount == offsets.length || end + PADDING_BYTES > bytes.length) {
+            offsets = ArrayUtil.grow(offsets, termCount + 1);
+            bytes = ArrayUtil.grow(bytes, end + PADDING_BYTES);
+        }
+        offsets[termCount] = end;
         copyTerm(source, offset, bytes, offsets[termId], length);
         slots[slot] = head;
-        slots[slot + 1] = ((long) length << 32) | termId;
+        slots[slot + 1] = tag | termId;
         if (3L * termCount > slots.length) {
             growTable();
         }
@@ -147,22 +168,30 @@ final class TermDictionary {
     }
 
     private void growTable() {
+        long[] oldSlots = slots;
         slots = new long[2 * slots.length];
-        for (int termId = 0; termId < termCount; termId++) {
-            int length = offsets[termId + 1] - offsets[termId];
-            long head = readWord(bytes, offsets[termId], length);
-            int slot = findFirstSlot(head, bytes, offsets[termId], length);
-            while (slots[slot + 1] != 0) {
-                slot = (slot + 2) & (slots.length - 2);
+        for (int oldSlot = 0; oldSlot < oldSlots.length; oldSlot += 2) {
+            long entry = oldSlots[oldSlot + 1];
+            if (entry != 0) {
+                int termId = (int) entry & (MAX_TERM_COUNT - 1);
+                int slot = findFirstSlot(
+                        oldSlots[oldSlot],
+                        entry ^ termId,
+                        bytes,
+                        offsets[termId],
+                        offsets[termId + 1] - offsets[termId]);
+                while (slots[slot + 1] != 0) {
+                    slot = (slot + 2) & (slots.length - 2);
+                }
+                slots[slot] = oldSlots[oldSlot];
+                slots[slot + 1] = entry;
             }
-            slots[slot] = head;
-            slots[slot + 1] = ((long) length << 32) | termId;
         }
     }
 
-    private int findFirstSlot(long head, byte[] source, int offset, int length) {
-        long hash = mixBits(head);
-        for (int position = Long.BYTES; position < length; position += Long.BYTES) {
+    private int findFirstSlot(long head, long tag, byte[] source, int offset, int length) {
+        long hash = mixBits(head ^ (tag * hashMultiplier));
+        for (int position = INLINE_BYTES; position < length; position += Long.BYTES) {
             hash = mixBits(hash ^ readWord(source, offset + position, length - position));
         }
         return (int) ((hash * 0x9e3779b97f4a7c15L) >>> 32) & (slots.length - 2);
@@ -172,8 +201,13 @@ final class TermDictionary {
         return Math.multiplyHigh(value, hashMultiplier) ^ (value * hashMultiplier);
     }
 
+    private static long createTag(byte[] source, int offset, int length) {
+        return ((long) LONG_VIEW.get(source, offset + Long.BYTES) & TAG_MASKS[Math.min(length, INLINE_BYTES)])
+                | ((long) Math.min(length, 0xff) << 24);
+    }
+
     /** Returns the first {@code length} bytes at {@code offset}, at most eight, followed by zeros. */
     private static long readWord(byte[] source, int offset, int length) {
-        return (long) LONG_VIEW.get(source, offset) & (-1L << (Long.SIZE - Byte.SIZE * Math.min(length, Long.BYTES)));
+        return (long) LONG_VIEW.get(source, offset) & HEAD_MASKS[Math.min(length, INLINE_BYTES)];
     }
 }

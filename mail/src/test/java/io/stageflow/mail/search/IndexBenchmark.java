@@ -147,7 +147,8 @@ final class IndexBenchmark {
         for (TextCondition condition : List.of(
                 new TextCondition.BodyText("invoice"),
                 new TextCondition.MessageText("linux"),
-                new TextCondition.BodyText("the"), new TextCondition.MessageText("48213"),
+                new TextCondition.BodyText("the"),
+                new TextCondition.MessageText("48213"),
                 new TextCondition.MessageText("a"),
                 new TextCondition.HeaderText("from", "yahoo"))) {
             long[] durations = new long[15];

@@ -111,17 +111,22 @@ class IndexedMailSearchTest {
         fixture.assertMatches(new SentDate(day, Long.MAX_VALUE), 1, 2);
     }
 
-    @Test void findsNumbersAndIdentifiersWithoutReadingBodies() throws IOException {
- fixture.addMessages("Subject: 482130\n\nINV2026x, 482", "\n48213 inv2027 482");
- fixture.assertMatches(new BodyText("48213"), 2); fixture.assertMatches(new MessageText("48213"), 1, 2);
- fixture.assertMatches(new BodyText("48214")); fixture.assertMatches(new BodyText("inv2"), 1, 2);
- fixture.assertMatches(new BodyText("482 inv")); fixture.assertMatches(new BodyText("48213 inv20"), 2);
- fixture.scannedCount = 0;
- assertThat(fixture.findMatches(SearchFixture.MAILBOX, new BodyText("inv2026"))).containsExactly(1);
- assertThat(fixture.scannedCount).isZero();
-}
+    @Test
+    void findsNumbersAndIdentifiersWithoutReadingBodies() throws IOException {
+        fixture.addMessages("Subject: 482130\n\nINV2026x, 482", "\n48213 inv2027 482");
+        fixture.assertMatches(new BodyText("48213"), 2);
+        fixture.assertMatches(new MessageText("48213"), 1, 2);
+        fixture.assertMatches(new BodyText("48214"));
+        fixture.assertMatches(new BodyText("inv2"), 1, 2);
+        fixture.assertMatches(new BodyText("482 inv"));
+        fixture.assertMatches(new BodyText("48213 inv20"), 2);
+        fixture.scannedCount = 0;
+        assertThat(fixture.findMatches(SearchFixture.MAILBOX, new BodyText("inv2026")))
+                .containsExactly(1);
+        assertThat(fixture.scannedCount).isZero();
+    }
 
-@Test
+    @Test
     void verifiesWhatTheIndexTruncates() throws IOException {
         String prefix = "a".repeat(40);
         fixture.addMessages(
@@ -190,7 +195,10 @@ class IndexedMailSearchTest {
                 "B",
                 "ab",
                 "é",
-                "7", "7", "19", " ",
+                "7",
+                "7",
+                "19",
+                " ",
                 " ",
                 " ",
                 ".",
