@@ -42,3 +42,11 @@ returns, is replaced or is declared lost. The replay rate has not been measured.
 
 The first test of sealing past a lost record opened a session per request. No record had a predecessor, so all arrived,
 in an arbitrary order, and the order assertion failed. It now uses one session.
+
+## Replays of minutes on real machines
+
+On five machines with 1.1 million messages in the log, replays took 14 to 133 s per partition to recover 229 records in
+all, and one had not ended after 156 s. From the code: a blocked partition's watermarks stand still while writers accept
+mail for others, the leader fetched each of those bodies only to read its keys, and a change of leader or map discarded
+that work. Holders now read the keys locally, and the partition stores the sequences that do not concern it after each
+window. That run has not been repeated yet.

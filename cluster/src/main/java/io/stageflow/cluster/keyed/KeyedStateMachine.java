@@ -135,6 +135,9 @@ public final class KeyedStateMachine<I> implements GroupStateMachine {
                 continue;
             }
             SequenceSet applied = appliedByStream.computeIfAbsent(deliveries.getStream(), loader);
+            if (deliveries.getUnrelatedDeltasCount() > 0) {
+                applied.addAll(SequenceSet.fromDeltas(deliveries.getUnrelatedDeltasList()));
+            }
             for (DeliveryRecord record : deliveries.getRecordsList()) {
                 if (applied.contains(record.getSequence())) {
                     duplicateCount++;

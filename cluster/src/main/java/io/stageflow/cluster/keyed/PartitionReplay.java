@@ -153,7 +153,7 @@ public final class PartitionReplay {
             return Futures.repeatWhileTrue(
                     environment,
                     () -> inventory
-                            .listNextRecords(stream, covered, WINDOW_SEQUENCE_COUNT)
+                            .listNextRecords(stream, partitionId, covered, WINDOW_SEQUENCE_COUNT)
                             .thenCompose(window -> {
                                 List<List<LogInventory.StoredRecord>> steps = window.records().stream()
                                         .gather(java.util.stream.Gatherers.windowFixed(MAX_CONCURRENT_RECORD_COUNT))
@@ -170,6 +170,7 @@ public final class PartitionReplay {
                                                                 new ArrayDeque<>(deliveries.stream()
                                                                         .flatMap(Optional::stream)
                                                                         .toList()))))
+                                        .thenCompose(_ -> storeProgress(streamKey, window.unrelated()))
                                         .thenApply(_ -> !window.isLast());
                             }));
         }
@@ -217,6 +218,17 @@ public final class PartitionReplay {
                                     return !records.isEmpty();
                                 });
                     });
+        }
+
+        private CompletableFuture<byte[]> storeProgress(StreamKey stream, SequenceSet unrelated) {
+            return unrelated.isEmpty()
+                    ? CompletableFuture.completedFuture(new byte[0])
+                    : replicateOperation(PartitionOperation.newBuilder()
+                            .setDeliveries(DeliveryBatch.newBuilder()
+                                    .setReplayId(replayId)
+                                    .addStreams(StreamDeliveries.newBuilder()
+                                            .setStream(stream)
+                                            .addAllUnrelatedDeltas(unrelated.toDeltas()))));
         }
 
         private CompletableFuture<byte[]> replicateOperation(PartitionOperation.Builder operation) {

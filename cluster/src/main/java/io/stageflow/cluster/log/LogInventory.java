@@ -55,8 +55,11 @@ public final class LogInventory {
         }
     }
 
-    /** The records with an input in a range of sequences, in sequence order. */
-    public record Window(List<StoredRecord> records, boolean isLast) {}
+    /**
+     * The records with an input in a range of sequences, in sequence order, and the sequences known to have no key in
+     * the partition.
+     */
+    public record Window(List<StoredRecord> records, SequenceSet unrelated, boolean isLast) {}
 
     private final LogContext context;
     private final ReplicaSelector selector;
@@ -100,7 +103,8 @@ public final class LogInventory {
      * Lists the deliverable records among the next {@code sequenceCount} sequences, except those in {@code covered} and
      * those that all their keys released.
      */
-    public CompletableFuture<Window> listNextRecords(StoredStream stream, SequenceSet covered, int sequenceCount) {
+    public CompletableFuture<Window> listNextRecords(
+            StoredStream stream, int partitionId, SequenceSet covered, int sequenceCount) {
         // A covered sequence that is not finished may be the missing predecessor of a later one.
         long startSequence = Math.min(
                 covered.findNextAbsent(stream.nextSequence), stream.deliverable.findNextAbsent(stream.nextSequence));
@@ -109,6 +113,7 @@ public final class LogInventory {
                 .setStream(StreamState.newBuilder()
                         .setNodeId(stream.streamId.nodeId())
                         .setEpoch(stream.streamId.epoch()))
+                .setPartitionId(partitionId)
                 .setStartSequence(startSequence)
                 .setEndSequence(endSequence)
                 .build();
@@ -121,6 +126,10 @@ public final class LogInventory {
                         .filter(batch -> isReadableOn(nodeId, RecordLocation.getFirst(batch)))
                         .forEach(batch -> addBatch(records, batch));
             });
+            SequenceSet unrelated = new SequenceSet();
+            responses
+                    .values()
+                    .forEach(response -> response.getUnrelatedSequencesList().forEach(unrelated::add));
             List<StoredRecord> listed = new ArrayList<>();
             records.subMap(startSequence, Math.max(startSequence, endSequence)).forEach((sequence, record) -> {
                 if (stream.allowsGaps
@@ -128,13 +137,17 @@ public final class LogInventory {
                         || stream.deliverable.contains(sequence - record.predecessorDistance)) {
                     stream.deliverable.add(sequence);
                 }
-                if (stream.deliverable.contains(sequence) && !covered.contains(sequence) && !record.isReleased) {
+                if (stream.deliverable.contains(sequence)
+                        && !covered.contains(sequence)
+                        && !unrelated.contains(sequence)
+                        && !record.isReleased) {
                     listed.add(record);
                 }
             });
             stream.nextSequence = endSequence;
             return new Window(
                     listed,
+                    unrelated,
                     endSequence == stream.endSequence
                             || responses.values().stream().noneMatch(WindowResponse::getHasLaterRecords));
         });

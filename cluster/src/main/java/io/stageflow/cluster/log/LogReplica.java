@@ -1,8 +1,10 @@
 package io.stageflow.cluster.log;
 
+import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.log.StreamTable.KnownStream;
 import io.stageflow.cluster.log.proto.AppendRequest;
 import io.stageflow.cluster.log.proto.AppendResponse;
+import io.stageflow.cluster.log.proto.BatchHeader;
 import io.stageflow.cluster.log.proto.IndexedBatch;
 import io.stageflow.cluster.log.proto.ListRequest;
 import io.stageflow.cluster.log.proto.ListResponse;
@@ -20,12 +22,16 @@ import io.stageflow.cluster.rpc.Rpc;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.Priority;
 import io.stageflow.core.util.SequenceSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Answers the log's requests from the local store. Owned by the event loop. */
 final class LogReplica {
     static final int LIST_PAGE_SIZE = 512;
+
+    private static final int MAX_FILTERED_BYTES = 32 << 20;
+    private static final int FILTER_STEP_SIZE_BYTES = 2 << 20;
 
     private final LogContext context;
     private final PeerTable.Peer self;
@@ -40,7 +46,10 @@ final class LogReplica {
         rpc.registerHandler(
                 LogMethods.WINDOW,
                 (_, request) -> context.store()
-                        .queryIndex(Priority.CATCH_UP, index -> Packet.of(listWindow(index, request.message()))));
+                        .queryIndex(Priority.CATCH_UP, index -> listWindow(index, request.message()))
+                        .thenCompose(window ->
+                                addUnrelatedSequences(window, request.message().getPartitionId()))
+                        .thenApply(Packet::of));
         rpc.registerHandler(
                 LogMethods.APPEND,
                 (_, request) ->
@@ -145,6 +154,53 @@ final class LogReplica {
             }
             return response.build();
         }));
+    }
+
+    /**
+     * Reads records locally, so that the replay need not fetch those of other partitions. Stops early to meet the
+     * caller's timeout.
+     */
+    private CompletableFuture<WindowResponse> addUnrelatedSequences(WindowResponse window, int partitionId) {
+        WindowResponse.Builder response = window.toBuilder();
+        List<List<RecordLocation>> steps = new ArrayList<>();
+        long sizeBytes = 0;
+        for (BatchHeader batch : window.getBatchesList()) {
+            RecordLocation first = RecordLocation.getFirst(batch);
+            for (int index = 0; index < batch.getRecordSizesCount() && sizeBytes < MAX_FILTERED_BYTES; index++) {
+                if (batch.getPredecessorDistances(index) >= 0) {
+                    if (sizeBytes >= (long) steps.size() * FILTER_STEP_SIZE_BYTES) {
+                        steps.add(new ArrayList<>());
+                    }
+                    steps.getLast().add(first.addToSequence(index));
+                    sizeBytes += batch.getRecordSizes(index);
+                } else {
+                    response.addUnrelatedSequences(first.messageId().sequence() + index);
+                }
+            }
+        }
+
+        long deadlineNanos = context.getNanoTime() + LogMethods.TIMEOUT.toNanos() / 2;
+        return Futures.runSequentially(
+                        context.environment(),
+                        steps,
+                        locations -> context.getNanoTime() - deadlineNanos > 0
+                                ? CompletableFuture.completedFuture(null)
+                                : context.store()
+                                        .readRecords(locations, Priority.CATCH_UP)
+                                        .thenAccept(records -> {
+                                            for (int index = 0; index < records.size(); index++) {
+                                                MessageId messageId =
+                                                        locations.get(index).messageId();
+                                                if (RecordCodec.isIntact(messageId, records.get(index))
+                                                        && RecordCodec.decodeRecord(records.get(index)).keys().stream()
+                                                                .noneMatch(key -> context.getMap()
+                                                                                .findPartitionId(key)
+                                                                        == partitionId)) {
+                                                    response.addUnrelatedSequences(messageId.sequence());
+                                                }
+                                            }
+                                        }))
+                .thenApply(_ -> response.build());
     }
 
     private WindowResponse listWindow(LogIndex index, WindowRequest request) {
