@@ -13,6 +13,7 @@ public final class StatusPoller implements AutoCloseable {
     private final List<Thread> threads;
 
     public StatusPoller(ClusterFile cluster) {
+        cluster.nodes().parallelStream().forEach(this::updateStatus);
         threads = cluster.nodes().stream()
                 .map(node -> Thread.startVirtualThread(() -> pollNode(node)))
                 .toList();
@@ -27,10 +28,14 @@ public final class StatusPoller implements AutoCloseable {
         threads.forEach(Thread::interrupt);
     }
 
+    private void updateStatus(ClusterFile.Node node) {
+        ClusterMonitor.fetchStatus(node).ifPresent(status -> statuses.put(node.id(), status));
+    }
+
     private void pollNode(ClusterFile.Node node) {
         try {
             while (true) {
-                ClusterMonitor.fetchStatus(node).ifPresent(status -> statuses.put(node.id(), status));
+                updateStatus(node);
                 Thread.sleep(POLL_INTERVAL);
             }
         } catch (InterruptedException closed) {

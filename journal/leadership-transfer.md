@@ -1,0 +1,24 @@
+# Deciding that a leader is slow
+
+**Problem.** A slow follower delays nothing; a slow leader delays all mail of its partitions. The signal must cover CPU, disk and network, and must not fire under uniform overload.
+
+| Option | Outcome |
+|---|---|
+| Each node measures its own event loop lag and fsync time | Not built: blind to the network |
+| Each leader measures its commit latency | Not built: it cannot tell its own slowness from that of two followers, and stops measuring once it has handed over |
+| Leaders compare their followers' append round trips and report verdicts in heartbeats | Chosen: one signal for all three resources, and it continues while the slow node follows |
+
+Round trips are weighted by their duration, because a node that stalls 90% of the time answers many requests quickly in between.
+
+Simulation of 5 nodes at 250 requests/s, half of them on a partition that the slow node leads; median latency, 3 seeds each:
+
+| Fault | Leads nothing after | With transfer | Without |
+|---|---|---|---|
+| None | | 0.78 ms | 0.78 ms |
+| 50 ms of delay each way | 1.8 s | 0.82 to 0.83 ms | 200 to 201 ms |
+| Disk 100 times slower | 1.6 s | 0.79 ms | 0.81 ms |
+
+Transfer gains almost nothing for a slow disk here, since two followers commit without the leader. The simulated store reads from memory, which hides a slow leader's RocksDB reads.
+
+**A wrong test.** The first CPU case made each task 200 times slower (0.4 ms) and expected a transfer. None happened, because the added delay stayed below the margin, then 10 ms.
+That case now asserts a p99 under 20 ms, and the transfer is tested with a node that runs for 2 ms in every 20, as under a CPU quota. The margin went down to 5 ms so that such a node is clearly above it.

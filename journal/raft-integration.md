@@ -1,0 +1,33 @@
+# Fitting MicroRaft into one event loop and one log
+
+**Problem.** A node hosts about 12 groups within a few dozen threads and about 200 MiB. MicroRaft 0.9 was the only library evaluated that fits and runs in a seeded simulation.
+But it syncs per group and synchronously, keeps its log on the heap bounded by count, holds snapshots on the heap, and has timers per group.
+Unless a number is given, the rejected options below were rejected by reading its source, not by building them.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| One fsync for all groups | Hold back only votes and acknowledgments. The leader sends at once and reports its own durable index later | Holding every message and every apply: two fsyncs in series, and a leader's slow disk delays each commit |
+| A follower behind the library's log | The library decides when to send; we fill the request from our WAL | A separate catch-up protocol: a second way to apply entries, chasing a moving window |
+| Snapshots | Empty. A state transfer fills a second key range, switches with one write and restarts the library's node | Deleting the old state first: the replica would count as an empty disk for the whole transfer |
+| A follower whose log is shorter than its match index | Reset the match index. The probe's vote restriction gives the safety | Rejoining under a new member id, as first designed: three membership changes for no further guarantee |
+| Votes on disk | Not stored: a restarted member counts as having voted in its term | |
+| Idle cost | One 100 ms tick per node; group heartbeats inside node heartbeats | The library's timers and messages per group |
+| Commit notifications | Dropped; the next request or heartbeat carries the index | Sending them doubles the messages per operation |
+
+The cost is that we use MicroRaft's implementation classes (`RaftNodeImpl`, `LeaderState`). An upgrade needs a reading of its changes.
+
+## What the simulation found
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A group catching up forever (1 of the first 30 seeds) | A new leader refused state transfers until it had committed, and needed one to commit | Any applied state may be copied |
+| An acknowledged operation lost (1 of the first 30 seeds) | Replay stopped at a segment's first bad record, so old bit flips on two nodes each cost the rest of a segment | Search for the next valid record; checksums cover the position |
+| No leader forever (1 of 200 seeds) | The library ignores the term in a refused pre-vote, and the others were not allowed to campaign | Adopt that term |
+| No leader forever (whole-cluster seed 2434) | Only a learner held the best log, and voters waited for a candidate with it | Only voters' logs and applied positions restrict votes |
+| A full copy after a 15 s absence with a small budget | Equal index budgets per group, with half of the load on one group | One budget; the largest group is trimmed |
+| Failover of up to 2.7 s | Split votes, because ticks coincide. The first guess was the request router, wrongly | A random delay within the tick |
+
+Slowest request per run, 40 runs with a paused or killed leader: 0.73 to 2.67 s without the random delay, 0.73 to 1.03 s with it.
+
+Two further traps came from reading. With four voters the library commits on two, so a probe must then reach all of them.
+With `commitCountToTakeSnapshot` of 20 or more, the first snapshot after a restore can claim entries that the log does not hold.
