@@ -95,8 +95,25 @@ public final class LogInventory {
                                     stream.allowsGaps |= writer.getIsDurable();
                                 }
                             }));
-                    return List.copyOf(streams.values());
-                }));
+                    return streams;
+                }))
+                .thenCompose(streams -> addLateHolders(streams, mapEpoch));
+    }
+
+    /** A settled record may be the first of its stream on a node, and have arrived after the first round. */
+    private CompletableFuture<List<StoredStream>> addLateHolders(Map<StreamId, StoredStream> streams, long mapEpoch) {
+        return requestInventories().thenApply(inventories -> {
+            inventories.forEach((nodeId, inventory) -> {
+                checkMapEpoch(mapEpoch, inventory.getMapEpoch());
+                for (StreamState state : inventory.getStoredStreamsList()) {
+                    StoredStream stream = streams.get(new StreamId(state.getNodeId(), state.getEpoch()));
+                    if (stream != null && !stream.holderNodeIds.contains(nodeId)) {
+                        stream.holderNodeIds.add(nodeId);
+                    }
+                }
+            });
+            return List.copyOf(streams.values());
+        });
     }
 
     /**

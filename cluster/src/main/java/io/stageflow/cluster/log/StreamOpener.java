@@ -4,7 +4,9 @@ import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.log.StreamTable.KnownStream;
 import io.stageflow.cluster.log.proto.StreamExchange;
 import io.stageflow.cluster.log.proto.StreamState;
+import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.core.graph.UnavailableException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class StreamOpener {
     private static final int RANDOM_BIT_COUNT = 16;
+    private static final Duration FORMER_PARTNER_TIMEOUT = Duration.ofSeconds(2);
 
     private final LogContext context;
     private final PeerTable.Peer self;
@@ -48,10 +51,13 @@ final class StreamOpener {
             return;
         }
         isOpening = true;
-        CompletableFuture<KnownStream> opened = exchangeWithMajority(List.of()).thenCompose(_ -> {
-            KnownStream candidate = createStream(copysetIds);
-            return exchangeWithMajority(List.of(candidate.encodeState())).thenApply(_ -> candidate);
-        });
+        CompletableFuture<KnownStream> opened = askFormerPartners()
+                .thenCompose(_ -> exchangeWithMajority(List.of()))
+                .thenCompose(_ -> {
+                    KnownStream candidate = createStream(copysetIds);
+                    return exchangeWithMajority(List.of(candidate.encodeState()))
+                            .thenApply(_ -> candidate);
+                });
         Futures.handleResult(
                 context.environment(),
                 opened.whenComplete((_, _) -> isOpening = false),
@@ -75,6 +81,38 @@ final class StreamOpener {
                         .setEpoch(self.currentEpoch)
                         .addAllCopysetIds(copysetIds)
                         .build());
+    }
+
+    /**
+     * After slots have moved, the present partners may know none of this node's earlier streams. A process therefore
+     * asks every node once, until two members of each copyset have answered or the timeout expires.
+     */
+    private CompletableFuture<Void> askFormerPartners() {
+        ClusterMap map = context.getMap();
+        if (self.currentEpoch != 0 || map.epoch() == 1) {
+            return CompletableFuture.allOf();
+        }
+        StreamExchange request = StreamExchange.newBuilder()
+                .setIncarnation(self.incarnation)
+                .setWriterNodeId(context.getNodeId())
+                .build();
+        List<Integer> nodeIds = map.nodes().keySet().stream()
+                .filter(nodeId -> !map.isLost(nodeId))
+                .toList();
+        return context.rpc()
+                .callAll(
+                        nodeIds,
+                        LogMethods.EXCHANGE,
+                        request,
+                        FORMER_PARTNER_TIMEOUT,
+                        responses -> map.copysets().stream()
+                                .allMatch(copyset -> copyset.nodeIds().stream()
+                                                .filter(responses::containsKey)
+                                                .count()
+                                        >= 2))
+                .thenAccept(responses -> responses
+                        .values()
+                        .forEach(response -> response.getStreamsList().forEach(context.streams()::mergeState)));
     }
 
     private CompletableFuture<Void> exchangeWithMajority(List<StreamState> states) {

@@ -126,6 +126,10 @@ final class ListGraph implements StatelessStage<Integer, ListGraph.Item>, KeyedS
 
     /** Returns the index of {@code operation} in the key's list. */
     private int appendOperation(KeyedState state, Operation operation, BodyReference reference) {
+        // A real process would have ended at its halt. This one finishes its task on a store that was rolled back.
+        if (!((SimulatedProcess) environment).isAlive()) {
+            throw new IllegalStateException("The process has ended");
+        }
         int index = decodeInteger(runQuery(state, new byte[0]));
         state.put(LENGTH_KEY, encodeInteger(index + 1));
         history.onApply(state.getKey(), index, operation, reference);
