@@ -25,6 +25,7 @@ public final class ThreadPool implements TaskExecutor {
     private int threadCount;
     private int idleThreadCount;
 
+    @SuppressWarnings("ThreadPriorityCheck") // A thread would otherwise inherit the priority of its creator.
     public ThreadPool(String name, int maxThreadCount, EventLoop eventLoop) {
         this(Thread.ofPlatform().name(name).priority(Thread.NORM_PRIORITY), maxThreadCount, eventLoop);
     }

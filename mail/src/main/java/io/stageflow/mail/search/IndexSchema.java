@@ -43,7 +43,7 @@ final class IndexSchema {
     static int findInvertedLength(byte[] word, int offset, int length) {
         for (int index = 0; index < length; index += Long.BYTES) {
             // Of the bytes of a word, only digits have both high bits clear.
-            long bytes = (long) org.apache.lucene.util.BitUtil.VH_BE_LONG.get(word, offset + index);
+            long bytes = (long) TermDictionary.LONG_VIEW.get(word, offset + index);
             int digitIndex =
                     index + Long.numberOfLeadingZeros(~(bytes | (bytes << 1)) & 0x8080808080808080L) / Byte.SIZE;
             if (digitIndex < Math.min(length, index + Long.BYTES)) {

@@ -142,6 +142,7 @@ final class SegmentIndex implements java.io.Closeable {
                 .setMergePolicy(mergePolicy)
                 .setMergeScheduler(new ConcurrentMergeScheduler() {
                     @Override
+                    @SuppressWarnings("ThreadPriorityCheck") // The priority affects latency only.
                     protected synchronized MergeThread getMergeThread(
                             MergeSource source, org.apache.lucene.index.MergePolicy.OneMerge merge) throws IOException {
                         MergeThread thread = super.getMergeThread(source, merge);

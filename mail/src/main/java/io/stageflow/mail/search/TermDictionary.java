@@ -1,10 +1,11 @@
 package io.stageflow.mail.search;
 
+import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.ArrayUtil;
-import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.MSBRadixSorter;
 
@@ -21,7 +22,7 @@ final class TermDictionary {
     static final int MAX_TERM_COUNT = 1 << 24;
 
     private static final int INLINE_BYTES = 12;
-    private static final VarHandle LONG_VIEW = BitUtil.VH_BE_LONG;
+    static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     /** By term length. A table avoids a branch that the processor cannot predict. */
     private static final long[] HEAD_MASKS = IntStream.rangeClosed(0, INLINE_BYTES)
             .mapToLong(length -> length >= Long.BYTES ? -1 : ~(-1L >>> (Byte.SIZE * length)))

@@ -17,9 +17,20 @@ import org.junit.jupiter.api.io.TempDir;
  * it does not after an exception. {@link #fuzzerTestOneInput} is the entry point for Jazzer.
  */
 public class ImapFuzzTest {
-    private static final String MESSAGE =
-            "From: g: \"a\\\"\" <@r:a@b> (c);\r\nDate: 1 Jan 27\r\nContent-Type: multipart/digest; boundary=\"b\"\r\n\r\n--b\r\n\r\n"
-                    + "Subject: =?utf-8?b?5Y+R?=\r\nContent-Disposition: inline; filename*=utf-8''%41\r\nContent-Type: text/html\r\n\r\n<p>&#x41;b</p>\r\n--b--\r\n";
+    private static final String MESSAGE = """
+            From: g: "a\\"" <@r:a@b> (c);
+            Date: 1 Jan 27
+            Content-Type: multipart/digest; boundary="b"
+
+            --b
+
+            Subject: =?utf-8?b?5Y+R?=
+            Content-Disposition: inline; filename*=utf-8''%41
+            Content-Type: text/html
+
+            <p>&#x41;b</p>
+            --b--
+            """.replace("\n", "\r\n");
     private static final List<String> SEEDS = List.of(
             MESSAGE,
             "a UID FETCH 1:*,2 (FLAGS BODY.PEEK[1.HEADER.FIELDS.NOT (a \"b\")]<0.9> BODY[1.1] BODY[1.MIME] RFC822.TEXT)",
