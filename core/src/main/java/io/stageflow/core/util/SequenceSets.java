@@ -1,5 +1,7 @@
 package io.stageflow.core.util;
 
+import java.util.List;
+
 /** Set algebra on {@link SequenceSet}. No method modifies its arguments. */
 public final class SequenceSets {
     private SequenceSets() {}
@@ -12,8 +14,22 @@ public final class SequenceSets {
     }
 
     public static SequenceSet computeDifference(SequenceSet left, SequenceSet right) {
-        SequenceSet difference = left.copy();
-        right.listRanges().forEach(range -> difference.removeRange(range.start(), range.end()));
+        // Appending in order is linear; removing ranges from a copy would shift its tail each time.
+        SequenceSet difference = new SequenceSet();
+        List<SequenceSet.Range> removed = right.listRanges();
+        int index = 0;
+        for (SequenceSet.Range range : left.listRanges()) {
+            for (long start = range.start(); start < range.end(); ) {
+                while (index < removed.size() && removed.get(index).end() <= start) {
+                    index++;
+                }
+                boolean hasNext = index < removed.size();
+                difference.addRange(
+                        start,
+                        hasNext ? Math.min(range.end(), removed.get(index).start()) : range.end());
+                start = hasNext ? removed.get(index).end() : range.end();
+            }
+        }
         return difference;
     }
 

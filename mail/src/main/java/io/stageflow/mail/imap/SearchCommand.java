@@ -44,7 +44,7 @@ final class SearchCommand {
     private final MailSearch search;
     private final SelectedFolder folder;
     private final CommandReader reader;
-    private final List<SequenceBlock> sequenceBlocks = new ArrayList<>();
+
     private Charset charset = UTF_8;
     private int keyCount;
 
@@ -207,20 +207,25 @@ final class SearchCommand {
 
     /** Returns the {@code uids} whose output sequence satisfies {@code predicate}. */
     private SequenceSet filterBySequence(SequenceSet uids, LongPredicate predicate) {
-        if (sequenceBlocks.isEmpty()) {
-            sequenceBlocks.addAll(folder.client.readSequenceBlocks(folder.folderId, folder.state.getLastUid()));
-        }
         SequenceSet matches = new SequenceSet();
-        for (SequenceBlock block : sequenceBlocks) {
-            long sequence = 0;
-            for (int index = 0; index < block.getSequenceDeltasCount(); index++) {
-                sequence += block.getSequenceDeltas(index);
-                if (predicate.test(sequence)) {
-                    matches.add(block.getFirstUid() + index);
+        folder.getSequenceBlocks().forEach(block -> addMatches(MailboxClient.decodeBlock(block), predicate, matches));
+        return SequenceSets.computeIntersection(matches, uids);
+    }
+
+    private static void addMatches(SequenceBlock block, LongPredicate predicate, SequenceSet matches) {
+        long sequence = 0;
+        long uid = block.getFirstUid();
+        long runStart = uid;
+        for (int index = 0; index < block.getSequenceDeltasCount(); index++, uid++) {
+            sequence += block.getSequenceDeltas(index);
+            if (!predicate.test(sequence)) {
+                if (runStart < uid) {
+                    matches.addRange(runStart, uid);
                 }
+                runStart = uid + 1;
             }
         }
-        return SequenceSets.computeIntersection(uids, matches);
+        matches.addRange(runStart, uid);
     }
 
     /** Tests membership in a sorted array, in constant time while the tested values ascend through it. */

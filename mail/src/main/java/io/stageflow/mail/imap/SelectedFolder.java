@@ -1,5 +1,6 @@
 package io.stageflow.mail.imap;
 
+import com.google.protobuf.ByteString;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
 import io.stageflow.mail.mailbox.Keywords;
@@ -28,6 +29,10 @@ final class SelectedFolder {
     final SequenceSet recentUids = new SequenceSet();
     private final ImapConnection connection;
     private final SequenceSet ownChangeNumbers = new SequenceSet();
+    /** Read at the first text search; one to three bytes per message. */
+    private final List<ByteString> sequenceBlocks = new ArrayList<>();
+
+    private long lastUidWithSequence;
     private int announcedKeywordCount = -1;
 
     /** Selects the folder and writes the untagged responses of SELECT. */
@@ -56,6 +61,15 @@ final class SelectedFolder {
 
     MailboxCommand.Builder createCommand(List<Long> uids) {
         return MailboxCommand.newBuilder().setFolderId(folderId).addAllUids(uids);
+    }
+
+    /** Returns the encoded SequenceBlocks of at least the messages of the view. */
+    List<ByteString> getSequenceBlocks() {
+        if (lastUidWithSequence < state.getLastUid()) {
+            client.extendSequenceBlocks(folderId, sequenceBlocks, state.getLastUid());
+            lastUidWithSequence = state.getLastUid();
+        }
+        return sequenceBlocks;
     }
 
     void requireWritable() {

@@ -1,6 +1,8 @@
 package io.stageflow.mail.mailbox;
 
+import com.google.protobuf.ByteString;
 import io.stageflow.core.graph.KeyedClient;
+import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
 import io.stageflow.mail.proto.FolderCatalog;
@@ -10,7 +12,6 @@ import io.stageflow.mail.proto.MailboxReply;
 import io.stageflow.mail.proto.SequenceBlock;
 import io.stageflow.mail.proto.StateQuery;
 import io.stageflow.mail.proto.UidRanges;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -119,20 +120,24 @@ public record MailboxClient(KeyedClient keyedClient, String mailbox, long uidVal
                 SequenceSets.createRange(1, snapshot.getState().getLastUid() + 1), collectExpungedUids(snapshot));
     }
 
-    /** Returns the output sequences of at least the messages up to {@code lastUid}. */
-    public List<SequenceBlock> readSequenceBlocks(int folderId, long lastUid) {
-        List<SequenceBlock> blocks = new ArrayList<>();
-        for (long uid = 1; uid <= lastUid; uid = blocks.getLast().getFirstUid() + MailboxStage.BATCH_SIZE) {
+    /** Extends {@code blocks} to the output sequences of at least the messages up to {@code lastUid}. */
+    public void extendSequenceBlocks(int folderId, List<ByteString> blocks, long lastUid) {
+        // The last block may have been incomplete.
+        long startUid = blocks.isEmpty() ? 1 : decodeBlock(blocks.removeLast()).getFirstUid();
+        for (long uid = startUid;
+                uid <= lastUid;
+                uid = decodeBlock(blocks.getLast()).getFirstUid() + MailboxStage.BATCH_SIZE) {
             MailboxReply reply =
                     runQuery(StateQuery.newBuilder().setFolderId(folderId).setSequencesFromUid(uid));
             if (reply.getSequenceBlocksCount() == 0) {
                 break;
             }
-            reply.getSequenceBlocksList()
-                    .forEach(
-                            block -> blocks.add(MailboxLayout.parseValue(SequenceBlock.parser(), block.toByteArray())));
+            blocks.addAll(reply.getSequenceBlocksList());
         }
-        return blocks;
+    }
+
+    public static SequenceBlock decodeBlock(ByteString block) {
+        return MailboxLayout.parseValue(SequenceBlock.parser(), block.toByteArray());
     }
 
     public static SequenceSet collectExpungedUids(MailboxReply reply) {

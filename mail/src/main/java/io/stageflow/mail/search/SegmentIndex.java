@@ -142,12 +142,31 @@ final class SegmentIndex implements java.io.Closeable {
                 .setMergePolicy(mergePolicy)
                 .setMergeScheduler(new ConcurrentMergeScheduler() {
                     @Override
+                    public void merge(MergeSource source, org.apache.lucene.index.MergeTrigger trigger)
+                            throws IOException {
+                        if (trigger == org.apache.lucene.index.MergeTrigger.ADD_INDEXES) {
+                            // Updates wait for a flush, so it must not run at the low priority of merges.
+                            new org.apache.lucene.index.SerialMergeScheduler().merge(source, trigger);
+                        } else {
+                            super.merge(source, trigger);
+                        }
+                    }
+
+                    @Override
                     @SuppressWarnings("ThreadPriorityCheck") // The priority affects latency only.
                     protected synchronized MergeThread getMergeThread(
                             MergeSource source, org.apache.lucene.index.MergePolicy.OneMerge merge) throws IOException {
                         MergeThread thread = super.getMergeThread(source, merge);
                         thread.setPriority(Thread.MIN_PRIORITY);
                         return thread;
+                    }
+
+                    @Override
+                    public Directory wrapForMerge(
+                            org.apache.lucene.index.MergePolicy.OneMerge merge, Directory target) {
+                        return Thread.currentThread() instanceof MergeThread
+                                ? super.wrapForMerge(merge, target)
+                                : target;
                     }
 
                     @Override

@@ -133,10 +133,12 @@ class ImapServerTest {
         assertThat(client.runCommand("SEARCH BODY \"rare word\"")).isEqualTo("* SEARCH 151 301\n");
         assertThat(client.runCommand("UID SEARCH OR (TEXT rare UNFLAGGED) SUBJECT s599"))
                 .isEqualTo("* SEARCH 599 600\n");
+        fixture.deliverMessage("\nlatest");
+        assertThat(client.runCommand("UID SEARCH BODY latest")).endsWith("* SEARCH 601\n");
         client.runCommand("SELECT Junk");
         client.runCommand("MOVE 1:* INBOX");
         client.runCommand("EXAMINE INBOX");
-        assertThat(client.runCommand("UID SEARCH CHARSET utf-8 BODY rare")).isEqualTo("* SEARCH 450 600 749 899\n");
+        assertThat(client.runCommand("UID SEARCH CHARSET utf-8 BODY rare")).isEqualTo("* SEARCH 450 600 750 900\n");
         assertThat(client.tryCommand("EXPUNGE")).contains("NO [READ-ONLY]");
     }
 
