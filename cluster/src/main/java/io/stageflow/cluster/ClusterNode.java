@@ -164,10 +164,6 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
         return membership;
     }
 
-    public MicroRaftGroups getRaftGroups() {
-        return groups;
-    }
-
     public ReplicatedLog getLog() {
         return log;
     }

@@ -32,7 +32,7 @@ public final class LoadGenerator implements AutoCloseable {
 
     private static final int MAX_SLOT_COUNT = 4_000;
     private static final int MAX_CONNECTION_COUNT = 15_000;
-    /** Beyond it a sender gives up, which changes nothing for the servers: new messages take the place of retries. */
+    /** Beyond it a sender stops retrying, which changes nothing for the servers: new messages replace the retries. */
     private static final int MAX_RETRY_COUNT = 20_000;
 
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);

@@ -40,9 +40,7 @@ final class CoverageFileStore implements DeferredStore {
 
     @Override
     public synchronized Map<Integer, SequenceSet> getCoverage() {
-        Map<Integer, SequenceSet> copy = new TreeMap<>(coverage);
-        copy.replaceAll((_, sequences) -> sequences.copy());
-        return copy;
+        return SequenceSet.copySets(coverage);
     }
 
     @Override

@@ -84,8 +84,8 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
 
     /**
      * Opens or creates the store in {@code directory}. Memtables and the block cache share {@code memoryBytes} of
-     * native memory. A damaged store is renamed to {@code NAME.damaged-TIME}, and an empty one takes its place, which
-     * the replicas fill from their peers (I11).
+     * native memory. A damaged store is renamed to {@code NAME.damaged-TIME}, and an empty one replaces it, which the
+     * replicas fill from their peers (I11).
      */
     public static RocksDbStore open(Path directory, long memoryBytes) throws IOException {
         RocksDB.loadLibrary();

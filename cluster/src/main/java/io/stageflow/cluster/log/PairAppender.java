@@ -76,7 +76,7 @@ final class PairAppender {
 
     /**
      * Returns the location of the batch's first record. With a {@code stream}, retries until the stream is fenced.
-     * Without one, stores a takeover's copy and gives up after a few attempts.
+     * Without one, stores a takeover's copy and fails after a few attempts.
      */
     CompletableFuture<RecordLocation> appendBatch(Batch batch, @Nullable KnownStream stream) {
         Append append = new Append(batch, stream);

@@ -70,7 +70,7 @@ public final class ThreadPool implements TaskExecutor {
         }
     }
 
-    /** Returns the next task, or gives up the thread's slot and returns null after the idle timeout. */
+    /** Returns the next task, or releases the thread's slot and returns null after the idle timeout. */
     private @Nullable Task<?> takeTask() {
         lock.lock();
         try {

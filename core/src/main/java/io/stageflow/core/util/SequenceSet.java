@@ -3,6 +3,8 @@ package io.stageflow.core.util;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A set of sequence numbers, stored as sorted, disjoint, half-open ranges. Not thread-safe. */
@@ -72,6 +74,13 @@ public final class SequenceSet {
             ranges.add(new Range(bounds[index], bounds[index + 1]));
         }
         return ranges;
+    }
+
+    /** Returns a deep copy of the sets of each partition. */
+    public static Map<Integer, SequenceSet> copySets(Map<Integer, SequenceSet> sets) {
+        Map<Integer, SequenceSet> copy = new TreeMap<>(sets);
+        copy.replaceAll((_, sequences) -> sequences.copy());
+        return copy;
     }
 
     public SequenceSet copy() {

@@ -190,10 +190,7 @@ final class SearchCommand {
                             List.of(condition),
                             folder.state.getLastSequence(),
                             sequences -> readMessages(filterBySequence(uids, sequences::contains))
-                                    .map(message -> new MailSearch.Candidate(
-                                            message.getSequence(),
-                                            MailboxStage.getBodyReference(message),
-                                            message.getHeaderPrefix().toByteArray()))
+                                    .map(MailboxStage::createSearchCandidate)
                                     .iterator())
                     .getFirst();
             return hits.length == 0 ? new SequenceSet() : filterBySequence(uids, new HitCursor(hits));

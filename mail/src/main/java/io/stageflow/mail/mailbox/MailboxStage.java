@@ -18,6 +18,7 @@ import io.stageflow.mail.proto.MailboxReply;
 import io.stageflow.mail.proto.StateQuery;
 import io.stageflow.mail.proto.StoredMessage;
 import io.stageflow.mail.search.IndexOutputs;
+import io.stageflow.mail.search.MailSearch;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
@@ -70,6 +71,13 @@ public final class MailboxStage implements KeyedStage<Delivery> {
 
     public static BodyReference getBodyReference(StoredMessage message) {
         return new BodyReference(message.getBodyReference().toByteArray());
+    }
+
+    public static MailSearch.Candidate createSearchCandidate(StoredMessage message) {
+        return new MailSearch.Candidate(
+                message.getSequence(),
+                getBodyReference(message),
+                message.getHeaderPrefix().toByteArray());
     }
 
     private static byte[] buildReply(Consumer<MailboxReply.Builder> operation) {

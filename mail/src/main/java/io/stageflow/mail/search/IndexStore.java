@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.Term;
@@ -44,9 +43,7 @@ final class IndexStore implements DeferredStore {
 
     @Override
     public synchronized Map<Integer, SequenceSet> getCoverage() {
-        Map<Integer, SequenceSet> copy = new TreeMap<>(coverage);
-        copy.replaceAll((_, sequences) -> sequences.copy());
-        return copy;
+        return SequenceSet.copySets(coverage);
     }
 
     @Override

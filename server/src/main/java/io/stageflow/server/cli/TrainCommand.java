@@ -15,7 +15,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(name = "train", description = "Trains a spam model from directories of messages or mbox files.")
+@Command(name = "train", description = "Train a spam model from directories of messages or mbox files.")
 final class TrainCommand implements Callable<Integer> {
     private static final int HOLDOUT_INTERVAL = 3;
     private static final int PROGRESS_INTERVAL = 10_000;

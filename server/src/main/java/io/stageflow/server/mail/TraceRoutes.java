@@ -17,7 +17,6 @@ import io.stageflow.mail.mailbox.MailboxStage;
 import io.stageflow.mail.proto.Envelope;
 import io.stageflow.mail.proto.StoredMessage;
 import io.stageflow.mail.search.IndexedMailSearch;
-import io.stageflow.mail.search.MailSearch;
 import io.stageflow.mail.search.TextCondition;
 import io.stageflow.server.admin.AdminServer;
 import io.stageflow.server.config.UserError;
@@ -126,10 +125,7 @@ final class TraceRoutes {
                             sequences -> streamMessages(mailbox)
                                     .map(FolderMessage::message)
                                     .filter(message -> sequences.contains(message.getSequence()))
-                                    .map(message -> new MailSearch.Candidate(
-                                            message.getSequence(),
-                                            MailboxStage.getBodyReference(message),
-                                            message.getHeaderPrefix().toByteArray()))
+                                    .map(MailboxStage::createSearchCandidate)
                                     .iterator())
                     .getFirst();
             return streamMessages(mailbox)
