@@ -82,6 +82,8 @@ final class DistributedQueue<I, O> {
     private final List<BiConsumer<I, O>> outputListeners = new java.util.concurrent.CopyOnWriteArrayList<>();
     private List<Task> pendingTasks = new ArrayList<>();
     private double hedgeTokens = MAX_HEDGE_TOKENS;
+    private EventLoop.Timer retryTimer = () -> {};
+    private boolean isDispatchScheduled;
     private long remoteCount;
     private long hedgedCount;
     private long fallbackCount;
@@ -159,13 +161,20 @@ final class DistributedQueue<I, O> {
     }
 
     private void enqueueTask(Task task) {
-        if (pendingTasks.isEmpty()) {
+        pendingTasks.add(task);
+        scheduleDispatch();
+    }
+
+    private void scheduleDispatch() {
+        if (!isDispatchScheduled && !pendingTasks.isEmpty()) {
+            isDispatchScheduled = true;
             eventLoop.execute(this::dispatchTasks);
         }
-        pendingTasks.add(task);
     }
 
     private void dispatchTasks() {
+        isDispatchScheduled = false;
+        retryTimer.cancel();
         List<Task> tasks = pendingTasks;
         pendingTasks = new ArrayList<>();
         tasks.removeIf(task -> task.isDone);
@@ -173,11 +182,11 @@ final class DistributedQueue<I, O> {
         localEstimate.report = localConsumer.createReport();
         localEstimate.outstandingCount = 0;
         Map<Integer, Batch> batches = new TreeMap<>();
-        List<Task> unassignedTasks = new ArrayList<>();
+
         for (Task task : tasks) {
             ConsumerEstimate consumer = selectConsumer(task, nowNanos);
             if (consumer == null) {
-                unassignedTasks.add(task);
+                pendingTasks.add(task);
                 continue;
             }
             boolean runsAlone = task.lastNodeId >= 0 || !task.content.chunks().isEmpty();
@@ -191,8 +200,8 @@ final class DistributedQueue<I, O> {
             }
         }
         batches.values().forEach(Batch::start);
-        if (!unassignedTasks.isEmpty()) {
-            eventLoop.schedule(RETRY_DELAY.toNanos(), () -> unassignedTasks.forEach(this::enqueueTask));
+        if (!pendingTasks.isEmpty()) {
+            retryTimer = eventLoop.schedule(RETRY_DELAY.toNanos(), this::scheduleDispatch);
         }
     }
 
@@ -324,6 +333,7 @@ final class DistributedQueue<I, O> {
         }
 
         private void handleResult(int taskIndex, StageResult<O> result) {
+            scheduleDispatch(); // A consumer has room again.
             Task task = tasks.get(taskIndex);
             boolean wasAwaited = awaitedIndexes.get(taskIndex);
             awaitedIndexes.clear(taskIndex);

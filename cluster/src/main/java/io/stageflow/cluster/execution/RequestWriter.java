@@ -62,6 +62,7 @@ final class RequestWriter<I> {
                 "source_oldest_undelivered_seconds",
                 "Age of the oldest such request",
                 () -> undeliveredRequests.stream()
+                        .filter(request -> !log.isFinished(request.messageId))
                         .mapToDouble(OwnRequest::getAgeSeconds)
                         .findFirst()
                         .orElse(0));

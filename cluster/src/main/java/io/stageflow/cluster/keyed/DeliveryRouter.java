@@ -47,7 +47,7 @@ public final class DeliveryRouter {
 
     private static final long FLUSH_INTERVAL_NANOS = Duration.ofMillis(40).toNanos();
     private static final Duration REJECTION_RETRY_DELAY = Duration.ofMillis(500);
-    private static final long MAX_FLUSH_INTERVAL_NANOS = Duration.ofMillis(80).toNanos();
+    private static final long MAX_FLUSH_INTERVAL_NANOS = Duration.ofMillis(60).toNanos();
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(3);
 
     /** The partitions of one message. */

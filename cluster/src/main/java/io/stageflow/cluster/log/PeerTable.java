@@ -22,6 +22,7 @@ final class PeerTable {
         final LatencyEstimate appendLatency = new LatencyEstimate();
         final LatencyEstimate readLatencyPerRecord = new LatencyEstimate();
         int outstandingReadCount;
+        long answeredReadCount;
 
         /** The start times of the appends that the node has not answered, oldest first. */
         final ArrayDeque<Long> appendStartNanos = new ArrayDeque<>();

@@ -15,7 +15,9 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 
 /**
@@ -25,6 +27,10 @@ import java.util.function.Consumer;
  */
 final class ReplicaSelector {
     private static final int MAX_BATCH_SIZE = 16;
+
+    /** The lowest estimate of one read, so that an unmeasured replica does not get every read at once. */
+    private static final double MIN_READ_NANOS = 20e3;
+
     private static final double MIN_HEDGE_DELAY_NANOS = 100e6;
 
     /** A remote read costs CPU on two nodes, so it must be this many times faster, and save this much. */
@@ -102,7 +108,8 @@ final class ReplicaSelector {
         }
         boolean prefersSecond = read.untriedNodeIds.size() >= 2
                 && context.environment().isEnabled(Mechanism.GRADUATED_DECLUSTERING)
-                && estimateCost(read.untriedNodeIds.get(1)) < estimateCost(read.untriedNodeIds.get(0));
+                && estimateCost(read.untriedNodeIds.get(1), read.priority)
+                        < estimateCost(read.untriedNodeIds.get(0), read.priority);
         int nodeId = read.untriedNodeIds.remove(/* index */ prefersSecond ? 1 : 0);
         read.outstandingCount++;
         context.peers().getPeer(nodeId).outstandingReadCount++;
@@ -114,16 +121,22 @@ final class ReplicaSelector {
                 .add(read);
     }
 
-    private double estimateCost(int nodeId) {
+    private double estimateCost(int nodeId, Priority priority) {
         if (context.membership().isSuspected(nodeId)) {
             return Double.POSITIVE_INFINITY;
         }
-        double completionNanos = estimateCompletionNanos(context.peers().getPeer(nodeId));
+        // A batch counts once it is full. Choosing anew for each read would split every batch, down to single reads.
+        int partialBatchSize = pendingReads
+                        .getOrDefault(new Destination(nodeId, priority), List.of())
+                        .size()
+                % MAX_BATCH_SIZE;
+        PeerTable.Peer peer = context.peers().getPeer(nodeId);
+        double completionNanos = (peer.outstandingReadCount - partialBatchSize + 1) * estimateReadNanos(peer);
         return nodeId == context.getNodeId() ? completionNanos : REMOTE_FACTOR * completionNanos + REMOTE_PENALTY_NANOS;
     }
 
-    private double estimateCompletionNanos(PeerTable.Peer peer) {
-        return (peer.outstandingReadCount + 1) * Math.max(1, peer.readLatencyPerRecord.getNanos(context.getNanoTime()));
+    private double estimateReadNanos(PeerTable.Peer peer) {
+        return Math.max(MIN_READ_NANOS, peer.readLatencyPerRecord.getNanos(context.getNanoTime()));
     }
 
     private void sendReads() {
@@ -136,21 +149,33 @@ final class ReplicaSelector {
         });
     }
 
+    /**
+     * Hedges once the replica has answered nothing for a whole delay. A replica that is merely busy keeps its reads,
+     * because repeating them would double the load of a saturated pair.
+     */
+    private void scheduleHedge(PeerTable.Peer peer, List<Read> reads, AtomicReference<EventLoop.Timer> timer) {
+        long answeredCount = peer.answeredReadCount;
+        double delayNanos = MIN_HEDGE_DELAY_NANOS + 2 * peer.outstandingReadCount * estimateReadNanos(peer);
+        timer.set(context.schedule((long) delayNanos, () -> {
+            if (peer.answeredReadCount != answeredCount) {
+                scheduleHedge(peer, reads, timer);
+            } else if (context.environment().isEnabled(Mechanism.GRADUATED_DECLUSTERING)) {
+                hedgedCount += reads.size();
+                peer.readLatencyPerRecord.recordSample(delayNanos / peer.outstandingReadCount, context.getNanoTime());
+                reads.forEach(this::tryNextCopy);
+            }
+        }));
+    }
+
     private void sendBatch(Destination destination, List<Read> reads) {
         PeerTable.Peer peer = context.peers().getPeer(destination.nodeId());
         long startNanos = context.getNanoTime();
         int queuedCount = peer.outstandingReadCount;
-        EventLoop.Timer hedgeTimer =
-                context.schedule((long) (MIN_HEDGE_DELAY_NANOS + 2 * estimateCompletionNanos(peer)), () -> {
-                    if (context.environment().isEnabled(Mechanism.GRADUATED_DECLUSTERING)) {
-                        hedgedCount += reads.size();
-                        peer.readLatencyPerRecord.recordSample(
-                                (double) (context.getNanoTime() - startNanos) / queuedCount, context.getNanoTime());
-                        reads.forEach(this::tryNextCopy);
-                    }
-                });
+        AtomicReference<EventLoop.Timer> hedgeTimer = new AtomicReference<>();
+        scheduleHedge(peer, reads, hedgeTimer);
         Consumer<List<byte[]>> completeReads = records -> {
-            hedgeTimer.cancel();
+            Objects.requireNonNull(hedgeTimer.get()).cancel();
+            peer.answeredReadCount += reads.size();
             peer.outstandingReadCount -= reads.size();
             for (int index = 0; index < reads.size(); index++) {
                 Read read = reads.get(index);

@@ -164,6 +164,12 @@ public final class ReplicatedLog implements MessageLog {
     }
 
     @Override
+    public boolean isFinished(MessageId messageId) {
+        KnownStream stream = context.streams().getStream(messageId.streamId());
+        return stream.isClosed || stream.checkpoint.contains(messageId.sequence());
+    }
+
+    @Override
     public void markFinished(MessageId messageId) {
         context.streams().getStream(messageId.streamId()).checkpoint.add(messageId.sequence());
     }
@@ -248,7 +254,7 @@ public final class ReplicatedLog implements MessageLog {
             }
             KnownStream partnerStream = context.streams()
                     .findStream(new StreamId(partnerNodeId, context.peers().getPeer(partnerNodeId).currentEpoch));
-            if (partnerStream != null && partnerStream.isFenced) {
+            if (partnerStream != null) {
                 heartbeat.addStreams(partnerStream.encodeState());
             }
             return heartbeat.build().toByteString();

@@ -18,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
  */
 final class StreamWriter {
     private static final long BATCH_INTERVAL_NANOS = Duration.ofMillis(4).toNanos();
-    private static final long MAX_BATCH_INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
+    private static final long MAX_BATCH_INTERVAL_NANOS = Duration.ofMillis(16).toNanos();
     private static final int MAX_BATCH_SIZE_BYTES = Body.CHUNK_SIZE_BYTES;
 
     private final LogContext context;

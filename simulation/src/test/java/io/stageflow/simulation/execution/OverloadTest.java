@@ -4,6 +4,8 @@ import static io.stageflow.simulation.execution.LoadFixture.computePercentile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.cluster.io.Mechanism;
+import io.stageflow.core.graph.Admission;
+import io.stageflow.core.graph.OverloadReason;
 import io.stageflow.simulation.SimulatedProcess;
 import java.time.Duration;
 import java.util.List;
@@ -77,6 +79,20 @@ class OverloadTest {
         fixture.keys = () -> fixture.simulation.getRandom().nextInt(10) == 0 ? otherKeys.get() : "flooded";
         assertThat(fixture.runLoad(15 * NODE_CAPACITY, 6).getAdmittedShare(key -> !key.equals("flooded")))
                 .isGreaterThan(0.99);
+    }
+
+    @Test
+    void fullClusterRefusesNewRequestsAndDeliversAcceptedOnes() {
+        LoadFixture fixture = createFixture(3);
+        fixture.runLoad(6 * NODE_CAPACITY, 1);
+        fixture.cluster
+                .listMachines()
+                .forEach(machine ->
+                        machine.getDisk().setCapacityBytes(machine.getProcess().getMemoryBudgetBytes()));
+        fixture.runLoad(6 * NODE_CAPACITY, 1);
+        assertThat(fixture.cluster.getNode(0).getSource().openSession().admitRequest(0, 1))
+                .isEqualTo(new Admission.Refused<Integer>(OverloadReason.STORAGE_FULL));
+        fixture.simulation.runUntil(fixture.undeliveredAcknowledgmentNanos::isEmpty, Duration.ofSeconds(5));
     }
 
     @Test
