@@ -18,9 +18,10 @@ import java.util.Objects;
 
 /** Takes events over HTTP, hashes each one, keeps exactly-once totals per account, and exports a journal. */
 public final class EventTotals implements Application<EventTotals.Event> {
-    record Event(String account, int amount) {
+    record Event(String account, Integer amount) {
         Event {
             Objects.requireNonNull(account, "account is required");
+            Objects.requireNonNull(amount, "amount is required");
         }
     }
 
