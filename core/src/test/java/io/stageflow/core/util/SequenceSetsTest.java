@@ -10,7 +10,8 @@ class SequenceSetsTest {
     void agreesWithBitOperations() {
         java.util.SplittableRandom random = new java.util.SplittableRandom(1);
         for (int round = 0; round < 500; round++) {
-            long left = random.nextLong() | random.nextLong();
+            long left = random.nextLong();
+            left |= random.nextLong();
             long right = random.nextLong() >>> random.nextInt(Long.SIZE);
             assertThat(SequenceSets.computeDifference(createSet(left), createSet(right)))
                     .isEqualTo(createSet(left & ~right));
