@@ -60,7 +60,11 @@ final class LogReplica {
                 (senderNodeId, request) ->
                         exchangeStreams(senderNodeId, request.message()).thenApply(Packet::of));
         rpc.registerHandler(
-                LogMethods.SCAN, (_, request) -> scanStream(request.message()).thenApply(Packet::of));
+                LogMethods.SCAN,
+                (_, request) -> scanStream(request.message())
+                        .thenApply(response -> Packet.of(response.toBuilder()
+                                .setMapEpoch(context.getMap().epoch())
+                                .build())));
         rpc.registerHandler(
                 LogMethods.LIST, (_, request) -> listBatches(request.message()).thenApply(Packet::of));
     }

@@ -41,8 +41,18 @@ final class ReleaseReceiver {
                                         .toList()))
                                 .thenApply(results -> Packet.of(ReleaseResponse.newBuilder()
                                         .addAllIsStored(results)
+                                        .setIncarnation(context.peers().getPeer(context.getNodeId()).incarnation)
+                                        .addAllPeerIncarnations(request.message().getEntriesList().stream()
+                                                .map(this::getPeerIncarnation)
+                                                .toList())
                                         .setMapEpoch(context.getMap().epoch())
                                         .build())));
+    }
+
+    private long getPeerIncarnation(ReleaseEntry entry) {
+        List<Integer> nodeIds =
+                RecordLocation.decode(entry.getLocation().toByteArray()).listNodeIds(context.getMap());
+        return context.peers().getPeer(nodeIds.get(nodeIds.getFirst() == context.getNodeId() ? 1 : 0)).incarnation;
     }
 
     /** Returns false if the sender must try again. */

@@ -21,7 +21,9 @@ final class ReleaseSender {
     /** Longer than a heartbeat interval, so that the holders normally have the checkpoint at the first attempt. */
     private static final Duration DISCARD_INTERVAL = Duration.ofSeconds(1);
 
-    private record PendingRelease(ReleaseEntry entry, long mapEpoch, CompletableFuture<Boolean> isStored) {}
+    private record PendingRelease(ReleaseEntry entry, long mapEpoch, CompletableFuture<Confirmation> confirmation) {}
+
+    private record Confirmation(boolean isStored, long incarnation, long peerIncarnation) {}
 
     private final LogContext context;
     private Map<Integer, List<PendingRelease>> pendingByNode = new TreeMap<>();
@@ -42,7 +44,7 @@ final class ReleaseSender {
 
     /** Makes one attempt, and returns whether each member that is not lost has stored the release. */
     CompletableFuture<Boolean> sendRelease(RecordLocation location, RecordReleases releases) {
-        CompletableFuture<Boolean> isStored = CompletableFuture.completedFuture(true);
+        List<CompletableFuture<Confirmation>> confirmations = new ArrayList<>();
         for (int nodeId : location.listNodeIds(context.getMap())) {
             if (!context.isLost(nodeId)) {
                 if (pendingByNode.isEmpty()) {
@@ -53,10 +55,20 @@ final class ReleaseSender {
                         context.getMap().epoch(),
                         new CompletableFuture<>());
                 pendingByNode.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(pending);
-                isStored = isStored.thenCombine(pending.isStored(), Boolean::logicalAnd);
+                confirmations.add(pending.confirmation());
             }
         }
-        return isStored;
+        return Futures.collectResults(confirmations).thenApply(ReleaseSender::isConfirmed);
+    }
+
+    /** As for an append, a member that restarted between the two responses may have lost the release (I11). */
+    private static boolean isConfirmed(List<Confirmation> members) {
+        return members.stream().allMatch(Confirmation::isStored)
+                && (members.size() < 2
+                        || (members.getFirst().incarnation()
+                                        == members.getLast().peerIncarnation()
+                                && members.getLast().incarnation()
+                                        == members.getFirst().peerIncarnation()));
     }
 
     /** Discards a copy to which nothing can come to refer. Retries for as long as this process lives. */
@@ -136,7 +148,7 @@ final class ReleaseSender {
                                 .toList(),
                         batch -> sendBatch(nodeId, batch)),
                 _ -> {},
-                _ -> releases.forEach(release -> release.isStored().complete(false))));
+                _ -> releases.forEach(release -> release.confirmation().complete(new Confirmation(false, 0, 0)))));
     }
 
     private CompletableFuture<Void> sendBatch(int nodeId, List<PendingRelease> batch) {
@@ -150,8 +162,11 @@ final class ReleaseSender {
             for (int index = 0; index < batch.size(); index++) {
                 // Under a newer map, the pair may have a member that copied the record without this release.
                 PendingRelease release = batch.get(index);
-                release.isStored()
-                        .complete(response.getIsStored(index) && response.getMapEpoch() <= release.mapEpoch());
+                release.confirmation()
+                        .complete(new Confirmation(
+                                response.getIsStored(index) && response.getMapEpoch() <= release.mapEpoch(),
+                                response.getIncarnation(),
+                                response.getPeerIncarnations(index)));
             }
         });
     }

@@ -188,7 +188,7 @@ final class StreamScanner implements StreamRecovery {
                         records.computeIfAbsent(
                                         sequence,
                                         _ -> new ScannedRecord(location, distance == 0 ? 0 : sequence - distance))
-                                .addCopy(location);
+                                .addCopy(location, response.getMapEpoch());
                     }
                 }
             }
@@ -217,8 +217,9 @@ final class StreamScanner implements StreamRecovery {
             this.predecessorSequence = predecessorSequence;
         }
 
-        void addCopy(RecordLocation location) {
-            if (!foundLocations.add(location)) {
+        /** Under another map, the holder may have left the pair, and its successor may lack the record. */
+        void addCopy(RecordLocation location, long holderMapEpoch) {
+            if (holderMapEpoch == context.getMap().epoch() && !foundLocations.add(location)) {
                 bestLocation = location;
                 hasTwoCopies = true;
             }

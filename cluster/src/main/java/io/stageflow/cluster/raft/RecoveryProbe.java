@@ -146,15 +146,20 @@ final class RecoveryProbe {
 
     /**
      * Whether the two other members of the copyset are two of at most three voters. They then report every election and
-     * commit, and a replaced node, which may never return, is not awaited.
+     * commit, and a replaced node, which may never return, is not awaited. It is awaited if a partner is empty or both
+     * are behind this learner, because a missing report counts as an empty log.
      */
     private boolean doesEveryMajorityIncludeAPartner() {
         List<Integer> copyset = context.getCopysetNodeIds(groupId);
         ReplicaReport best = getBestReport();
         return listPossibleVoterIds().size() <= copyset.size()
+                && !reports.isEmpty()
+                && getBestPosition().equals(getBestVoterPosition())
                 && copyset.stream()
                         .filter(nodeId -> nodeId != context.nodeId)
                         .allMatch(nodeId -> !context.isGone(nodeId)
+                                && (!reports.containsKey(nodeId)
+                                        || getReport(nodeId).getLast().getIndex() > 0)
                                 && best.getVoterIdsList().contains(nodeId)
                                 && best.getApplied()
                                         .getMembers()
