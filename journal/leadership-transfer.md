@@ -22,3 +22,12 @@ Transfer gains almost nothing for a slow disk here, since two followers commit w
 
 **A wrong test.** The first CPU case made each task 200 times slower (0.4 ms) and expected a transfer. None happened, because the added delay stayed below the margin, then 10 ms.
 That case now asserts a p99 under 20 ms, and the transfer is tested with a node that runs for 2 ms in every 20, as under a CPU quota. The margin went down to 5 ms so that such a node is clearly above it.
+
+## A follower without the CPU for its entries
+
+Transfer was not enough. In `bad-day`, a node at 10% of its CPU still had to apply every entry as a follower, and its event loop fell seconds behind.
+A pause in proportion to the round trip was considered and dropped: it would also starve a follower with a slow disk or link, which keeps up well with large batches.
+The follower now reports congestion itself, when it is slow and its ticks are 80 ms late. Each report divides its batch size by 8, down to 2 KiB every 0.7 s; the size doubles again every 2 s.
+
+In the simulation (5 nodes, 1,000 requests/s, 4 ms per apply on the slow node, one seed), the p95 of all requests fell from 3,690 ms to 7 ms.
+The cost is availability: if the other follower fails, commits wait for the lag to be worked off.

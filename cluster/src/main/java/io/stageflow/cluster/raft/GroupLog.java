@@ -25,7 +25,6 @@ final class GroupLog {
             Comparator.comparingInt(LogPosition::getTerm).thenComparingLong(LogPosition::getIndex);
 
     static final int MAX_BATCH_ENTRY_COUNT = 256;
-    private static final int MAX_BATCH_SIZE_BYTES = 256 << 10;
 
     private final int groupId;
     private final WriteAheadLog wal;
@@ -94,11 +93,11 @@ final class GroupLog {
     }
 
     /** Returns one request's worth of cached entries. */
-    List<RaftEntry> getCachedBatch(long firstIndex) {
+    List<RaftEntry> getCachedBatch(long firstIndex, int maxSizeBytes) {
         List<RaftEntry> entries = new ArrayList<>();
         int sizeBytes = 0;
         for (long index = firstIndex;
-                index <= getLastIndex() && entries.size() < MAX_BATCH_ENTRY_COUNT && sizeBytes < MAX_BATCH_SIZE_BYTES;
+                index <= getLastIndex() && entries.size() < MAX_BATCH_ENTRY_COUNT && sizeBytes < maxSizeBytes;
                 index++) {
             entries.add(getCachedEntry(index));
             sizeBytes += entries.getLast().getSerializedSize();
@@ -107,10 +106,10 @@ final class GroupLog {
     }
 
     /** Reads one request's worth of evicted entries. The result is empty if the first one is unreadable. */
-    CompletableFuture<List<RaftEntry>> readBatch(long firstIndex) {
+    CompletableFuture<List<RaftEntry>> readBatch(long firstIndex, int maxSizeBytes) {
         long[] positions = new long[(int) Math.min(MAX_BATCH_ENTRY_COUNT, getFirstCachedIndex() - firstIndex)];
         walPositions.getElements(getOffset(firstIndex), positions, 0, positions.length);
-        return wal.readEntries(positions, MAX_BATCH_SIZE_BYTES);
+        return wal.readEntries(positions, maxSizeBytes);
     }
 
     void raiseTerm(int term) {

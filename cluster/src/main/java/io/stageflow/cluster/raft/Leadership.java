@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +34,10 @@ final class Leadership {
     /** Bounds the share of time for which failing transfers block operations. */
     private static final int TRANSFER_RETRY_TICKS = 50;
 
+    private static final int MAX_BATCH_SIZE_BYTES = 256 << 10;
+
     private static final class Contact {
+        int ticksSinceBatch;
         int silentTicks;
         /**
          * Set until the follower answers. Meanwhile requests are empty, so a paused follower costs no memory or disk
@@ -133,6 +137,12 @@ final class Leadership {
     void sendEntries(int followerId, long querySequence, long flowSequence) {
         long nextIndex = Objects.requireNonNull(findFollower(followerId)).nextIndex();
         Contact contact = getContact(followerId);
+        int throttleLevel = getThrottleLevel(followerId);
+        if (contact.ticksSinceBatch < throttleLevel) {
+            // MicroRaft repeats the request when its backoff ends.
+            return;
+        }
+        int maxSizeBytes = MAX_BATCH_SIZE_BYTES >> throttleLevel;
         AppendEntries.Builder request = AppendEntries.newBuilder()
                 .setPrevious(log.getPosition(Math.max(nextIndex - 1, log.getBaseIndex())))
                 .setIsLogStart(nextIndex <= log.getBaseIndex())
@@ -144,7 +154,7 @@ final class Leadership {
                 || contact.isReading) {
             context.sendMessage(followerId, createRequest(request));
         } else if (log.isCached(nextIndex)) {
-            sendBatch(followerId, request, log.getCachedBatch(nextIndex));
+            sendBatch(followerId, request, log.getCachedBatch(nextIndex, maxSizeBytes));
         } else {
             contact.isReading = true;
             Consumer<List<RaftEntry>> onRead = entries -> {
@@ -155,13 +165,25 @@ final class Leadership {
                     sendBatch(followerId, request, entries);
                 }
             };
-            Futures.handleResult(context.environment, log.readBatch(nextIndex), onRead, _ -> onRead.accept(List.of()));
+            Futures.handleResult(
+                    context.environment, log.readBatch(nextIndex, maxSizeBytes), onRead, _ -> onRead.accept(List.of()));
         }
+    }
+
+    /** Lets a congested follower lag, but only while the other voters commit without it. */
+    private int getThrottleLevel(int followerId) {
+        int level = context.slowNodes.getThrottleLevel(followerId);
+        return level > 0
+                        && hasMajority(id -> context.slowNodes.getThrottleLevel(id) == 0
+                                && getContact(id).silentTicks < TRANSFER_TIMEOUT_TICKS)
+                ? level
+                : 0;
     }
 
     private void sendBatch(int followerId, AppendEntries.Builder request, List<RaftEntry> entries) {
         Contact contact = getContact(followerId);
         contact.hasEntriesInFlight = true;
+        contact.ticksSinceBatch = 0;
         if (contact.timedIndex == 0) {
             contact.timedIndex = entries.getLast().getIndex();
             contact.timedSinceNanos = context.environment.getEventLoop().getNanoTime();
@@ -218,15 +240,22 @@ final class Leadership {
 
     /** Whether a majority of the voters has answered recently. */
     boolean hasQuorum() {
+        return hasMajority(id -> getContact(id).silentTicks < QUORUM_TIMEOUT_TICKS);
+    }
+
+    private boolean hasMajority(IntPredicate isLive) {
         int liveVoterCount = 1;
         for (RaftEndpoint voter : node.state().remoteVotingMembers()) {
-            liveVoterCount += getContact(MicroRaftCodec.getNodeId(voter)).silentTicks < QUORUM_TIMEOUT_TICKS ? 1 : 0;
+            liveVoterCount += isLive.test(MicroRaftCodec.getNodeId(voter)) ? 1 : 0;
         }
         return liveVoterCount >= node.state().leaderElectionQuorumSize();
     }
 
     void onTick() {
-        contacts.values().forEach(contact -> contact.silentTicks++);
+        for (Contact contact : contacts.values()) {
+            contact.silentTicks++;
+            contact.ticksSinceBatch++;
+        }
         ticksUntilNextTransfer = Math.max(0, ticksUntilNextTransfer - 1);
         if (transferTicksLeft > 0) {
             transferTicksLeft--;

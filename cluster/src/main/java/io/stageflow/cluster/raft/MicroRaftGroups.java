@@ -50,6 +50,7 @@ public final class MicroRaftGroups implements RaftGroups {
     private final LeadershipBalancer balancer;
     private final NavigableMap<Integer, Replica> replicas = new TreeMap<>();
     private List<Integer> partnerIds = List.of();
+    private long lastTickNanos;
 
     public MicroRaftGroups(
             NodeEnvironment environment,
@@ -106,6 +107,7 @@ public final class MicroRaftGroups implements RaftGroups {
         rpc.registerHandler(RaftMethods.READ_STATE, (senderId, request) -> readState(senderId, request.message()));
         context.membership.registerHeartbeatExtension(Membership.HeartbeatTopic.RAFT, new Heartbeats());
         context.membership.addMapListener(this::updateMap);
+        lastTickNanos = context.environment.getEventLoop().getNanoTime();
         context.environment.getEventLoop().scheduleRepeatedly(RaftContext.TICK_INTERVAL, this::onTick);
     }
 
@@ -248,7 +250,9 @@ public final class MicroRaftGroups implements RaftGroups {
     }
 
     private void onTick() {
-        context.slowNodes.onTick();
+        long nowNanos = context.environment.getEventLoop().getNanoTime();
+        context.slowNodes.onTick(nowNanos - lastTickNanos - RaftContext.TICK_INTERVAL.toNanos());
+        lastTickNanos = nowNanos;
         balancer.onTick();
         if (replicas.values().removeIf(Replica::isRemoved)) {
             updateMap(context.membership.getMap());

@@ -26,7 +26,12 @@ final class SlowNodeDetector {
     private static final int MIN_HOLD_TICKS = 50;
     private static final int MAX_HOLD_TICKS = 3_000;
 
+    private static final double CONGESTED_LOOP_DELAY_NANOS = 80e6;
+    private static final int MAX_THROTTLE_LEVEL = 7;
+    private static final int THROTTLE_DECAY_TICKS = 20;
+
     private static final class Peer {
+        int throttleLevel;
         double roundTripSum;
         double squaredRoundTripSum;
         int slowWindowCount;
@@ -47,6 +52,7 @@ final class SlowNodeDetector {
     private long tick;
     private long slowUntilTick = -MAX_HOLD_TICKS;
     private int holdTicks;
+    private double meanLoopDelayNanos;
 
     void recordRoundTrip(int followerId, long roundTripNanos) {
         Peer peer = getPeer(followerId);
@@ -56,7 +62,9 @@ final class SlowNodeDetector {
 
     SpeedReport createReport(int partnerId) {
         Peer peer = getPeer(partnerId);
-        SpeedReport.Builder report = SpeedReport.newBuilder().setIsSenderSlow(isLocalNodeSlow());
+        SpeedReport.Builder report = SpeedReport.newBuilder()
+                .setIsSenderSlow(isLocalNodeSlow())
+                .setIsSenderCongested(isLocalNodeSlow() && meanLoopDelayNanos > CONGESTED_LOOP_DELAY_NANOS);
         if (tick < peer.measurementExpiryTick) {
             report.setIsReceiverSlow(peer.slowWindowCount >= SLOW_WINDOW_COUNT);
         }
@@ -66,6 +74,9 @@ final class SlowNodeDetector {
     void onReport(int partnerId, SpeedReport report) {
         Peer peer = getPeer(partnerId);
         peer.report = report;
+        if (report.getIsSenderCongested()) {
+            peer.throttleLevel = Math.min(MAX_THROTTLE_LEVEL, peer.throttleLevel + 3);
+        }
         peer.reportExpiryTick = tick + VERDICT_LIFETIME_TICKS;
     }
 
@@ -80,13 +91,26 @@ final class SlowNodeDetector {
                 || (!isLocalNodeSlow() && tick < peer.measurementExpiryTick && peer.slowWindowCount > 0);
     }
 
-    void onTick() {
+    /**
+     * Returns how much to reduce the entries sent to a follower that lacks the CPU for them; 0 means not at all. The
+     * level rises quickly while the follower reports congestion, and falls slowly.
+     */
+    int getThrottleLevel(int followerId) {
+        return getPeer(followerId).throttleLevel;
+    }
+
+    /** {@code loopDelayNanos} is how late this tick is. */
+    void onTick(long loopDelayNanos) {
+        meanLoopDelayNanos += ((double) loopDelayNanos - meanLoopDelayNanos) / 4;
         if (++tick % WINDOW_TICKS == 0) {
             closeWindow();
         }
         int verdictCount = 0;
         int slowVerdictCount = 0;
         for (Peer peer : peers.values()) {
+            if (tick % THROTTLE_DECAY_TICKS == 0 && peer.throttleLevel > 0 && !peer.report.getIsSenderCongested()) {
+                peer.throttleLevel--;
+            }
             if (tick < peer.reportExpiryTick && peer.report.hasIsReceiverSlow()) {
                 verdictCount++;
                 slowVerdictCount += peer.report.getIsReceiverSlow() ? 1 : 0;

@@ -13,6 +13,7 @@ import io.stageflow.cluster.rpc.Rpc;
 import io.stageflow.core.graph.KeyValueReader;
 import io.stageflow.simulation.SimulatedCluster;
 import io.stageflow.simulation.SimulatedMachine;
+import io.stageflow.simulation.SimulatedProcess;
 import io.stageflow.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -48,6 +49,7 @@ final class RaftCluster {
 
     private final Map<Integer, Map<Long, Long>> sequencesByOperationId = new TreeMap<>();
     private final Map<Integer, Long> highestSeenSequences = new HashMap<>();
+    long applyCpuNanos;
     private long lastOperationId;
     private int loadGeneration;
 
@@ -63,7 +65,11 @@ final class RaftCluster {
         Rpc rpc = new Rpc(environment);
         MembershipService membership = new MembershipService(environment, rpc, initialMap);
         MicroRaftGroups groups = new MicroRaftGroups(
-                environment, rpc, membership, new SequenceStateMachine(), membership.getStateMachine());
+                environment,
+                rpc,
+                membership,
+                new SequenceStateMachine(() -> SimulatedProcess.consumeCpu(environment, applyCpuNanos)),
+                membership.getStateMachine());
         groups.start();
         membership.start(groups);
         return new Node(environment, membership, groups);

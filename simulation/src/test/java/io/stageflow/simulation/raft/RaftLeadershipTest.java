@@ -73,6 +73,22 @@ class RaftLeadershipTest {
     }
 
     @Test
+    void followerWithoutCpuForItsEntriesLagsAndStaysResponsive() {
+        RaftCluster cluster = startCluster(_ -> {});
+        cluster.startLoad(Duration.ofMillis(1), 1_000);
+        cluster.applyCpuNanos = 400_000;
+        int slowNodeId = cluster.nodes.getNode(0).groups().getLeaderHint(0);
+        cluster.nodes.getMachine(slowNodeId).setCpuSlowdown(10);
+        cluster.simulation.advanceTime(Duration.ofSeconds(15));
+        // A fifth of the requests start on the slow node.
+        Duration latency = cluster.measureLatency(Duration.ofSeconds(20), 0.95);
+        assertThat(latency).isLessThan(Duration.ofMillis(500));
+        cluster.nodes.getMachine(slowNodeId).setCpuSlowdown(1);
+        cluster.simulation.advanceTime(Duration.ofSeconds(15));
+        cluster.verifyReplicas();
+    }
+
+    @Test
     void uniformSlownessMovesNoLeader() {
         RaftCluster cluster = startCluster(_ -> {});
         double transferCount = cluster.sumMetric("raft_leadership_transfers");

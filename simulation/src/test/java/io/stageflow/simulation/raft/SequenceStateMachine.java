@@ -13,6 +13,12 @@ final class SequenceStateMachine implements GroupStateMachine {
     private static final byte[] LAST_SEQUENCE_KEY = {};
     private static final byte[] LOSS_KEY = {(byte) 0xFF};
 
+    private final Runnable onApply;
+
+    SequenceStateMachine(Runnable onApply) {
+        this.onApply = onApply;
+    }
+
     static byte[] encodeNumber(long number, int sizeBytes) {
         return ByteBuffer.allocate(sizeBytes).putLong(number).array();
     }
@@ -31,6 +37,7 @@ final class SequenceStateMachine implements GroupStateMachine {
 
     @Override
     public byte[] applyOperation(int groupId, KeyValueTransaction state, byte[] operation) {
+        onApply.run();
         long sequence = findSequence(state, decodeNumber(operation));
         if (sequence == 0) {
             sequence = decodeNumber(state.get(LAST_SEQUENCE_KEY)) + 1;
