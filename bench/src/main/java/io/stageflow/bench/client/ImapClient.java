@@ -34,6 +34,10 @@ public final class ImapClient implements Closeable {
         if (!greeting.startsWith("* OK")) {
             throw new IOException("Unexpected greeting=" + greeting);
         }
+        if (!target.getAddress().isLoopbackAddress()) {
+            runCommands(List.of("STARTTLS"), (_, _) -> {});
+            socket.startTls();
+        }
     }
 
     public void logIn(String address, String password) throws IOException {

@@ -2,6 +2,7 @@ package io.stageflow.bench.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
@@ -13,12 +14,15 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.Socket;
+import java.security.GeneralSecurityException;
 import java.time.Duration;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 
 /** A blocking connection of a line-based protocol, for use on one virtual thread. */
 final class LineSocket implements Closeable {
+    private static final SSLSocketFactory TLS_FACTORY = createTlsFactory();
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
     static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
 
@@ -36,9 +40,9 @@ final class LineSocket implements Closeable {
         openStreams(socket);
     }
 
-    void startTls(SSLSocketFactory factory) throws IOException {
+    void startTls() throws IOException {
         // Sessions are cached by peer name. A unique name forces a full handshake, as between unrelated senders.
-        openStreams(factory.createSocket(socket, "peer" + System.nanoTime(), socket.getPort(), false));
+        openStreams(TLS_FACTORY.createSocket(socket, "peer" + System.nanoTime(), socket.getPort(), false));
     }
 
     void write(String text) throws IOException {
@@ -73,5 +77,19 @@ final class LineSocket implements Closeable {
     private void openStreams(Socket source) throws IOException {
         input = new BufferedInputStream(source.getInputStream());
         output = source.getOutputStream();
+    }
+
+    /**
+     * Opportunistic TLS between mail servers does not verify certificates (RFC 7435), and benchmark mailboxes hold no
+     * secrets.
+     */
+    private static SSLSocketFactory createTlsFactory() {
+        try {
+            SSLContext context = SSLContext.getInstance("TLS");
+            context.init(null, InsecureTrustManagerFactory.INSTANCE.getTrustManagers(), null);
+            return context.getSocketFactory();
+        } catch (GeneralSecurityException exception) {
+            throw new IllegalStateException(exception);
+        }
     }
 }

@@ -2,21 +2,17 @@ package io.stageflow.bench.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.security.GeneralSecurityException;
 import java.util.stream.IntStream;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 
 /** A sending mail server's side of one SMTP connection, with PIPELINING. */
 public final class SmtpClient implements Closeable {
-    private static final SSLSocketFactory TLS_FACTORY = createTlsFactory();
+
     private static final String HELLO = "EHLO sender.bench.example\r\n";
 
     private final LineSocket socket = new LineSocket();
@@ -28,7 +24,7 @@ public final class SmtpClient implements Closeable {
             return false;
         }
         if (usesTls) {
-            socket.startTls(TLS_FACTORY);
+            socket.startTls();
             return sendCommand(HELLO) == 250;
         }
         return true;
@@ -101,16 +97,5 @@ public final class SmtpClient implements Closeable {
     private int sendCommand(String command) throws IOException {
         socket.write(command);
         return readReply();
-    }
-
-    /** Opportunistic TLS between mail servers does not verify certificates (RFC 7435). */
-    private static SSLSocketFactory createTlsFactory() {
-        try {
-            SSLContext context = SSLContext.getInstance("TLS");
-            context.init(null, InsecureTrustManagerFactory.INSTANCE.getTrustManagers(), null);
-            return context.getSocketFactory();
-        } catch (GeneralSecurityException exception) {
-            throw new IllegalStateException(exception);
-        }
     }
 }
