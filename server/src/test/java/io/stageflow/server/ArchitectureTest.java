@@ -7,7 +7,9 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.time.Instant;
+import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.concurrent.ThreadLocalRandom;
 import org.junit.jupiter.api.Test;
 
 class ArchitectureTest {
@@ -53,11 +55,11 @@ class ArchitectureTest {
                 .orShould()
                 .callMethod(Thread.class, "sleep", long.class)
                 .orShould()
-                .callMethod(java.util.concurrent.ThreadLocalRandom.class, "current")
+                .callMethod(ThreadLocalRandom.class, "current")
                 .orShould()
                 .callConstructor(SplittableRandom.class)
                 .orShould()
-                .callConstructor(java.util.Random.class)
+                .callConstructor(Random.class)
                 .because("the simulation replaces NodeEnvironment.getEventLoop() and getRandom()")
                 .check(CLASSES);
     }

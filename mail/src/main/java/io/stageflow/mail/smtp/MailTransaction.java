@@ -2,6 +2,7 @@ package io.stageflow.mail.smtp;
 
 import com.google.protobuf.UnsafeByteOperations;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.stageflow.core.graph.Upload;
 import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.proto.Envelope;
@@ -58,7 +59,7 @@ final class MailTransaction {
     Reply addRecipient(String address, List<UserDirectory.Account> accounts) {
         int listSizeBytes = mailboxListSizeBytes;
         for (UserDirectory.Account account : accounts) {
-            listSizeBytes += io.netty.buffer.ByteBufUtil.utf8Bytes(account.mailbox()) + KEY_OVERHEAD_BYTES;
+            listSizeBytes += ByteBufUtil.utf8Bytes(account.mailbox()) + KEY_OVERHEAD_BYTES;
         }
         int entryCount = Math.max(envelope.getRecipientsCount() + 1, mailboxes.size() + accounts.size());
         int missingPermitCount = Math.max(0, entryCount - GUARANTEED_RECIPIENT_COUNT - permitCount);

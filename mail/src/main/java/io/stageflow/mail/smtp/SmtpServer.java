@@ -4,6 +4,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.unix.Socket;
 import io.netty.handler.ssl.SslContext;
+import io.netty.util.NetUtil;
 import io.netty.util.concurrent.EventExecutor;
 import io.stageflow.core.graph.GraphRuntime;
 import io.stageflow.core.metrics.Metrics;
@@ -131,7 +132,7 @@ public final class SmtpServer implements AutoCloseable {
         } catch (IOException failure) {
             socket.close();
             throw new BindException("cannot listen for SMTP on %s: %s"
-                    .formatted(io.netty.util.NetUtil.toSocketAddressString(localAddress), failure.getMessage()));
+                    .formatted(NetUtil.toSocketAddressString(localAddress), failure.getMessage()));
         }
         localAddress = socket.localAddress();
         return socket;

@@ -14,6 +14,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.BindException;
 import java.util.Map;
+import java.util.Properties;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,7 +29,7 @@ class SmtpServerTest {
     @ParameterizedTest
     @ValueSource(strings = {"-1", "100000"})
     void receivesFromAngusMailWithDataAndChunks(String chunkSize) throws Exception {
-        var properties = new java.util.Properties();
+        var properties = new Properties();
         properties.putAll(Map.of(
                 "mail.smtp.host",
                 "127.0.0.1",

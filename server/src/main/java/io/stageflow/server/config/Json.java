@@ -3,6 +3,8 @@ package io.stageflow.server.config;
 import io.stageflow.core.graph.Codec;
 import java.io.IOException;
 import java.util.Optional;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.json.JsonMapper;
@@ -16,7 +18,7 @@ public final class Json {
 
     private static final JsonMapper COMPACT_MAPPER = MAPPER.rebuild()
             .disable(SerializationFeature.INDENT_OUTPUT)
-            .disable(tools.jackson.databind.DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+            .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
             .build();
 
     private Json() {}
@@ -32,7 +34,7 @@ public final class Json {
             try {
                 return Optional.ofNullable(COMPACT_MAPPER.readValue(bytes, type))
                         .orElseThrow(() -> new IOException("the JSON value is null"));
-            } catch (tools.jackson.core.JacksonException failure) {
+            } catch (JacksonException failure) {
                 throw new IOException(failure.getOriginalMessage(), failure);
             }
         });

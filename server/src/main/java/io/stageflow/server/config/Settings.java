@@ -2,6 +2,7 @@ package io.stageflow.server.config;
 
 import java.io.IOException;
 import java.io.StringReader;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.URI;
@@ -52,7 +53,8 @@ public final class Settings {
             }
         };
         try {
-            properties.load(new StringReader(Files.readString(file).replace("\uFEFF", "")));
+            properties.load(new StringReader(
+                    Files.readString(file).replace("\uFEFF", "").replace('\u00A0', ' ')));
         } catch (IOException | IllegalArgumentException exception) {
             throw new UserError("cannot read " + file + " as a UTF-8 configuration file: " + exception, exception);
         }
@@ -64,6 +66,16 @@ public final class Settings {
         if (earlierValue != null && !earlierValue.equals(value)) {
             throw createError(key, "the key is set twice, to different values");
         }
+        if (!isSecret(key) && value.matches("(.*\\s)?#.*")) {
+            throw createError(key, "a comment must be on its own line");
+        }
+        if (!isSecret(key) && value.matches("([\"']).*\\1")) {
+            throw createError(key, "write the value without quotes");
+        }
+    }
+
+    private static boolean isSecret(String key) {
+        return key.endsWith("password") || key.endsWith("token");
     }
 
     /** Returns the parsed value, or empty if the key is absent or has no value. */
@@ -168,7 +180,7 @@ public final class Settings {
 
     public static InetSocketAddress resolveAddress(String value) throws IOException {
         InetSocketAddress address = parseAddress(value);
-        return new InetSocketAddress(java.net.InetAddress.getAllByName(address.getHostString())[0], address.getPort());
+        return new InetSocketAddress(InetAddress.getAllByName(address.getHostString())[0], address.getPort());
     }
 
     /** Resolves an address and checks that it is free, so that the error for a busy port names its key. */
@@ -188,7 +200,7 @@ public final class Settings {
     }
 
     public UserError createError(String key, String problem) {
-        String value = key.endsWith("password") || key.endsWith("token") ? "(hidden)" : values.getOrDefault(key, "");
+        String value = isSecret(key) ? "(hidden)" : values.getOrDefault(key, "");
         return new UserError("%s: %s = %s: %s".formatted(file, key, value, problem));
     }
 }

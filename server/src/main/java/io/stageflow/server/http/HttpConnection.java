@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.CodecException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -67,7 +68,7 @@ final class HttpConnection<I> extends SimpleChannelInboundHandler<FullHttpReques
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        if (!(cause instanceof IOException || cause instanceof io.netty.handler.codec.CodecException)) {
+        if (!(cause instanceof IOException || cause instanceof CodecException)) {
             LoggerFactory.getLogger(HttpConnection.class).error("An HTTP route failed", cause);
         }
         addResponse(context, CompletableFuture.failedFuture(cause), false);

@@ -2,9 +2,11 @@ package io.stageflow.server.http;
 
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
@@ -133,9 +135,7 @@ public final class HttpFrontEnd<I> {
                         new HttpObjectAggregator(MAX_BODY_SIZE_BYTES) {
                             // The default response would overtake those of earlier pipelined requests.
                             @Override
-                            protected void handleOversizedMessage(
-                                    io.netty.channel.ChannelHandlerContext context,
-                                    io.netty.handler.codec.http.HttpMessage message) {
+                            protected void handleOversizedMessage(ChannelHandlerContext context, HttpMessage message) {
                                 context.fireUserEventTriggered(Response.createObject(
                                         413, "error", "the body exceeds " + MAX_BODY_SIZE_BYTES + " bytes"));
                             }

@@ -9,7 +9,9 @@ import io.stageflow.server.node.ApplicationLoader;
 import io.stageflow.server.node.NodeProcess;
 import io.stageflow.server.node.NodeStatus;
 import io.stageflow.server.tls.Certificates;
+import java.io.FileOutputStream;
 import java.io.IOException;
+import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,6 +22,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -177,8 +180,8 @@ public final class LocalCluster {
         int coresPerNode = Math.max(1, Runtime.getRuntime().availableProcessors() / nodeCount);
         return new LocalLayout(
                 LocalLayout.FORMAT_VERSION,
-                java.util.UUID.randomUUID().toString(),
-                java.util.UUID.randomUUID().toString(),
+                UUID.randomUUID().toString(),
+                UUID.randomUUID().toString(),
                 nodeCount,
                 basePort,
                 coresPerNode,
@@ -221,9 +224,9 @@ public final class LocalCluster {
 
     /** Starts processes and records them, under a lock because several commands may restart nodes at once. */
     private ClusterFile launchNodes(LocalLayout layout, List<Integer> nodeIds) throws IOException {
-        try (java.io.FileOutputStream lockFile = new java.io.FileOutputStream(
-                        directory.resolve("cluster.lock").toFile());
-                java.nio.channels.FileLock _ = lockFile.getChannel().lock()) {
+        try (FileOutputStream lockFile =
+                        new FileOutputStream(directory.resolve("cluster.lock").toFile());
+                FileLock _ = lockFile.getChannel().lock()) {
             Map<Integer, ClusterFile.Node> nodes = new TreeMap<>();
             listRecordedNodes().forEach(node -> nodes.put(node.id(), node));
             for (int nodeId : nodeIds) {

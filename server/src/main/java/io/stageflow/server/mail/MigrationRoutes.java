@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /** The admin routes that import and export Maildirs. They reach only files below {@code rootDirectory}. */
 public record MigrationRoutes(Path rootDirectory, GraphRuntime<Envelope> runtime, UserDirectory directory) {
@@ -43,7 +44,7 @@ public record MigrationRoutes(Path rootDirectory, GraphRuntime<Envelope> runtime
         }
         String mailbox = accounts.getFirst().mailbox();
         long startNanos = System.nanoTime();
-        java.util.function.BooleanSupplier mayContinue = () -> System.nanoTime() - startNanos < REQUEST_NANOS;
+        BooleanSupplier mayContinue = () -> System.nanoTime() - startNanos < REQUEST_NANOS;
         try {
             return AdminServer.Response.createJson(
                     200,

@@ -1,5 +1,6 @@
 package io.stageflow.server.mail;
 
+import io.netty.util.NetUtil;
 import io.stageflow.cluster.ClusterNode;
 import io.stageflow.cluster.execution.UndeliveredRequest;
 import io.stageflow.cluster.io.Futures;
@@ -196,8 +197,7 @@ final class TraceRoutes {
             Envelope envelope = Envelope.parseFrom(encodedEnvelope);
             return new MessageTrace.Receipt(
                     Instant.ofEpochMilli(envelope.getReceivedEpochMillis()).toString(),
-                    io.netty.util.NetUtil.bytesToIpAddress(
-                            envelope.getClientAddress().toByteArray()),
+                    NetUtil.bytesToIpAddress(envelope.getClientAddress().toByteArray()),
                     envelope.getHeloName(),
                     envelope.getReversePath(),
                     List.copyOf(envelope.getRecipientsList()),

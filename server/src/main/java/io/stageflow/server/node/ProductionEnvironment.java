@@ -17,6 +17,7 @@ import io.stageflow.core.scheduler.ThreadPool;
 import io.stageflow.core.scheduler.TieredExecutor;
 import io.stageflow.server.tls.NodeCredentials;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -31,7 +32,7 @@ final class ProductionEnvironment implements NodeEnvironment {
 
     private final NodeSettings settings;
     private final Metrics metrics = new Metrics();
-    private final RandomGenerator random = new SplittableRandom(new java.security.SecureRandom().nextLong());
+    private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
     private final NettyEventLoop eventLoop = new NettyEventLoop("event-loop", this::halt);
     private final TaskExecutor workers =
             new TieredExecutor("worker", Runtime.getRuntime().availableProcessors(), eventLoop);

@@ -3,8 +3,11 @@ package io.stageflow.server.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.security.auth.module.UnixSystem;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InputStreamReader;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -16,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -73,7 +77,7 @@ class MailboxToolsTest {
 
     @Test
     void servesTheSameMailAsDovecotAfterImportAndExport() throws Exception {
-        org.junit.jupiter.api.Assumptions.assumeTrue(Files.exists(DOVECOT_IMAP), "dovecot-imapd is not installed");
+        Assumptions.assumeTrue(Files.exists(DOVECOT_IMAP), "dovecot-imapd is not installed");
         Path root = Files.createDirectories(directory.resolve("data-0/migration"));
         List<String> commands = new ArrayList<>(List.of("CREATE Work/Entw&APw-rfe", "SUBSCRIBE Work/Entw&APw-rfe"));
         for (int index = 1; index <= 300; index++) {
@@ -127,7 +131,7 @@ class MailboxToolsTest {
 
     /** Runs Dovecot's IMAP process on pipes, without a server. */
     private static List<String> runDovecotImap(Path maildir, String... commands) throws IOException {
-        var user = new com.sun.security.auth.module.UnixSystem();
+        var user = new UnixSystem();
         if (user.getUid() == 0) {
             // Dovecot accesses mail only as an unprivileged user.
             Stream.of(directory, directory.resolve("data-0"))
@@ -173,7 +177,7 @@ class MailboxToolsTest {
     /** Returns the response lines that do not depend on the server or the session. */
     private static List<String> runImapCommands(InputStream input, OutputStream output, List<String> commands)
             throws IOException {
-        var reader = new java.io.BufferedReader(new java.io.InputStreamReader(input, UTF_8));
+        var reader = new BufferedReader(new InputStreamReader(input, UTF_8));
         List<String> lines = new ArrayList<>();
         for (String command : commands) {
             output.write(("tag " + command + "\r\n").getBytes(UTF_8));
