@@ -11,6 +11,7 @@ import io.stageflow.cluster.log.StreamId;
 import io.stageflow.core.graph.BodyReference;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.metrics.Metrics;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -32,6 +33,14 @@ final class RequestWriter<I> {
     private static final int REQUEST_OVERHEAD_BYTES = 128;
 
     private static final int KEY_OVERHEAD_BYTES = 512;
+
+    /**
+     * After a change of stream, a commit waits this many intervals for the new stream and for its predecessor to
+     * finish.
+     */
+    private static final int MAX_STREAM_POLL_COUNT = 100;
+
+    private static final Duration STREAM_POLL_INTERVAL = Duration.ofMillis(50);
 
     private final ExecutionContext<I> context;
     private final NodeEnvironment environment;
@@ -105,17 +114,32 @@ final class RequestWriter<I> {
 
         void commitRequest(Commit<I> commit) {
             waitingCommits.add(commit);
-            commit.body().whenComplete((_, _) -> {
-                while (!waitingCommits.isEmpty()
-                        && waitingCommits.element().body().isDone()) {
-                    Commit<I> next = waitingCommits.remove();
-                    Futures.handleResult(
-                            environment,
-                            next.body(),
-                            body -> appendRecord(next, body),
-                            failure -> failCommit(next, failure));
+            commit.body().whenComplete((_, _) -> appendWaitingCommits(0));
+        }
+
+        /** A record cannot name a predecessor in another stream. */
+        private boolean canAppend() {
+            StreamId streamId = log.getCurrentStream();
+            Resequencer.Request predecessor = resequencer.getLastUnfinished();
+            return streamId != null
+                    && (predecessor == null || predecessor.messageId.streamId().equals(streamId));
+        }
+
+        private void appendWaitingCommits(int pollCount) {
+            while (!waitingCommits.isEmpty() && waitingCommits.element().body().isDone()) {
+                if (!canAppend() && pollCount < MAX_STREAM_POLL_COUNT) {
+                    environment
+                            .getEventLoop()
+                            .schedule(STREAM_POLL_INTERVAL.toNanos(), () -> appendWaitingCommits(pollCount + 1));
+                    return;
                 }
-            });
+                Commit<I> next = waitingCommits.remove();
+                Futures.handleResult(
+                        environment,
+                        next.body(),
+                        body -> appendRecord(next, body),
+                        failure -> failCommit(next, failure));
+            }
         }
 
         private void failCommit(Commit<I> commit, Throwable failure) {
@@ -124,12 +148,8 @@ final class RequestWriter<I> {
         }
 
         private void appendRecord(Commit<I> commit, CompleteBody body) {
-            StreamId streamId = log.getCurrentStream();
             Resequencer.Request predecessor = resequencer.getLastUnfinished();
-            // A record cannot name a predecessor in another stream, so its client must send it again.
-            if (streamId == null
-                    || lastAcknowledgment.isCompletedExceptionally()
-                    || (predecessor != null && !predecessor.messageId.streamId().equals(streamId))) {
+            if (!canAppend() || lastAcknowledgment.isCompletedExceptionally()) {
                 memory.addBytes(-body.tail().length);
                 log.discardChunks(body.chunks());
                 failCommit(commit, createNoStreamException());

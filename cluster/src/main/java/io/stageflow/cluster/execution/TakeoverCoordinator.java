@@ -102,7 +102,9 @@ final class TakeoverCoordinator<I> {
         long nowNanos = environment.getEventLoop().getNanoTime();
         if (!watch.isTriggered) {
             watch.triggeredNanos = nowNanos;
-            watch.nextPassNanos = nowNanos;
+            // A writer that moves to a new stream lets the appends of the previous one complete before it fences them.
+            boolean isWriting = writerNodeId == environment.getNodeId() && !stream.isSuperseded();
+            watch.nextPassNanos = nowNanos + (isWriting ? RANK_DELAY_NANOS / 2 : 0);
             watch.retryDelayNanos = MIN_RETRY_DELAY_NANOS;
         }
         watch.isTriggered = isAbandoned || !stalledPartitionIds.isEmpty();

@@ -13,6 +13,7 @@ import io.stageflow.core.graph.KeyedStage;
 import io.stageflow.core.graph.KeyedState;
 import io.stageflow.core.graph.KeyedView;
 import io.stageflow.core.graph.Source;
+import io.stageflow.core.graph.SourceSession;
 import io.stageflow.core.graph.StatelessStage;
 import io.stageflow.simulation.SimulatedCluster;
 import io.stageflow.simulation.SimulatedMachine;
@@ -65,6 +66,9 @@ final class LoadFixture {
     Supplier<String> keys;
     int entryNodeCount;
     int lastRequestId;
+    boolean reusesSessions;
+
+    private final Map<Source<Integer>, SourceSession<Integer>> sessions = new HashMap<>();
 
     private Period period = new Period();
 
@@ -112,7 +116,9 @@ final class LoadFixture {
     private void submitRequest(Source<Integer> source, String key, int requestId) {
         period.offeredCounts.merge(key, 1, Integer::sum);
         if (source.checkKey(key) == null
-                && source.openSession().admitRequest(0, 1) instanceof Admission.Admitted<Integer>(var upload)) {
+                && (reusesSessions ? sessions.computeIfAbsent(source, Source::openSession) : source.openSession())
+                                .admitRequest(0, 1)
+                        instanceof Admission.Admitted<Integer>(var upload)) {
             period.admittedCounts.merge(key, 1, Integer::sum);
             long startNanos = simulation.getNanoTime();
             upload.writeBody(ByteBuffer.allocate(100));

@@ -3,10 +3,13 @@ package io.stageflow.simulation.execution;
 import static io.stageflow.simulation.execution.LoadFixture.computePercentile;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stageflow.cluster.log.StreamId;
 import io.stageflow.simulation.SimulatedProcess;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -30,6 +33,28 @@ class TakeoverTest {
         assertThat(computePercentile(period.deliveryMillis, 1)).isLessThan(3000);
         assertThat(computePercentile(period.acknowledgmentMillis, 0.999)).isLessThan(250);
         assertThat(period.getAdmittedShare(_ -> true)).isEqualTo(1);
+    }
+
+    @Test
+    void acknowledgesEveryRequestWhileCopysetsChange() {
+        LoadFixture fixture = new LoadFixture(5, false, (_, _) -> {});
+        fixture.entryNodeCount = 4;
+        fixture.reusesSessions = true;
+        List<StreamId> earlierStreamIds = fixture.cluster.listRunningNodes().stream()
+                .map(node -> node.getLog().getCurrentStream())
+                .toList();
+        fixture.cluster.getNode(0).getAdministration().drainNode(4);
+        LoadFixture.Period period = fixture.runLoad(400, 20);
+        fixture.simulation.advanceTime(Duration.ofSeconds(5));
+        assertThat(IntStream.range(0, 4)
+                        .mapToObj(nodeId ->
+                                fixture.cluster.getNode(nodeId).getLog().getCurrentStream()))
+                .anyMatch(streamId -> !earlierStreamIds.contains(streamId));
+        assertThat(period.acknowledgmentMillis.size())
+                .isEqualTo(period.admittedCounts.values().stream()
+                        .mapToInt(Integer::intValue)
+                        .sum());
+        assertThat(fixture.undeliveredAcknowledgmentNanos).isEmpty();
     }
 
     @Test
