@@ -6,6 +6,8 @@ import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.stageflow.cluster.io.FileDisk;
+import io.stageflow.cluster.io.RocksDbStore;
 import java.time.Instant;
 import java.util.Random;
 import java.util.SplittableRandom;
@@ -46,6 +48,9 @@ class ArchitectureTest {
                 .resideInAnyPackage("io.stageflow.core..", "io.stageflow.cluster..")
                 .and()
                 .resideOutsideOfPackages("io.stageflow.cluster.transport..", "io.stageflow.core.testing..")
+                .and()
+                // The simulation replaces these production adapters, like the transport.
+                .doNotBelongToAnyOf(FileDisk.class, RocksDbStore.class)
                 .should()
                 .callMethod(System.class, "nanoTime")
                 .orShould()
