@@ -47,7 +47,9 @@ final class SegmentIndex implements java.io.Closeable {
                     throw new CorruptIndexException("unsupported " + entry, directory.toString());
                 }
             }
-            this.readers = new ReaderManager(writer);
+            // Queries do not verify checksums, and a damaged segment could omit a hit.
+try (DirectoryReader reader = DirectoryReader.open(writer)) { for (org.apache.lucene.index.LeafReaderContext leaf : reader.leaves()) { leaf.reader().checkIntegrity(); } }
+this.readers = new ReaderManager(writer);
         } catch (IOException failure) {
             IOUtils.closeWhileHandlingException(writer);
             throw failure;
