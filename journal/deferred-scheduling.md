@@ -1,0 +1,26 @@
+# Scheduling and deferring the index
+
+## Problem
+
+Ranges must go to the fastest member, results must reach two members, and none of this may cost a Raft write or memory
+per message.
+
+## Decisions
+
+- **The leader schedules from reported coverage.** Each member commits its coverage with its results. The scheduler's
+  state is only a cache, so two leaders at once repeat work and lose none.
+- **Processors vary, holders stay.** Choosing holders per range would add a coverage range per range, for ever. Two
+  preferred holders keep coverage contiguous. Past 256 ranges, a member fills its smallest gaps.
+- **A member that is down is not replaced as a holder of history.** Otherwise each restart would index two thirds of a
+  partition's history again. Only ranges without any live copy are processed.
+- **Old gaps do not count as backlog pressure.** Otherwise a rebuild would slow intake for hours.
+- **Deferral ends gradually.** The cap comes from a measured cost, so a threshold would turn a 10% change of that cost
+  into 6 s of pure indexing. The share rises linearly from half of the cap. In `DeferredRunnerTest`, at 500 outputs/s and
+  1 ms each, pressure settles at 0.7-0.8 and each 2 s interval processes within 15% of the intake. A threshold was not
+  measured.
+
+## Check on real processes
+
+Three nodes took 9,792 messages while each in turn was killed, paused, or restarted without its index. All 1,892 word,
+number and phrase searches that were answered equalled the result computed from fetched headers. 276 attempts got no
+answer; clients also chose the node that was down. Every range had two copies 15 s after the last restart.

@@ -1,0 +1,30 @@
+# Mailbox layout and IMAP sessions
+
+## Problem
+
+A delivery is applied on three nodes, so it must be tiny, and yet a folder of 1 million messages must open and search in
+under 50 ms.
+
+## Decisions
+
+- A delivery reads the folder's counters and writes them and the message. Everything else is written by the operation
+  that needs it: expunged UIDs by `EXPUNGE`, copy counts by `COPY`, the change log by `STORE`.
+- A session maps sequence numbers to UIDs with ranges, built from the expunged UIDs. `SELECT` of 1 million messages takes
+  0.7 ms.
+- Index hits are output sequences, which survive `COPY` and `MOVE`. Every 256th delivery writes the sequences of its
+  block. Fetching all blocks for each search took 57 ms for a rare word and 103 ms for 100,000 hits. Keeping them in the
+  session, collecting runs and a linear set difference gave 23 and 45 ms. These were measured together, with a newer index
+  and in a later run in which `SELECT` was also 2.7 ms faster.
+- Flags have no index, so `SEARCH SEEN` reads every record: seconds for 1 million.
+- Sessions are blocking code on virtual threads. Reading mail is not the cost that sizes a cluster, and the commands stay
+  sequential code. An event-driven version was not built.
+
+## What testing found
+
+- `imaptest` rejects `NO` for a `FETCH` of an expunged message, and expects `EXPUNGE` before `EXISTS` when a message
+  moves within its folder. It also showed that `SEARCH BODY "."` found nothing.
+- With `checkpoint`, three of four concurrent `imaptest` runs stopped at an assertion in the tool's own planner. That
+  build was patched to compile against Dovecot 2.3.19, and the cause was not determined.
+- The mutation test found that a read request after a client's half-close made Netty close the channel before the last
+  responses. Jazzer then ran 20,614 inputs through `ImapFuzzTest` without a finding. Its detector of outgoing connections
+  must be off, because the test connects to its own server.
