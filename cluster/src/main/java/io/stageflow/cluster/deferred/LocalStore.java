@@ -53,6 +53,7 @@ final class LocalStore {
         long incarnation;
         long version;
         long committedVersion;
+        long bytesSinceCommitStart;
         boolean isCommitting;
         boolean isChangingGeneration;
 
@@ -129,6 +130,7 @@ final class LocalStore {
                 })
                 .whenComplete((_, _) -> pendingBytes -= sizeBytes)
                 .thenApply(elapsedNanos -> {
+                    session.bytesSinceCommitStart += sizeBytes;
                     session.coverage
                             .computeIfAbsent(partitionId, _ -> new SequenceSet())
                             .addRange(range.start(), range.end());
@@ -265,9 +267,13 @@ final class LocalStore {
     private void startNextUpdate() {
         Session session = currentSession;
         if (session != null && session.store.isCommitNeeded()) {
-            // Updates wait for the commit, which bounds the store's buffer when its disk is slow.
             commitSession(session);
-        } else if (!isUpdating && !pendingUpdates.isEmpty()) {
+            // Updates overlap the commit up to a bound, which limits the store's buffer when its disk is slow.
+            if (session.bytesSinceCommitStart > maxPendingBytes) {
+                return;
+            }
+        }
+        if (!isUpdating && !pendingUpdates.isEmpty()) {
             isUpdating = true;
             pendingUpdates.remove().run();
         }
@@ -294,6 +300,7 @@ final class LocalStore {
             return;
         }
         session.isCommitting = true;
+        session.bytesSinceCommitStart = 0;
         session.committedVersion = session.version;
         Futures.handleResult(
                 environment,

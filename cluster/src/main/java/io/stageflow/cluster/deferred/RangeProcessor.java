@@ -108,10 +108,13 @@ final class RangeProcessor {
         while (runningJobCount < context.getCreditCount() && waitingJobs.size() > 0) {
             Job job = Objects.requireNonNull(waitingJobs.poll());
             runningJobCount++;
-            CompletableFuture<ProcessRangeResponse> result = job.start().whenComplete((_, _) -> {
-                runningJobCount--;
-                environment.getEventLoop().execute(this::startJobs);
-            });
+            // A job that waits for a holder must not keep the workers idle. The schedulers' credits bound its results.
+            CompletableFuture<ProcessRangeResponse> result = job.start()
+                    .whenComplete((_, _) -> {
+                        runningJobCount--;
+                        environment.getEventLoop().execute(this::startJobs);
+                    })
+                    .thenCompose(_ -> job.sendResults());
             Futures.handleResult(environment, result, job.response::complete, job.response::completeExceptionally);
         }
     }
@@ -144,7 +147,7 @@ final class RangeProcessor {
             };
         }
 
-        CompletableFuture<ProcessRangeResponse> start() {
+        CompletableFuture<Void> start() {
             List<KeyedOutput> range =
                     context.outputs().readOutputs(partitionId, request.getStartSequence(), request.getEndSequence());
             if (!context.hasLocalGeneration(request.getTarget())
@@ -164,9 +167,9 @@ final class RangeProcessor {
             return runNextStep();
         }
 
-        private CompletableFuture<ProcessRangeResponse> runNextStep() {
+        private CompletableFuture<Void> runNextStep() {
             if (results.size() == outputs.size() || resultBytes >= MAX_RESULT_BYTES) {
-                return sendResults();
+                return CompletableFuture.allOf();
             }
             if (readItems.isEmpty()) {
                 List<CompletableFuture<Item>> reads = outputs.stream()

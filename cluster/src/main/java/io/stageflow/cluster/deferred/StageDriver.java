@@ -51,8 +51,8 @@ final class StageDriver implements DeferredClient {
         this.environment = context.environment();
         this.groups = groups;
         this.sourceLoad = sourceLoad;
-        this.store = new LocalStore(context, memoryBytes / 4);
-        this.processor = new RangeProcessor(context, bodyReader, memoryBytes * 3 / 4);
+        this.store = new LocalStore(context, memoryBytes / 5);
+        this.processor = new RangeProcessor(context, bodyReader, memoryBytes * 3 / 5);
         String[] labels = {"stage", context.vertex().name()};
         Metrics metrics = environment.getMetrics();
         metrics.registerGauge(

@@ -48,8 +48,12 @@ final class SegmentIndex implements java.io.Closeable {
                 }
             }
             // Queries do not verify checksums, and a damaged segment could omit a hit.
-try (DirectoryReader reader = DirectoryReader.open(writer)) { for (org.apache.lucene.index.LeafReaderContext leaf : reader.leaves()) { leaf.reader().checkIntegrity(); } }
-this.readers = new ReaderManager(writer);
+            try (DirectoryReader reader = DirectoryReader.open(writer)) {
+                for (org.apache.lucene.index.LeafReaderContext leaf : reader.leaves()) {
+                    leaf.reader().checkIntegrity();
+                }
+            }
+            this.readers = new ReaderManager(writer);
         } catch (IOException failure) {
             IOUtils.closeWhileHandlingException(writer);
             throw failure;

@@ -58,16 +58,26 @@ class IndexStoreTest {
         }
     }
 
-    @Test void discardsAnIndexWithAFlippedBit() throws IOException {
- try (DeferredStore store = openStore()) { addMessage(store, 0, 1); store.commit(); }
- try (var termFiles = Files.newDirectoryStream(directory, "*.tim")) {
-  Path file = termFiles.iterator().next();
-  Files.writeString(file, Files.readString(file, java.nio.charset.StandardCharsets.ISO_8859_1).replace("invoice", "invoica"), java.nio.charset.StandardCharsets.ISO_8859_1);
- }
- try (DeferredStore store = openStore()) { assertThat(store.getCoverage()).isEmpty(); }
-}
+    @Test
+    void discardsAnIndexWithAFlippedBit() throws IOException {
+        try (DeferredStore store = openStore()) {
+            addMessage(store, 0, 1);
+            store.commit();
+        }
+        try (var termFiles = Files.newDirectoryStream(directory, "*.tim")) {
+            Path file = termFiles.iterator().next();
+            Files.writeString(
+                    file,
+                    Files.readString(file, java.nio.charset.StandardCharsets.ISO_8859_1)
+                            .replace("invoice", "invoica"),
+                    java.nio.charset.StandardCharsets.ISO_8859_1);
+        }
+        try (DeferredStore store = openStore()) {
+            assertThat(store.getCoverage()).isEmpty();
+        }
+    }
 
-@Test
+    @Test
     void removesOnePartitionAndSingleResults() throws IOException {
         try (DeferredStore store = openStore()) {
             addMessage(store, 0, 1);
