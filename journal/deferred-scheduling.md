@@ -24,3 +24,13 @@ per message.
 Three nodes took 9,792 messages while each in turn was killed, paused, or restarted without its index. All 1,892 word,
 number and phrase searches that were answered equalled the result computed from fetched headers. 276 attempts got no
 answer; clients also chose the node that was down. Every range had two copies 15 s after the last restart.
+
+## Draining a backlog
+
+Draining left a quarter of the CPU idle. A range kept its processing slot until both holders had stored it, and a store
+took no update during a commit, so each flush stalled other nodes too. Now the slot is free once the results are sent,
+and updates overlap a commit up to a byte bound. Two clusters of three one-core nodes ran side by side, once, with and
+without both changes: 2.9 cores busy and 211,000 items in 37 s, against 2.3 cores and 185,000 items in 48 s.
+
+A later drain of the faster cluster took about 420 µs of CPU per item, four minutes after its start. That is far above the
+160 µs of `index-inversion.md`, which excludes body reads, the network and JIT compilation.
