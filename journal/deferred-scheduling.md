@@ -34,3 +34,5 @@ without both changes: 2.9 cores busy and 211,000 items in 37 s, against 2.3 core
 
 A later drain of the faster cluster took about 420 µs of CPU per item, four minutes after its start. That is far above the
 160 µs of `index-inversion.md`, which excludes body reads, the network and JIT compilation.
+A 7 s profile of one node around a drain: merges 20%, JIT compilation 20%, event loop 14%, analysis 14%, flush 10%, log
+reads 8% (mostly RocksDB seeks), buffering 7% and garbage collection 6%.
