@@ -36,6 +36,26 @@ log and Raft code. Nearly every defect needed a slot move or a declaration of lo
 | Reference to a hedge loser with one copy | A drained leader has no partners, so its replay skipped the copy | That replay fails, and the next leader's runs |
 | Delivery past a gap, and out of order | The replay ignored predecessors, and missed records that a move shifted | See `partition-replay.md` |
 | A body never reclaimed | The old pair confirmed a release that the move's target had not copied | The response carries the epoch |
+| Bodies lost during rebalancing | The planner took a slot from the target of an unfinished move | Only a lost target is replaced |
+| An empty index result for a live body | A reader with an old map asked former members and concluded that the body was lost | Absence counts only from repaired members with the same epoch |
+| A drained node got slots again | A delayed join ended the drain | A join ends only a drain that it knew of |
+
+After these fixes, 13 of the first 100,008 seeds failed. Six were the checker's (see below). The others:
+
+| Seeds | Symptom | Cause | Fix |
+|---|---|---|---|
+| 4 | Acknowledged requests out of order | A replay listed a stream's holders before its last appends had settled | List them again afterwards |
+| 1 | A committed Raft entry lost | The probe skipped the replaced voter; a separate rule let a learner that is ahead of all voters resume alone, and took the missing report for an empty log | Await that voter in this case |
+| 1 | A reference to a body that its pair lacked | A takeover with an old map counted a copy on a former member | Count copies only at equal epochs |
+| 1 | A body never reclaimed | A member confirmed a release, rolled back and repaired before its peer stored it | Compare incarnations, as appends do |
+
+One loss of acknowledged data was found by reading the code, and by no seed: a wiped writer with an old clock and entirely
+new partners opened a stream below its own floor. `StreamEpochTest` reproduces it with 24 nodes.
+
+## Scale
+
+At 500 requests per node and second, deliveries stop sharing Raft operations by 100 nodes (0.98 per delivery). Frames per
+delivery therefore rise from 4.36 at 10 nodes to 6.62 at 300, and only to 6.66 at 1,000.
 
 ## Wrong guesses
 
@@ -43,6 +63,9 @@ log and Raft code. Nearly every defect needed a slot move or a declaration of lo
   Disabling the floor left all three seeds failing; the cause was the move above.
 - The most frequent early failure (I4) was the checker's. It counted synced sectors only, but a write that survives a
   power loss is durable too.
+- Six reports of diverging replicas came from a halted process that finished its task on the rolled-back store.
+- For the lost release, a second repair pass and re-evaluating merged releases were tried first. The seed still failed,
+  because no current member had the release at all.
 - The first version of "acknowledge after one copy" was caught only because nothing was acknowledged at all: the
   incarnation check rejected the faked second response. The first version of "seal without fencing" removed only the
   replica's check and lost nothing in 300 seeds, probably because writers also stop when a heartbeat tells them of the fence.

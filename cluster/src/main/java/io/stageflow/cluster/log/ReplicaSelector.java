@@ -101,6 +101,8 @@ final class ReplicaSelector {
                         read.isReclaimed
                                 ? new BodyReclaimedException(message)
                                 : read.hasUnansweredCopy
+                                                || read.mapEpoch
+                                                        != context.getMap().epoch()
                                         ? new UnavailableException(message)
                                         : new RecordLostException(message));
             }

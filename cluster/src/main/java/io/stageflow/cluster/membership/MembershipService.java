@@ -253,7 +253,10 @@ public final class MembershipService implements Membership {
             return;
         }
         failureDetector.onHeartbeat(senderId);
-        mergeKnowledge(MapRecord.getDefaultInstance(), heartbeat.getLostNodeIdsList());
+        // On an older map, a declaration could make a repaired pair look lost. It arrives with the fetched map instead.
+        if (heartbeat.getMapEpoch() <= map.epoch()) {
+            mergeKnowledge(MapRecord.getDefaultInstance(), heartbeat.getLostNodeIdsList());
+        }
         for (int index = 0; index < Math.min(heartbeat.getPayloadsCount(), TOPICS.size()); index++) {
             HeartbeatExtension extension = extensions.get(TOPICS.get(index));
             if (extension != null && !heartbeat.getPayloads(index).isEmpty()) {
