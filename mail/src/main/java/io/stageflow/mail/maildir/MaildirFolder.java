@@ -1,8 +1,5 @@
 package io.stageflow.mail.maildir;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
-
 import io.stageflow.mail.mailbox.Folders;
 import io.stageflow.mail.mailbox.SystemFlag;
 import io.stageflow.mail.proto.FlagSet;
@@ -17,6 +14,10 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 /**
  * One directory of a Maildir++ tree, with Dovecot's files {@code dovecot-uidlist} (version 3) and
@@ -33,8 +34,11 @@ record MaildirFolder(String name, Path directory) {
      */
     private static final String ESCAPED_PERIOD = "\\2e";
 
-    /** The files of a folder by UID. {@code lastUid} may exceed the highest of them. */
-    record Listing(long uidValidity, long lastUid, NavigableMap<Long, Path> files) {}
+    /**
+     * The files of a folder by UID. {@code lastUid} may exceed the highest of them. {@code unlistedFileCount} counts the files
+     * without a UID, and {@code lastAbsentUid} is the highest listed UID without a file, or 0.
+     */
+    record Listing(long uidValidity, long lastUid, NavigableMap<Long, Path> files, int unlistedFileCount, long lastAbsentUid) {}
 
     static MaildirFolder resolveFolder(Path root, String name) {
         return new MaildirFolder(
@@ -136,24 +140,45 @@ record MaildirFolder(String name, Path directory) {
         return files;
     }
 
-    /** Files that Dovecot has not yet seen get the next UIDs in the order of their names. */
+    /**
+     * An import resumes by UID, so under one UIDVALIDITY a UID must always name the same file. A file that is missing
+     * from the UID list therefore gets no UID.
+     */
     Listing readListing() throws IOException {
-        Map<String, Path> unlistedFiles = listFiles();
-        NavigableMap<Long, Path> files = new TreeMap<>();
+        // The list is read first, so that a concurrent delivery is an unlisted file and not an expunged UID.
         List<String> lines = readLines(directory.resolve(UID_LIST_FILE));
-        // Without a list, the names determine the UIDVALIDITY, so another Maildir is not mistaken for a resumed import.
-        String header =
-                lines.isEmpty() ? "3 N1 V" + (1 + (unlistedFiles.keySet().hashCode() >>> 2)) : lines.getFirst();
+        Map<String, Path> unlistedFiles = listFiles();
+        // One scan can miss a file that a concurrent flag change renames.
+        unlistedFiles.putAll(listFiles());
+        if (lines.isEmpty()) {
+            return numberFiles(unlistedFiles);
+        }
+        NavigableMap<Long, Path> files = new TreeMap<>();
+        String header = lines.getFirst();
         long lastUid = parseUid(header.replaceFirst("^3(?: .*)? N([0-9]+).*", "$1")) - 1;
+        long lastAbsentUid = 0;
         for (String line : lines.stream().skip(1).toList()) {
             long uid = parseUid(line.split(" ", 2)[0]);
             lastUid = Math.max(lastUid, uid);
             files.computeIfAbsent(uid, _ -> unlistedFiles.remove(getBaseName(line.substring(line.indexOf(':') + 1))));
+            if (!files.containsKey(uid)) {
+                lastAbsentUid = Math.max(lastAbsentUid, uid);
+            }
         }
-        for (Path file : unlistedFiles.values()) {
-            files.put(++lastUid, file);
-        }
-        return new Listing(parseUid(header.replaceFirst("^3(?: .*)? V([0-9]+).*", "$1")), lastUid, files);
+        return new Listing(parseUid(header.replaceFirst("^3(?: .*)? V([0-9]+).*", "$1")), lastUid, files, unlistedFiles.size(), lastAbsentUid);
+    }
+
+    /**
+     * Without a UID list, the UIDVALIDITY is a checksum of the names, so an import resumes only with the same files.
+     */
+    private static Listing numberFiles(Map<String, Path> filesByName) {
+        NavigableMap<Long, Path> files = new TreeMap<>();
+        CRC32C checksum = new CRC32C();
+        filesByName.forEach((baseName, file) -> {
+            checksum.update((baseName + "/").getBytes(UTF_8));
+            files.put(files.size() + 1L, file);
+        });
+        return new Listing(1 + (checksum.getValue() >>> 2), files.size(), files, 0, 0);
     }
 
     private long parseUid(String text) throws IOException {

@@ -27,6 +27,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -39,6 +40,8 @@ public final class MaildirImporter {
     private final Source<Envelope> source;
     private final MailboxClient client;
     private final java.util.function.BooleanSupplier mayContinue;
+    private final List<String> warnings = new ArrayList<>();
+    private final Map<String, Integer> unlistedFileCounts = new TreeMap<>();
     private long messageCount;
 
     /** Creates an importer that stops between messages once {@code mayContinue} returns false. */
@@ -53,7 +56,7 @@ public final class MaildirImporter {
         for (MaildirFolder folder : MaildirFolder.listFolders(root)) {
             try {
                 if (!importFolder(folder)) {
-                    return new TransferProgress(messageCount, false);
+                    return new TransferProgress(messageCount, false, warnings);
                 }
             } catch (MailboxException rejection) {
                 throw new IOException(
@@ -63,7 +66,11 @@ public final class MaildirImporter {
         MaildirFolder.readSubscriptions(root)
                 .forEach(name ->
                         client.executeCommand(MailboxCommand.newBuilder().setSubscribe(name)));
-        return new TransferProgress(messageCount, true);
+        if (!unlistedFileCounts.isEmpty()) {
+            warnings.addFirst("The import is incomplete: dovecot-uidlist has no UID for some files, fileCountByFolder=%s. Run \"doveadm mailbox status -u %s uidnext '*'\" and import again.".formatted(unlistedFileCounts, client.mailbox()));
+            throw new IOException(String.join("\n", warnings));
+        }
+        return new TransferProgress(messageCount, true, warnings);
     }
 
     private boolean importFolder(MaildirFolder folder) throws IOException, InterruptedException {
@@ -73,20 +80,34 @@ public final class MaildirImporter {
             client.executeCommand(MailboxCommand.newBuilder().setCreateFolder(folder.name()));
         }
         int folderId = client.findFolderId(folder.name(), MailboxReply.Status.NO_SUCH_TARGET);
-        long lastSourceUid = client.runQuery(
+        var state = client.runQuery(
                         StateQuery.newBuilder().setFolderId(folderId).setState(true))
-                .getState()
-                .getLastSourceUid();
+                .getState();
+        if (state.getSourceUidValidity() != 0 && state.getSourceUidValidity() != listing.uidValidity()) {
+            throw new IOException("The import of directory=%s cannot resume: its uidValidity=%d differs from the imported uidValidity=%d. It is another Maildir, or it had no dovecot-uidlist and has changed. Move its files to a folder with a new name to import them all.".formatted(folder.directory(), listing.uidValidity(), state.getSourceUidValidity()));
+        }
+        long lastSourceUid = state.getLastSourceUid();
+        if (listing.lastAbsentUid() > lastSourceUid) {
+            warnings.add("folder=%s: dovecot-uidlist names absent files, up to uid=%d. They count as expunged, and no later run imports them.".formatted(folder.name(), listing.lastAbsentUid()));
+        }
+        if (listing.unlistedFileCount() > 0) {
+            unlistedFileCounts.put(folder.name(), listing.unlistedFileCount());
+        }
+        MailboxReply reply;
         ArrayDeque<Map.Entry<Long, Path>> remainingFiles =
                 new ArrayDeque<>(listing.files().tailMap(lastSourceUid, false).entrySet());
         do {
             MailboxCommand.Import.Builder batch = uploadBatch(remainingFiles, keywords)
                     .setSourceUidValidity(listing.uidValidity())
                     .setLastSourceUid(remainingFiles.isEmpty() ? listing.lastUid() : 0);
-            messageCount += client.executeCommand(
+            reply = client.executeCommand(
                             MailboxCommand.newBuilder().setFolderId(folderId).setImportMessages(batch))
-                    .getNewUidsCount();
+                    ;
+            messageCount += reply.getNewUidsCount();
         } while (!remainingFiles.isEmpty() && mayContinue.getAsBoolean());
+        if (reply.getNewUidValidity() != listing.uidValidity()) {
+            warnings.add("folder=%s could not keep UIDVALIDITY %d and has %d. Clients will download it again.".formatted(folder.name(), listing.uidValidity(), reply.getNewUidValidity()));
+        }
         return remainingFiles.isEmpty();
     }
 

@@ -3,7 +3,10 @@ package io.stageflow.server.cli;
 import io.stageflow.mail.maildir.TransferProgress;
 import io.stageflow.server.mail.MigrationRoutes;
 import java.io.IOException;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -39,6 +42,7 @@ final class MailboxCommand {
     private static void transferMailbox(AdminOptions admin, String direction, TransferArguments arguments)
             throws IOException, InterruptedException {
         long messageCount = 0;
+        Set<String> warnings = new LinkedHashSet<>();
         MigrationRoutes.Result step;
         do {
             step = admin.sendRequest(
@@ -47,12 +51,17 @@ final class MailboxCommand {
                     Map.of("address", arguments.address, "maildir", arguments.maildir),
                     MigrationRoutes.Result.class);
             messageCount += step.progress().messageCount();
+            for (String warning : step.progress().warnings()) {
+                if (warnings.add(warning)) {
+                    System.err.printf("Warning: %s: %s%n", arguments.address, warning);
+                }
+            }
             if (!step.progress().isComplete()) {
                 System.err.printf("%s: %d messages so far%n", arguments.address, messageCount);
             }
         } while (!step.progress().isComplete());
         MigrationRoutes.Result total =
-                new MigrationRoutes.Result(step.directory(), new TransferProgress(messageCount, true));
+                new MigrationRoutes.Result(step.directory(), new TransferProgress(messageCount, true, List.copyOf(warnings)));
         admin.printResult(
                 total,
                 () -> System.out.printf(
