@@ -2,6 +2,8 @@ package io.stageflow.cluster.log;
 
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
+import com.github.luben.zstd.ZstdException;
+import io.stageflow.core.graph.Body;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
 import io.stageflow.cluster.log.proto.RecordHeader;
@@ -54,9 +56,11 @@ final class RecordCodec {
 
     /** Decodes an intact record. */
     static RecordContent decodeRecord(byte[] record) {
-        int headerSize = ByteBuffer.wrap(record).getInt(4);
+        int headerSize = record.length < PREFIX_SIZE_BYTES ? -1 : ByteBuffer.wrap(record).getInt(4);
+        checkSize("headerSize", headerSize, record.length - PREFIX_SIZE_BYTES);
         try {
             RecordHeader header = RecordHeader.parser().parseFrom(record, PREFIX_SIZE_BYTES, headerSize);
+            checkSize("tailSize", header.getTailSize(), Body.CHUNK_SIZE_BYTES);
             List<BodyReference> chunks = header.getChunkReferencesCount() == 0
                     ? List.of()
                     : header.getChunkReferencesList().stream()
@@ -69,8 +73,14 @@ final class RecordCodec {
                     header.hasInput() ? header.getInput().toByteArray() : null,
                     chunks,
                     header.getIsCompressed() ? DECOMPRESSOR.get().decompress(tail, header.getTailSize()) : tail);
-        } catch (InvalidProtocolBufferException exception) {
+        } catch (InvalidProtocolBufferException | ZstdException exception) {
             throw new IllegalStateException("a record with a correct checksum is malformed", exception);
+        }
+    }
+
+    private static void checkSize(String name, int sizeBytes, int maxSizeBytes) {
+        if (sizeBytes < 0 || sizeBytes > maxSizeBytes) {
+            throw new IllegalStateException("a record is malformed: %s=%d, maxSizeBytes=%d".formatted(name, sizeBytes, maxSizeBytes));
         }
     }
 

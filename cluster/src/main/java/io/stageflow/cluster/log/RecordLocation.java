@@ -19,6 +19,8 @@ import java.util.List;
  */
 record RecordLocation(int copysetId, int excludedSlot, boolean isCopy, MessageId messageId) {
     static final byte INDEX_PREFIX = (byte) 0xF0;
+    private static final int VARIANT_COUNT = 6;
+    private static final int MAX_ENCODED_SIZE_BYTES = 1 + 4 * 10;
 
     /**
      * Decodes {@code variant copysetId nodeId epoch sequence}, all varints. Variants from 6 are reserved for later
@@ -28,6 +30,9 @@ record RecordLocation(int copysetId, int excludedSlot, boolean isCopy, MessageId
         try {
             CodedInputStream input = CodedInputStream.newInstance(encoded);
             int variant = input.readUInt32();
+            if (variant < 0 || variant >= VARIANT_COUNT) {
+                throw new IOException("variant=" + variant + " is unknown");
+            }
             return new RecordLocation(
                     input.readUInt32(),
                     variant / 2,
@@ -68,7 +73,7 @@ record RecordLocation(int copysetId, int excludedSlot, boolean isCopy, MessageId
     }
 
     BodyReference toReference() {
-        byte[] buffer = new byte[32];
+        byte[] buffer = new byte[MAX_ENCODED_SIZE_BYTES];
         CodedOutputStream output = CodedOutputStream.newInstance(buffer);
         try {
             for (long field : new long[] {

@@ -12,12 +12,15 @@ final class FrameCodec {
     static final int MAX_FRAME_SIZE_BYTES = 256 << 20;
 
     private static final int MAX_HANDSHAKE_SIZE_BYTES = 1024;
+    /// A larger part grows as its bytes arrive, so that a damaged length cannot exhaust the heap.
+    private static final int MAX_INITIAL_PART_SIZE_BYTES = 1 << 20;
 
     private List<byte[]> parts = new ArrayList<>();
     private long remainingFrameBytes = MAX_HANDSHAKE_SIZE_BYTES;
     private int remainingPartCount;
     private byte @Nullable [] currentPart;
     private int currentPartOffset;
+    private int currentPartLength;
     private int currentInteger;
     private int currentIntegerByteCount;
 
@@ -73,13 +76,17 @@ final class FrameCodec {
                         "partLength=%d exceeds remainingFrameBytes=%d".formatted(currentInteger, remainingFrameBytes));
             }
             remainingFrameBytes -= currentInteger;
-            currentPart = new byte[currentInteger];
+            currentPartLength = currentInteger;
+            currentPart = new byte[Math.min(currentPartLength, MAX_INITIAL_PART_SIZE_BYTES)];
             currentPartOffset = 0;
         }
-        int length = Math.min(source.readableBytes(), currentPart.length - currentPartOffset);
+        int length = Math.min(source.readableBytes(), currentPartLength - currentPartOffset);
+        if (currentPartOffset + length > currentPart.length) {
+            currentPart = java.util.Arrays.copyOf(currentPart, Math.min(currentPartLength, 2 * (currentPartOffset + length)));
+        }
         source.readBytes(currentPart, currentPartOffset, length);
         currentPartOffset += length;
-        if (currentPartOffset < currentPart.length) {
+        if (currentPartOffset < currentPartLength) {
             return false;
         }
         parts.add(currentPart);

@@ -1,0 +1,41 @@
+package io.stageflow.cluster.log;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+public class RecordCodecFuzzTest {
+    private static final MessageId MESSAGE_ID = new MessageId(new StreamId(1, 2), 3);
+
+    @Test
+    void rejectsTheInputsThatJazzerFound() {
+        for (String input : List.of("", "CgoUFEA=", "AP/r/4mZmV3/6/+JmZldmZmZ/////////////////////////w==", "rYitAgKIiIg=", "19cKCtfX19c=", "AP///38oLP0r/w==", "AigAAAAAAoiIiAA=", "AP//fygs/Sv/", "rYiO9kAC+f2IiIg=", "ADwAAF0AKCwozA==", "AigAAAAAAq0KAog=", "rTuO9kAC+f2ICog=", "AP8s/yv/fyj9/w==")) {
+            fuzzerTestOneInput(java.util.Base64.getDecoder().decode(input));
+        }
+    }
+
+    @Test
+    void rejectsAnOversizedTailAndAnInvalidCompressedTail() {
+        fuzzerTestOneInput(java.util.HexFormat.of().parseHex("000000000000000828ffffffff07300100"));
+        fuzzerTestOneInput(java.util.HexFormat.of().parseHex("00000000000000042805300100"));
+    }
+
+    /// The Jazzer target. `input` is rejected as malformed, or its decoded value survives a round trip.
+    public static void fuzzerTestOneInput(byte[] input) {
+        try {
+            RecordLocation location = RecordLocation.decode(input);
+            assertThat(RecordLocation.decode(location.toReference().encoded())).isEqualTo(location);
+            assertThat(location.excludedSlot()).isBetween(0, 2);
+        } catch (IllegalArgumentException rejection) {
+            assertThat(rejection).hasMessageContaining("malformed");
+        }
+        try {
+            RecordContent content = RecordCodec.decodeRecord(input);
+            byte[] record = RecordCodec.encodeRecord(MESSAGE_ID, content);
+            assertThat(RecordCodec.isIntact(MESSAGE_ID, record)).isTrue();
+            assertThat(RecordCodec.decodeRecord(record).tail()).isEqualTo(content.tail());
+        } catch (IllegalStateException rejection) {
+            assertThat(rejection).hasMessageContaining("malformed");
+        }
+    }
+}
