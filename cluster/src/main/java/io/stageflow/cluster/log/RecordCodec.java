@@ -3,10 +3,10 @@ package io.stageflow.cluster.log;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
-import io.stageflow.core.graph.Body;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
 import io.stageflow.cluster.log.proto.RecordHeader;
+import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.BodyReference;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -56,7 +56,8 @@ final class RecordCodec {
 
     /** Decodes an intact record. */
     static RecordContent decodeRecord(byte[] record) {
-        int headerSize = record.length < PREFIX_SIZE_BYTES ? -1 : ByteBuffer.wrap(record).getInt(4);
+        int headerSize =
+                record.length < PREFIX_SIZE_BYTES ? -1 : ByteBuffer.wrap(record).getInt(4);
         checkSize("headerSize", headerSize, record.length - PREFIX_SIZE_BYTES);
         try {
             RecordHeader header = RecordHeader.parser().parseFrom(record, PREFIX_SIZE_BYTES, headerSize);
@@ -80,7 +81,8 @@ final class RecordCodec {
 
     private static void checkSize(String name, int sizeBytes, int maxSizeBytes) {
         if (sizeBytes < 0 || sizeBytes > maxSizeBytes) {
-            throw new IllegalStateException("a record is malformed: %s=%d, maxSizeBytes=%d".formatted(name, sizeBytes, maxSizeBytes));
+            throw new IllegalStateException(
+                    "a record is malformed: %s=%d, maxSizeBytes=%d".formatted(name, sizeBytes, maxSizeBytes));
         }
     }
 

@@ -12,7 +12,7 @@ final class FrameCodec {
     static final int MAX_FRAME_SIZE_BYTES = 256 << 20;
 
     private static final int MAX_HANDSHAKE_SIZE_BYTES = 1024;
-    /// A larger part grows as its bytes arrive, so that a damaged length cannot exhaust the heap.
+    /** A larger part grows as its bytes arrive, so that a damaged length cannot exhaust the heap. */
     private static final int MAX_INITIAL_PART_SIZE_BYTES = 1 << 20;
 
     private List<byte[]> parts = new ArrayList<>();
@@ -82,7 +82,8 @@ final class FrameCodec {
         }
         int length = Math.min(source.readableBytes(), currentPartLength - currentPartOffset);
         if (currentPartOffset + length > currentPart.length) {
-            currentPart = java.util.Arrays.copyOf(currentPart, Math.min(currentPartLength, 2 * (currentPartOffset + length)));
+            currentPart =
+                    java.util.Arrays.copyOf(currentPart, Math.min(currentPartLength, 2 * (currentPartOffset + length)));
         }
         source.readBytes(currentPart, currentPartOffset, length);
         currentPartOffset += length;

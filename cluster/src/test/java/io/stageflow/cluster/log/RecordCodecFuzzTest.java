@@ -1,15 +1,29 @@
 package io.stageflow.cluster.log;
-import java.util.List;
-import org.junit.jupiter.api.Test;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 public class RecordCodecFuzzTest {
     private static final MessageId MESSAGE_ID = new MessageId(new StreamId(1, 2), 3);
 
     @Test
     void rejectsTheInputsThatJazzerFound() {
-        for (String input : List.of("", "CgoUFEA=", "AP/r/4mZmV3/6/+JmZldmZmZ/////////////////////////w==", "rYitAgKIiIg=", "19cKCtfX19c=", "AP///38oLP0r/w==", "AigAAAAAAoiIiAA=", "AP//fygs/Sv/", "rYiO9kAC+f2IiIg=", "ADwAAF0AKCwozA==", "AigAAAAAAq0KAog=", "rTuO9kAC+f2ICog=", "AP8s/yv/fyj9/w==")) {
+        for (String input : List.of(
+                "",
+                "CgoUFEA=",
+                "AP/r/4mZmV3/6/+JmZldmZmZ/////////////////////////w==",
+                "rYitAgKIiIg=",
+                "19cKCtfX19c=",
+                "AP///38oLP0r/w==",
+                "AigAAAAAAoiIiAA=",
+                "AP//fygs/Sv/",
+                "rYiO9kAC+f2IiIg=",
+                "ADwAAF0AKCwozA==",
+                "AigAAAAAAq0KAog=",
+                "rTuO9kAC+f2ICog=",
+                "AP8s/yv/fyj9/w==")) {
             fuzzerTestOneInput(java.util.Base64.getDecoder().decode(input));
         }
     }
@@ -20,7 +34,7 @@ public class RecordCodecFuzzTest {
         fuzzerTestOneInput(java.util.HexFormat.of().parseHex("00000000000000042805300100"));
     }
 
-    /// The Jazzer target. `input` is rejected as malformed, or its decoded value survives a round trip.
+    /** The Jazzer target. {@code input} is rejected as malformed, or its decoded value survives a round trip. */
     public static void fuzzerTestOneInput(byte[] input) {
         try {
             RecordLocation location = RecordLocation.decode(input);

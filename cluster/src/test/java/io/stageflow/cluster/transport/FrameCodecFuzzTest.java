@@ -1,5 +1,7 @@
 package io.stageflow.cluster.transport;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -9,7 +11,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 public class FrameCodecFuzzTest {
     @Test
@@ -22,6 +23,7 @@ public class FrameCodecFuzzTest {
         assertThat(codec.decodeFrame(frameStart)).isNull();
         assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(8 << 20);
     }
+
     @Test
     void decodesOrRejectsMutatedFrames() {
         SplittableRandom random = new SplittableRandom(7);
@@ -34,7 +36,7 @@ public class FrameCodecFuzzTest {
         }
     }
 
-    /// The Jazzer target. The decoded frames encode to a prefix of `input`, wherever reads divide it.
+    /** The Jazzer target. The decoded frames encode to a prefix of {@code input}, wherever reads divide it. */
     public static void fuzzerTestOneInput(byte[] input) {
         byte[] encoded = reencodeFrames(input, input.length);
         assertThat(encoded).isEqualTo(Arrays.copyOf(input, encoded.length)).isEqualTo(reencodeFrames(input, 3));
@@ -46,7 +48,9 @@ public class FrameCodecFuzzTest {
         try {
             for (int offset = 0; offset < input.length; offset += readSizeBytes) {
                 ByteBuf source = Unpooled.wrappedBuffer(input, offset, Math.min(readSizeBytes, input.length - offset));
-                for (Transport.Frame frame = codec.decodeFrame(source); frame != null; frame = codec.decodeFrame(source)) {
+                for (Transport.Frame frame = codec.decodeFrame(source);
+                        frame != null;
+                        frame = codec.decodeFrame(source)) {
                     FrameCodec.encodeFrame(frame, encoded);
                 }
             }

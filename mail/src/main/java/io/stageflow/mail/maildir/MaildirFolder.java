@@ -1,5 +1,9 @@
 package io.stageflow.mail.maildir;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
 import io.stageflow.mail.mailbox.Folders;
 import io.stageflow.mail.mailbox.SystemFlag;
 import io.stageflow.mail.proto.FlagSet;
@@ -15,9 +19,6 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 /**
  * One directory of a Maildir++ tree, with Dovecot's files {@code dovecot-uidlist} (version 3) and
@@ -35,10 +36,15 @@ record MaildirFolder(String name, Path directory) {
     private static final String ESCAPED_PERIOD = "\\2e";
 
     /**
-     * The files of a folder by UID. {@code lastUid} may exceed the highest of them. {@code unlistedFileCount} counts the files
-     * without a UID, and {@code lastAbsentUid} is the highest listed UID without a file, or 0.
+     * The files of a folder by UID. {@code lastUid} may exceed the highest of them. {@code unlistedFileCount} counts
+     * the files without a UID, and {@code lastAbsentUid} is the highest listed UID without a file, or 0.
      */
-    record Listing(long uidValidity, long lastUid, NavigableMap<Long, Path> files, int unlistedFileCount, long lastAbsentUid) {}
+    record Listing(
+            long uidValidity,
+            long lastUid,
+            NavigableMap<Long, Path> files,
+            int unlistedFileCount,
+            long lastAbsentUid) {}
 
     static MaildirFolder resolveFolder(Path root, String name) {
         return new MaildirFolder(
@@ -165,7 +171,12 @@ record MaildirFolder(String name, Path directory) {
                 lastAbsentUid = Math.max(lastAbsentUid, uid);
             }
         }
-        return new Listing(parseUid(header.replaceFirst("^3(?: .*)? V([0-9]+).*", "$1")), lastUid, files, unlistedFiles.size(), lastAbsentUid);
+        return new Listing(
+                parseUid(header.replaceFirst("^3(?: .*)? V([0-9]+).*", "$1")),
+                lastUid,
+                files,
+                unlistedFiles.size(),
+                lastAbsentUid);
     }
 
     /**

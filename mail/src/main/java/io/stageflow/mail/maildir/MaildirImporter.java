@@ -67,7 +67,9 @@ public final class MaildirImporter {
                 .forEach(name ->
                         client.executeCommand(MailboxCommand.newBuilder().setSubscribe(name)));
         if (!unlistedFileCounts.isEmpty()) {
-            warnings.addFirst("The import is incomplete: dovecot-uidlist has no UID for some files, fileCountByFolder=%s. Run \"doveadm mailbox status -u %s uidnext '*'\" and import again.".formatted(unlistedFileCounts, client.mailbox()));
+            warnings.addFirst(
+                    "The import is incomplete: dovecot-uidlist has no UID for some files, fileCountByFolder=%s. Run \"doveadm mailbox status -u %s uidnext '*'\" and import again."
+                            .formatted(unlistedFileCounts, client.mailbox()));
             throw new IOException(String.join("\n", warnings));
         }
         return new TransferProgress(messageCount, true, warnings);
@@ -84,11 +86,15 @@ public final class MaildirImporter {
                         StateQuery.newBuilder().setFolderId(folderId).setState(true))
                 .getState();
         if (state.getSourceUidValidity() != 0 && state.getSourceUidValidity() != listing.uidValidity()) {
-            throw new IOException("The import of directory=%s cannot resume: its uidValidity=%d differs from the imported uidValidity=%d. It is another Maildir, or it had no dovecot-uidlist and has changed. Move its files to a folder with a new name to import them all.".formatted(folder.directory(), listing.uidValidity(), state.getSourceUidValidity()));
+            throw new IOException(
+                    "The import of directory=%s cannot resume: its uidValidity=%d differs from the imported uidValidity=%d. It is another Maildir, or it had no dovecot-uidlist and has changed. Move its files to a folder with a new name to import them all."
+                            .formatted(folder.directory(), listing.uidValidity(), state.getSourceUidValidity()));
         }
         long lastSourceUid = state.getLastSourceUid();
         if (listing.lastAbsentUid() > lastSourceUid) {
-            warnings.add("folder=%s: dovecot-uidlist names absent files, up to uid=%d. They count as expunged, and no later run imports them.".formatted(folder.name(), listing.lastAbsentUid()));
+            warnings.add(
+                    "folder=%s: dovecot-uidlist names absent files, up to uid=%d. They count as expunged, and no later run imports them."
+                            .formatted(folder.name(), listing.lastAbsentUid()));
         }
         if (listing.unlistedFileCount() > 0) {
             unlistedFileCounts.put(folder.name(), listing.unlistedFileCount());
@@ -101,12 +107,12 @@ public final class MaildirImporter {
                     .setSourceUidValidity(listing.uidValidity())
                     .setLastSourceUid(remainingFiles.isEmpty() ? listing.lastUid() : 0);
             reply = client.executeCommand(
-                            MailboxCommand.newBuilder().setFolderId(folderId).setImportMessages(batch))
-                    ;
+                    MailboxCommand.newBuilder().setFolderId(folderId).setImportMessages(batch));
             messageCount += reply.getNewUidsCount();
         } while (!remainingFiles.isEmpty() && mayContinue.getAsBoolean());
         if (reply.getNewUidValidity() != listing.uidValidity()) {
-            warnings.add("folder=%s could not keep UIDVALIDITY %d and has %d. Clients will download it again.".formatted(folder.name(), listing.uidValidity(), reply.getNewUidValidity()));
+            warnings.add("folder=%s could not keep UIDVALIDITY %d and has %d. Clients will download it again."
+                    .formatted(folder.name(), listing.uidValidity(), reply.getNewUidValidity()));
         }
         return remainingFiles.isEmpty();
     }

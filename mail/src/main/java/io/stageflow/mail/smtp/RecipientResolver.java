@@ -17,6 +17,7 @@ final class RecipientResolver {
 
     private final UserDirectory directory;
     private final GraphRuntime<Envelope> runtime;
+    private final QuotaCache quotaCache = new QuotaCache(System::nanoTime);
 
     RecipientResolver(UserDirectory directory, GraphRuntime<Envelope> runtime) {
         this.directory = directory;
@@ -40,15 +41,17 @@ final class RecipientResolver {
         }
         CompletableFuture<Boolean> hasSpace = CompletableFuture.completedFuture(false);
         for (Account account : resolution.accounts()) {
-            if (account.quotaBytes() == 0) {
+            if (account.quotaBytes() == 0 || quotaCache.reserveSpace(account, declaredSizeBytes)) {
                 return CompletableFuture.completedFuture(resolution);
             }
             hasSpace = hasSpace.thenCompose(isFound -> isFound
                     ? CompletableFuture.completedFuture(true)
                     : new MailboxClient(runtime.getKeyedClient(), account.mailbox())
                             .readUsage()
-                            .thenApply(usage ->
-                                    usage.getSizeBytes() + Math.max(1, declaredSizeBytes) <= account.quotaBytes()));
+                            .thenApply(usage -> {
+                                quotaCache.recordUsage(account.mailbox(), usage.getSizeBytes());
+                                return usage.getSizeBytes() + Math.max(1, declaredSizeBytes) <= account.quotaBytes();
+                            }));
         }
         return hasSpace.thenApply(isFound -> isFound ? resolution : new Resolution(List.of(), Reply.OVER_QUOTA));
     }

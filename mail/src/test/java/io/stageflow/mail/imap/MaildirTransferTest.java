@@ -1,5 +1,8 @@
 package io.stageflow.mail.imap;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.stageflow.mail.maildir.MaildirExporter;
 import io.stageflow.mail.maildir.MaildirImporter;
 import io.stageflow.mail.maildir.TransferProgress;
@@ -11,8 +14,6 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 class MaildirTransferTest {
     private static final String FETCH_ALL = "FETCH 1:* (UID FLAGS INTERNALDATE BODY.PEEK[])";
@@ -28,7 +29,12 @@ class MaildirTransferTest {
             int[] remainingChecks = {1};
             assertThat(new MaildirImporter(first.runtime, ImapFixture.USER, () -> remainingChecks[0]-- > 0)
                             .importMailbox(maildir))
-                    .isEqualTo(new TransferProgress(1, false, List.of("folder=INBOX: dovecot-uidlist names absent files, up to uid=5. They count as expunged, and no later run imports them.")));
+                    .isEqualTo(
+                            new TransferProgress(
+                                    1,
+                                    false,
+                                    List.of(
+                                            "folder=INBOX: dovecot-uidlist names absent files, up to uid=5. They count as expunged, and no later run imports them.")));
             assertThat(importAll(first, maildir)).isEqualTo(3);
             assertThat(importAll(first, maildir)).isZero();
             new MaildirExporter(first.runtime, ImapFixture.USER, () -> true).exportMailbox(directory.resolve("export"));
@@ -51,8 +57,13 @@ class MaildirTransferTest {
     void renumbersMessagesThatAFolderInUseCannotKeep() throws Exception {
         try (ImapFixture fixture = new ImapFixture(directory.resolve("a"))) {
             java.util.Collections.nCopies(8, "\nearlier").forEach(fixture::deliverMessage);
-            assertThat(new MaildirImporter(fixture.runtime, ImapFixture.USER, () -> true).importMailbox(createMaildir()).warnings())
- .filteredOn(warning -> warning.contains("UIDVALIDITY")).singleElement().asString().startsWith("folder=INBOX could not keep UIDVALIDITY 1700000000 and has 1.");
+            assertThat(new MaildirImporter(fixture.runtime, ImapFixture.USER, () -> true)
+                            .importMailbox(createMaildir())
+                            .warnings())
+                    .filteredOn(warning -> warning.contains("UIDVALIDITY"))
+                    .singleElement()
+                    .asString()
+                    .startsWith("folder=INBOX could not keep UIDVALIDITY 1700000000 and has 1.");
             assertThat(fixture.selectInbox().runCommand("SELECT INBOX")).contains("* 11 EXISTS", "[UIDVALIDITY 1]");
         }
     }
@@ -66,9 +77,14 @@ class MaildirTransferTest {
             Files.writeString(maildir.resolve("new/8.y"), "\ncherry\n");
             assertThatThrownBy(() -> importAll(fixture, maildir)).hasMessageContaining("{INBOX=2}");
 
-            Files.writeString(maildir.resolve("dovecot-uidlist"), "3000000011 :8.y\n3000000012 :9.z\n", StandardOpenOption.APPEND);
+            Files.writeString(
+                    maildir.resolve("dovecot-uidlist"),
+                    "3000000011 :8.y\n3000000012 :9.z\n",
+                    StandardOpenOption.APPEND);
             assertThat(importAll(fixture, maildir)).isEqualTo(2);
-            assertThat(fixture.selectInbox().runCommand(FETCH_ALL)).containsOnlyOnce("quince").containsOnlyOnce("cherry");
+            assertThat(fixture.selectInbox().runCommand(FETCH_ALL))
+                    .containsOnlyOnce("quince")
+                    .containsOnlyOnce("cherry");
         }
     }
 
@@ -91,7 +107,8 @@ class MaildirTransferTest {
     private Path createMaildir() throws IOException {
         Path maildir = directory.resolve("source");
         for (Map.Entry<String, String> file : Map.of(
-                        "dovecot-uidlist", "3 V1700000000 N3000000010 Gabc\n5 :gone\n7 W21 :1.a\n3000000000 :2.b:2,\n3000000010 :3.c\n",
+                        "dovecot-uidlist",
+                                "3 V1700000000 N3000000010 Gabc\n5 :gone\n7 W21 :1.a\n3000000000 :2.b:2,\n3000000010 :3.c\n",
                         "dovecot-keywords", "0 $Work\n",
                         "subscriptions", "V\t2\n\nWork\t2026\n",
                         "cur/1.a:2,FSa", "Subject: a\n\napple\n",

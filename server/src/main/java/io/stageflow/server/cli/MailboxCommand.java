@@ -60,8 +60,8 @@ final class MailboxCommand {
                 System.err.printf("%s: %d messages so far%n", arguments.address, messageCount);
             }
         } while (!step.progress().isComplete());
-        MigrationRoutes.Result total =
-                new MigrationRoutes.Result(step.directory(), new TransferProgress(messageCount, true, List.copyOf(warnings)));
+        MigrationRoutes.Result total = new MigrationRoutes.Result(
+                step.directory(), new TransferProgress(messageCount, true, List.copyOf(warnings)));
         admin.printResult(
                 total,
                 () -> System.out.printf(
