@@ -23,8 +23,12 @@ under 50 ms.
 
 - `imaptest` rejects `NO` for a `FETCH` of an expunged message, and expects `EXPUNGE` before `EXISTS` when a message
   moves within its folder. It also showed that `SEARCH BODY "."` found nothing.
-- With `checkpoint`, three of four concurrent `imaptest` runs stopped at an assertion in the tool's own planner. That
-  build was patched to compile against Dovecot 2.3.19, and the cause was not determined.
+- With `checkpoint`, `imaptest` aborted at `client->plan_size == 0` in `client_update_plan`. Once `secs` has expired, it
+  sends `LOGOUT` instead of the checkpoint's `CHECK` and leaves `CHECK` in the plan of a client that is then logged out.
+  With `clients=10 checkpoint=2 secs=10 logout=0`, it aborted in 4 of 4 runs, and in 3 of 4 against Dovecot 2.3.19; with
+  `checkpoint=3 secs=29`, in none for either. Without `logout=0`, no run against Dovecot aborted.
+- The completed checkpoints found that sessions' `RECENT` counts added up to more than the folder's messages (4 of 4
+  runs): the count was not sent again after an `EXPUNGE`. With that response, 0 of 4 runs report it.
 - The mutation test found that a read request after a client's half-close made Netty close the channel before the last
   responses. Jazzer then ran 20,614 inputs through `ImapFuzzTest` without a finding. Its detector of outgoing connections
   must be off, because the test connects to its own server.

@@ -29,6 +29,7 @@ public final class InMemoryPartition<T> implements KeyedClient {
     private final List<KeyedOutput> outputs = new ArrayList<>();
     private final List<Release> releases = new ArrayList<>();
     private volatile boolean isAvailable = true;
+    private volatile long lossGeneration;
 
     InMemoryPartition(Object lock, Graph.KeyedVertex<T> vertex) {
         this.lock = lock;
@@ -38,6 +39,14 @@ public final class InMemoryPartition<T> implements KeyedClient {
     /** While {@code isAvailable} is false, commands and queries fail with {@link UnavailableException}. */
     public void setAvailable(boolean isAvailable) {
         this.isAvailable = isAvailable;
+    }
+
+    /** Sets the value that {@link KeyedState#getLossGeneration} returns. The entries are kept. */
+    public void setLossGeneration(long lossGeneration) {
+        synchronized (lock) {
+            this.lossGeneration = lossGeneration;
+            List.copyOf(states.values()).forEach(State::notifyWatchers);
+        }
     }
 
     public List<KeyedOutput> listOutputs() {
@@ -111,6 +120,11 @@ public final class InMemoryPartition<T> implements KeyedClient {
             CompletableFuture<Void> change = nextChange;
             nextChange = new CompletableFuture<>();
             change.complete(null);
+        }
+
+        @Override
+        public long getLossGeneration() {
+            return lossGeneration;
         }
 
         @Override

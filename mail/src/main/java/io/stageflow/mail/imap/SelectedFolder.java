@@ -105,11 +105,16 @@ final class SelectedFolder {
         }
 
         if (mayExpunge && !unreportedExpunges.isEmpty()) {
+            long previousRecentCount = SequenceSets.countSequences(recentUids);
             for (SequenceSet.Range range : unreportedExpunges.listRanges().reversed()) {
                 for (long uid = range.end() - 1; uid >= range.start(); uid--) {
                     connection.writeLine("* " + view.findNumber(uid) + " EXPUNGE");
                 }
                 recentUids.removeRange(range.start(), range.end());
+            }
+            long recentCount = SequenceSets.countSequences(recentUids);
+            if (recentCount != previousRecentCount) {
+                connection.writeLine("* " + recentCount + " RECENT");
             }
             view = new UidView(SequenceSets.computeDifference(view.copyUids(), unreportedExpunges));
             unreportedExpunges = new SequenceSet();

@@ -13,6 +13,7 @@ import io.stageflow.core.graph.Upload;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.testing.InMemoryRuntime;
 import io.stageflow.mail.MailGraph;
+import io.stageflow.mail.TestCertificate;
 import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.mailbox.MailboxStage;
 import io.stageflow.mail.net.IpRange;
@@ -43,6 +44,13 @@ final class ImapFixture implements AutoCloseable {
     private final List<Client> clients = new ArrayList<>();
 
     ImapFixture(Path indexDirectory, IpRange... loadBalancers) throws IOException {
+        this(indexDirectory, false, List.of(loadBalancers));
+    }
+
+    ImapFixture(Path indexDirectory, boolean usesImplicitTls, List<IpRange> loadBalancers) throws IOException {
+        if (usesImplicitTls) {
+            tlsContext = TestCertificate.getServerContext();
+        }
         runtime = new InMemoryRuntime<>(MailGraph.createGraph(
                 new StatelessStage<>() {
                     @Override
@@ -77,8 +85,8 @@ final class ImapFixture implements AutoCloseable {
                         new java.net.InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                         1 << 20,
                         100,
-                        false,
-                        List.of(loadBalancers)),
+                        usesImplicitTls,
+                        loadBalancers),
                 eventLoops,
                 runtime,
                 directory,

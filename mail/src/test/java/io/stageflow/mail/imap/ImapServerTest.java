@@ -85,7 +85,7 @@ class ImapServerTest {
         Client writer = fixture.selectInbox();
         Client observer = fixture.selectInbox();
         assertThat(writer.runCommand("STORE 2:3 +FLAGS.SILENT (\\Deleted)")).isEmpty();
-        assertThat(writer.runCommand("UID EXPUNGE 2")).isEqualTo("* 2 EXPUNGE\n");
+        assertThat(writer.runCommand("UID EXPUNGE 2")).isEqualTo("* 2 EXPUNGE\n* 2 RECENT\n");
         assertThat(observer.runCommand("SEARCH ALL"))
                 .isEqualTo("* 3 FETCH (UID 3 FLAGS (\\Deleted))\n* SEARCH 1 2 3\n");
         assertThat(observer.tryCommand("FETCH 2:3 UID")).startsWith("* 3 FETCH (UID 3)\ntag OK [EXPUNGEISSUED]");
@@ -104,7 +104,7 @@ class ImapServerTest {
         assertThat(client.tryCommand("COPY 1 A/B")).contains("NO [TRYCREATE]");
         client.runCommand("CREATE A/B");
         assertThat(client.tryCommand("COPY 1 A/B")).contains("[COPYUID 3 1 1]");
-        assertThat(client.runCommand("MOVE 1 A/B")).isEqualTo("* OK [COPYUID 3 1 2] Moved\n* 1 EXPUNGE\n");
+        assertThat(client.runCommand("MOVE 1 A/B")).isEqualTo("* OK [COPYUID 3 1 2] Moved\n* 1 EXPUNGE\n* 0 RECENT\n");
         client.runCommand("RENAME A C");
         assertThat(client.runCommand("LIST \"\" %"))
                 .contains("(\\Noselect \\HasChildren) \"/\" \"C\"", "\\Junk")
@@ -152,6 +152,17 @@ class ImapServerTest {
                     .doesNotContain("AUTH=");
             assertThat(client.tryCommand("LOGIN user secret")).startsWith("tag NO [PRIVACYREQUIRED]");
         }
+    }
+
+    @Test
+    void reportsTheRecentCountAfterAnExpunge() throws IOException {
+        fixture.deliverMessage("\none");
+        fixture.deliverMessage("\ntwo");
+        Client firstClient = fixture.selectInbox();
+        Client secondClient = fixture.selectInbox();
+        secondClient.runCommand("STORE 1 +FLAGS (\\Deleted)");
+        assertThat(secondClient.runCommand("EXPUNGE")).isEqualTo("* 1 EXPUNGE\n");
+        assertThat(firstClient.runCommand("NOOP")).isEqualTo("* 1 EXPUNGE\n* 1 RECENT\n");
     }
 
     @Test

@@ -1,0 +1,79 @@
+package io.stageflow.mail.imap;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stageflow.mail.imap.ImapFixture.Client;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class UidValidityTest {
+    private ImapFixture fixture;
+    private Client client;
+
+    @BeforeEach
+    void openFixture(@TempDir Path directory) throws IOException {
+        fixture = new ImapFixture(directory);
+        fixture.deliverMessage("\ncontent");
+        client = fixture.selectInbox();
+    }
+
+    @AfterEach
+    void closeFixture() throws IOException {
+        fixture.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"INBOX", "Junk", "Created"})
+    void increasesWithTheLossGeneration(String folderName) throws IOException {
+        client.runCommand("UNSELECT");
+        client.runCommand("CREATE Created");
+        long initialValidity = readUidValidity(folderName);
+        fixture.deliverMessage("\nsecond");
+        assertThat(readUidValidity(folderName)).isEqualTo(initialValidity);
+        fixture.runtime.getKeyedClient().setLossGeneration(1);
+        long newValidity = readUidValidity(folderName);
+        assertThat(newValidity).isGreaterThan(initialValidity);
+        assertThat(client.runCommand("SELECT " + folderName)).contains("[UIDVALIDITY " + newValidity + "]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "NOOP",
+                "FETCH 1 BODY[]",
+                "UID FETCH 1 BODY.PEEK[]",
+                "UID SEARCH BODY content",
+                "STORE 1 +FLAGS (\\Seen)",
+                "EXPUNGE",
+                "COPY 1 Junk",
+                "MOVE 1 Junk"
+            })
+    void rejectsCommandsOfAStaleSelection(String command) throws IOException {
+        client.runCommand("STORE 1 +FLAGS (\\Deleted)");
+        fixture.runtime.getKeyedClient().setLossGeneration(1);
+        client.sendLine("tag " + command + "\nnext NOOP");
+        assertThat(client.readUntil("* BYE")).contains("UIDVALIDITY").doesNotContain("tag OK", "FETCH", "SEARCH");
+        Client newClient = fixture.selectInbox();
+        assertThat(newClient.runCommand("SEARCH UNSEEN")).isEqualTo("* SEARCH 1\n");
+        assertThat(newClient.runCommand("STATUS Junk (MESSAGES)")).contains("MESSAGES 0");
+    }
+
+    @Test
+    void endsAnIdleSession() throws IOException {
+        client.sendLine("tag IDLE");
+        client.readUntil("+");
+        fixture.runtime.getKeyedClient().setLossGeneration(1);
+        assertThat(client.readUntil("* BYE")).contains("UIDVALIDITY");
+    }
+
+    private long readUidValidity(String folderName) throws IOException {
+        return Long.parseLong(
+                client.runCommand("STATUS " + folderName + " (UIDVALIDITY)").replaceAll("\\D", ""));
+    }
+}
