@@ -36,3 +36,12 @@ A later drain of the faster cluster took about 420 µs of CPU per item, four min
 160 µs of `index-inversion.md`, which excludes body reads, the network and JIT compilation.
 A 7 s profile of one node around a drain: merges 20%, JIT compilation 20%, event loop 14%, analysis 14%, flush 10%, log
 reads 8% (mostly RocksDB seeks), buffering 7% and garbage collection 6%.
+
+## Overshoot in a long surge
+
+In three 10-node `bad-day` runs the backlog peaked after about 150 s and then shrank under full overload. In the worst,
+goodput fell to 502/s against a peak of 1,390/s. The backlog's age also raised the index's share then, and age keeps
+growing after the share is sufficient, so it now only permits work in idle time. That was a partial guess: ages were
+116-237 s and pressures 0.63-0.92, so pressure set the share on most nodes. The cost per output is wall-clock time,
+which rises once indexing competes with intake. That probably shrinks the cap during the surge; thread CPU time has not
+been tried.

@@ -15,7 +15,7 @@ import java.time.Duration;
 final class DeferralController {
     static final long CAP_NANOS = Duration.ofSeconds(60).toNanos();
     /** Ends deferral when intake is too low to fill the cap, as when the overload is not one of CPU time. */
-    static final long MAX_AGE_NANOS = Duration.ofMinutes(5).toNanos();
+    static final long MAX_AGE_NANOS = Duration.ofSeconds(150).toNanos();
 
     private static final double OVERLOAD_START_LOAD = 0.5;
     private static final double OVERLOAD_END_LOAD = 0.35;
@@ -29,6 +29,12 @@ final class DeferralController {
     private double outputCount = 1000;
     private double smoothedLoad;
     private boolean isOverloaded;
+    /**
+     * Whether an old backlog below the cap runs at low priority. Age must not raise the share: it keeps growing for
+     * minutes after the share is sufficient.
+     */
+    private boolean usesIdleTime;
+
     private double pressure;
     private double budgetNanos;
 
@@ -43,8 +49,9 @@ final class DeferralController {
         smoothedLoad += LOAD_SMOOTHING * (Math.min(1, sourceLoad) - smoothedLoad);
         isOverloaded = smoothedLoad > (isOverloaded ? OVERLOAD_END_LOAD : OVERLOAD_START_LOAD);
         pressure = backlogCount * getCostNanos() / CAP_NANOS;
-        double share = Math.clamp(2 * Math.max(pressure, (double) backlogAgeNanos / MAX_AGE_NANOS) - 1, 0, 1);
-        budgetNanos = !isOverloaded || share == 1
+        double share = Math.clamp(2 * pressure - 1, 0, 1);
+        usesIdleTime = share == 0 && backlogAgeNanos > MAX_AGE_NANOS;
+        budgetNanos = !isOverloaded || share == 1 || usesIdleTime
                 ? Double.POSITIVE_INFINITY
                 : Math.min(budgetNanos, 0) + share * intervalNanos;
     }
@@ -62,7 +69,9 @@ final class DeferralController {
     }
 
     ProcessRangeRequest.Urgency getUrgency() {
-        return isOverloaded || pressure > 0.5 ? ProcessRangeRequest.Urgency.CAPPED : ProcessRangeRequest.Urgency.NORMAL;
+        return (isOverloaded && !usesIdleTime) || pressure > 0.5
+                ? ProcessRangeRequest.Urgency.CAPPED
+                : ProcessRangeRequest.Urgency.NORMAL;
     }
 
     double getPressure() {
