@@ -64,7 +64,7 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
         groups = new MicroRaftGroups(environment, rpc, membership, stateMachine, membership.getStateMachine());
         log = new ReplicatedLog(environment, rpc, membership);
         KeyWatchers watchers = new KeyWatchers(environment, rpc, membership, groups, stateMachine);
-        keyedClient = new PartitionClient(environment.getEventLoop(), membership, groups, log, watchers);
+        keyedClient = new PartitionClient(environment.getEventLoop(), membership, groups, log, watchers, stateMachine);
         executor = new GraphExecutor<>(environment, rpc, membership, groups, log, log.getRecovery(), graph);
         replay =
                 new PartitionReplay(environment, membership, groups, log.getInventory(), executor::processStoredRecord);

@@ -31,13 +31,20 @@ public final class PartitionClient implements KeyedClient {
     private final RaftGroups groups;
     private final MessageLog log;
     private final KeyWatchers watchers;
+    private final KeyedStateMachine<?> stateMachine;
 
     // Owned by the event loop.
     private final TreeSet<Long> pendingCommandIds = new TreeSet<>();
     private long lastCommandId;
 
     public PartitionClient(
-            EventLoop eventLoop, Membership membership, RaftGroups groups, MessageLog log, KeyWatchers watchers) {
+            EventLoop eventLoop,
+            Membership membership,
+            RaftGroups groups,
+            MessageLog log,
+            KeyWatchers watchers,
+            KeyedStateMachine<?> stateMachine) {
+        this.stateMachine = stateMachine;
         this.eventLoop = eventLoop;
         this.membership = membership;
         this.groups = groups;
@@ -86,6 +93,18 @@ public final class PartitionClient implements KeyedClient {
         byte[] encodedQuery = createQuery(key, query).toByteArray();
         return runOnEventLoop(() -> groups.runQuery(partitionId, encodedQuery, TIMEOUT))
                 .thenApply(PartitionClient::decodeResult);
+    }
+
+    @Override
+    public CompletableFuture<byte[]> runStaleQuery(String key, byte[] query) {
+        int partitionId = findPartitionId(key);
+        return runOnEventLoop(() -> {
+            var state = groups.getLocalState(partitionId);
+            return state == null
+                    ? runQuery(key, query)
+                    : CompletableFuture.completedFuture(decodeResult(stateMachine.runQuery(
+                            partitionId, state, createQuery(key, query).toByteArray())));
+        });
     }
 
     @Override

@@ -14,6 +14,13 @@ public interface KeyedClient {
     CompletableFuture<byte[]> runQuery(String key, byte[] query);
 
     /**
+     * Like {@link #runQuery}, but the result may lack recent writes. It is much cheaper on a node that has a replica.
+     */
+    default CompletableFuture<byte[]> runStaleQuery(String key, byte[] query) {
+        return runQuery(key, query);
+    }
+
+    /**
      * Completes when the result of {@code query} may differ from {@code knownResult}. It also completes spuriously, at
      * least every 30 seconds, and never fails; the caller runs its query again.
      */

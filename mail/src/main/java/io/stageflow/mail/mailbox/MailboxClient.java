@@ -24,6 +24,9 @@ import java.util.stream.Stream;
  * @param uidValidity if not 0, operations on a folder's messages fail unless the folder has this UIDVALIDITY
  */
 public record MailboxClient(KeyedClient keyedClient, String mailbox, long uidValidity) {
+    private static final StateQuery USAGE_QUERY =
+            StateQuery.newBuilder().setUsage(true).build();
+
     public MailboxClient(KeyedClient keyedClient, String mailbox) {
         this(keyedClient, mailbox, 0);
     }
@@ -50,11 +53,17 @@ public record MailboxClient(KeyedClient keyedClient, String mailbox, long uidVal
                 .getFolderId();
     }
 
+    /** Like {@link #readUsage}, but the result may lack recent changes. */
+    public CompletableFuture<FolderState> readStaleUsage() {
+        return keyedClient
+                .runStaleQuery(mailbox, USAGE_QUERY.toByteArray())
+                .thenApply(reply -> decodeReply(reply).getState());
+    }
+
     /** Returns the message count and the size of all folders together. */
     public CompletableFuture<FolderState> readUsage() {
         return keyedClient
-                .runQuery(
-                        mailbox, StateQuery.newBuilder().setUsage(true).build().toByteArray())
+                .runQuery(mailbox, USAGE_QUERY.toByteArray())
                 .thenApply(reply -> decodeReply(reply).getState());
     }
 

@@ -46,14 +46,21 @@ final class RecipientResolver {
             }
             hasSpace = hasSpace.thenCompose(isFound -> isFound
                     ? CompletableFuture.completedFuture(true)
-                    : new MailboxClient(runtime.getKeyedClient(), account.mailbox())
-                            .readUsage()
-                            .thenApply(usage -> {
-                                quotaCache.recordUsage(account.mailbox(), usage.getSizeBytes());
-                                return usage.getSizeBytes() + Math.max(1, declaredSizeBytes) <= account.quotaBytes();
-                            }));
+                    : checkSpace(account, Math.max(1, declaredSizeBytes)));
         }
         return hasSpace.thenApply(isFound -> isFound ? resolution : new Resolution(List.of(), Reply.OVER_QUOTA));
+    }
+
+    /** A stale size may admit a message, but only the current size refuses one. */
+    private CompletableFuture<Boolean> checkSpace(Account account, long sizeBytes) {
+        MailboxClient client = new MailboxClient(runtime.getKeyedClient(), account.mailbox());
+        long maxUsageBytes = account.quotaBytes() - sizeBytes;
+        return client.readStaleUsage().thenCompose(usage -> {
+            quotaCache.recordUsage(account.mailbox(), usage.getSizeBytes());
+            return usage.getSizeBytes() <= maxUsageBytes
+                    ? CompletableFuture.completedFuture(true)
+                    : client.readUsage().thenApply(current -> current.getSizeBytes() <= maxUsageBytes);
+        });
     }
 
     private @Nullable Reply checkAccounts(List<Account> accounts) {
