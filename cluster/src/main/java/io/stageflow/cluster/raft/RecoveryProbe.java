@@ -44,6 +44,9 @@ final class RecoveryProbe {
      * describe the outcome.
      */
     boolean advance(ReplicaReport ownReport) {
+        // A lost node may have been the only one that knew the map epoch in its report.
+        ClusterMap map = context.membership.getMap();
+        reports.keySet().removeIf(nodeId -> map.nodes().containsKey(nodeId) && map.isLost(nodeId));
         reports.put(context.nodeId, ownReport);
         long mapEpoch = ownReport.getMapEpoch();
         if (findBestNodeId().isEmpty()) {
