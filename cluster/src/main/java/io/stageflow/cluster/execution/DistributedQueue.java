@@ -42,6 +42,9 @@ final class DistributedQueue<I, O> {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(DistributedQueue.class);
     private static final double MIN_HEDGE_DELAY_NANOS = 60e6;
+    /** An item that probes a slow consumer must not wait for that consumer's whole queue. */
+    private static final double MAX_HEDGE_WAIT_NANOS = 5e9;
+
     private static final double HEDGE_TOKENS_PER_ITEM = 0.05;
     private static final double MAX_HEDGE_TOKENS = 1000;
     private static final int MAX_FAILURE_COUNT = 2;
@@ -269,7 +272,9 @@ final class DistributedQueue<I, O> {
         void start() {
             if (isRemote() || vertex.stage().isBlocking()) {
                 // A body is allowed 50 ns per byte, since the estimate describes small items.
-                scheduleHedge((long) (MIN_HEDGE_DELAY_NANOS + 3 * consumer.getCompletionNanos(eventLoop.getNanoTime()))
+                scheduleHedge((long) (MIN_HEDGE_DELAY_NANOS
+                                + Math.min(
+                                        MAX_HEDGE_WAIT_NANOS, 3 * consumer.getCompletionNanos(eventLoop.getNanoTime())))
                         + 50 * sizeBytes);
             }
             if (isRemote()) {
