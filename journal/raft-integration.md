@@ -31,3 +31,9 @@ Slowest request per run, 40 runs with a paused or killed leader: 0.73 to 2.67 s 
 
 Two further traps came from reading. With four voters the library commits on two, so a probe must then reach all of them.
 With `commitCountToTakeSnapshot` of 20 or more, the first snapshot after a restore can claim entries that the log does not hold.
+
+## Latent damage in the log
+
+3 of 5,000 seeds lost acknowledged operations. In each, a bit had flipped in one node's WAL without anyone noticing, another node was rolled back later, and then the first lost power before its store was flushed.
+A node now flushes its store whenever a peer probes it, since that peer may have lost its copy. The same 5,000 seeds then passed with the test unchanged.
+The flush also changes each seed's schedule, so 0 against 3 is modest evidence. It narrows the window and does not close it: nothing scrubs the WAL.

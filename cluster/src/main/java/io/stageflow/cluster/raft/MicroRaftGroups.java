@@ -231,6 +231,8 @@ public final class MicroRaftGroups implements RaftGroups {
             if (!wal.hasCapacity()) {
                 throw new UnavailableException("the Raft log is not writable");
             }
+            // The sender may have lost its copy, so this one must not depend on log records that were never read back.
+            context.requestStoreFlush();
             ReplicaReport report = replica.createReport();
             replica.log.runWhenDurable(() -> response.complete(Packet.of(report)));
         } else {

@@ -39,6 +39,7 @@ final class RaftContext {
     private final Map<Integer, List<GroupMessage>> outbox = new LinkedHashMap<>();
     private int outboxSizeBytes;
     private long groupBudgetBytes;
+    private boolean isFlushingStore;
 
     RaftContext(NodeEnvironment environment, Rpc rpc, Membership membership) {
         this.environment = environment;
@@ -88,6 +89,15 @@ final class RaftContext {
         outboxSizeBytes += message.getSerializedSize();
         if (outboxSizeBytes > MAX_FRAME_SIZE_BYTES) {
             flushOutbox();
+        }
+    }
+
+    /** Flushes the key-value store in the background, unless a flush is under way. A failure loses nothing. */
+    void requestStoreFlush() {
+        if (!isFlushingStore) {
+            isFlushingStore = true;
+            runInBackground(
+                    environment.getKeyValueStore()::flush, () -> isFlushingStore = false, _ -> isFlushingStore = false);
         }
     }
 
