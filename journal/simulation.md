@@ -49,6 +49,15 @@ After these fixes, 13 of the first 100,008 seeds failed. Six were the checker's 
 | 1 | A reference to a body that its pair lacked | A takeover with an old map counted a copy on a former member | Count copies only at equal epochs |
 | 1 | A body never reclaimed | A member confirmed a release, rolled back and repaired before its peer stored it | Compare incarnations, as appends do |
 
+Any change of timing gives a seed a new trace, and two more runs of the range each found one more defect:
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| An empty index result for a live body | Both members that a slow read had asked were lost and replaced meanwhile | A read that spans a map change concludes nothing |
+| Groups without a leader, the map group too | A probe waited for a map epoch that only a lost node had known | Discard the reports of lost nodes |
+
+The rate has not reached zero, so more defects of this kind (a map change together with a loss) probably remain.
+
 One loss of acknowledged data was found by reading the code, and by no seed: a wiped writer with an old clock and entirely
 new partners opened a stream below its own floor. `StreamEpochTest` reproduces it with 24 nodes.
 
