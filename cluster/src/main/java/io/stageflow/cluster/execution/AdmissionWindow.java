@@ -75,7 +75,10 @@ final class AdmissionWindow {
     private volatile int slotCount;
     private volatile int size;
 
-    /** Whether the oldest request has exceeded the target delay, which shows before the window has adapted. */
+    /**
+     * Whether the oldest request of a busy window has exceeded the target delay, which shows before the window has
+     * adapted.
+     */
     private volatile boolean isDelayed;
 
     AdmissionWindow(NodeEnvironment environment) {
@@ -142,8 +145,8 @@ final class AdmissionWindow {
             }
         }
         // While refusing a flooded key drains the delay, a smaller window would only refuse the other keys.
-        isDelayed =
-                !slots.isEmpty() && nowNanos - slots.iterator().next().startNanos > controller.getTargetDelayNanos();
+        isDelayed = slots.size() > size / 4
+                && nowNanos - slots.iterator().next().startNanos > controller.getTargetDelayNanos();
         boolean isFloodDraining = isDelayed
                 && slots.stream()
                                 .filter(slot -> isKeyFlooded(slot.keys.getFirst()))

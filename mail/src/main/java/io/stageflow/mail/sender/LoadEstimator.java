@@ -15,6 +15,8 @@ public final class LoadEstimator {
     /** A message waits for the event loop about twice, so this delay is worth one admission window. */
     private static final double FULL_LOAD_DELAY_NANOS = 100e6;
 
+    private static final int MIN_BUSY_CONNECTION_COUNT = 16;
+
     private final Source<?> source;
     private final LongSupplier eventLoopDelayNanos;
     private int greetedCount;
@@ -31,11 +33,14 @@ public final class LoadEstimator {
     }
 
     /** Returns the load that a client would meet if it were greeted now. */
-    double estimateLoad(long nowNanos) {
+    double estimateLoad(long nowNanos, int connectionCount) {
+        // A few connections cannot be what delays the loop: the code is cold or the host is busy, and only a long delay
+        // counts.
+        double delayWeight = connectionCount < MIN_BUSY_CONNECTION_COUNT ? 0.05 : 1;
         addGreetedClients(0, nowNanos);
         return source.getLoad()
                 + Math.max(0, greetedCount - meanGreetedCount) / source.getWindowSize()
-                + (double) eventLoopDelayNanos.getAsLong() / FULL_LOAD_DELAY_NANOS;
+                + delayWeight * (double) eventLoopDelayNanos.getAsLong() / FULL_LOAD_DELAY_NANOS;
     }
 
     /** Changes the number of clients between the greeting and their first MAIL. */

@@ -73,7 +73,7 @@ public final class SenderAdmission {
             maxLoad = UNKNOWN_SHARE_CONNECT_LOAD;
         }
         if (connectionCount >= getConnectionLimit(senderClass, isOverShare, nowNanos)
-                || load.estimateLoad(nowNanos) >= maxLoad) {
+                || load.estimateLoad(nowNanos, connectionCount) >= maxLoad) {
             registry.countAttempt(senderKey, false);
             return senderClass == SenderClass.BLOCKED ? Refusal.BLOCKED : Refusal.BUSY;
         }

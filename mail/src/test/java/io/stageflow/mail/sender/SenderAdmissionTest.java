@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -102,7 +103,18 @@ class SenderAdmissionTest {
     }
 
     @Test
+    void ignoresAShortEventLoopDelayOnAnIdleNode() {
+        eventLoopDelayNanos = 300_000_000;
+        assertThat(listAdmitted(0)).hasSize(4);
+        eventLoopDelayNanos = 2_000_000_000;
+        assertThat(listAdmitted(0)).containsExactly(GOOD, RELAY);
+    }
+
+    @Test
     void countsTheEventLoopDelayAsLoad() {
+        IntStream.range(0, 16)
+                .forEach(_ -> assertThat(openConnection(createUnknownAddress())).isPresent());
+        nowNanos += 3_000_000_000L;
         eventLoopDelayNanos = 100_000_000;
         assertThat(listAdmitted(0)).containsExactly(GOOD, RELAY);
     }

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Admission and routing by speed, in virtual time. */
@@ -79,6 +80,15 @@ class OverloadTest {
         fixture.keys = () -> fixture.simulation.getRandom().nextInt(10) == 0 ? otherKeys.get() : "flooded";
         assertThat(fixture.runLoad(15 * NODE_CAPACITY, 6).getAdmittedShare(key -> !key.equals("flooded")))
                 .isGreaterThan(0.99);
+    }
+
+    @Test
+    void lightLoadOnOneKeyIsAdmittedDespiteLatency() {
+        LoadFixture fixture = createFixture(3);
+        fixture.keys = () -> "key";
+        IntStream.range(0, 3)
+                .forEach(nodeId -> fixture.cluster.getNetwork().setNodeDelay(nodeId, Duration.ofMillis(30)));
+        assertThat(fixture.runLoad(150, 3).getAdmittedShare(_ -> true)).isEqualTo(1);
     }
 
     @Test
