@@ -1,0 +1,30 @@
+# Baseline
+
+The tag `baseline` is commit `9699d493a710`, the first that does the main job end to end. On 5 local nodes it returned
+all 6,046 corpus messages byte for byte and found each by search, passed `bench kill-all` and `bench kill-one`, and
+worked with swaks, smtplib and imaplib.
+
+## Against commit 060eca2
+
+`bench peak --nodes 5 --pin --warm-up 60s --duration 20s`, alternately, on one 32-core AMD EPYC virtual machine. The
+later commit's benchmark drove both, with `STAGEFLOW_JAVA_OPTIONS=-Dstageflow.home=CHECKOUT`.
+
+| Mix | Commit | Peak, messages/s | CPU per message, µs | Disk bytes per byte | Acknowledgment p99 at half of peak, ms |
+|---|---|---|---|---|---|
+| `corpus` | baseline | 2,932; 6,046; 6,857 | 1,509; 716; 635 | 3.20; 2.93; 3.00 | 32; 61; 79 |
+| `corpus` | 060eca2 | 5,345; 6,413; 6,830 | 737; 606; 581 | 2.26; 1.94; 2.00 | 38; 42; 37 |
+| `inbound` | baseline | invalid; 1,951; no result | 2,185 | 3.04 | 20 |
+| `inbound` | 060eca2 | 2,417; 2,473; 2,845 | 1,649; 1,586; 1,462 | 1.74; 1.72; 1.55 | 35; 31; 31 |
+
+Only the disk bytes are a clear gain. The `corpus` ranges overlap, and `inbound` has one valid baseline run: in the
+first the host was contended and the generator lagged, and in the third the benchmark failed at its start for an unknown
+reason. The baseline runs also shared the machine with Postfix, while two of the other three shared it with nothing.
+
+Both commits left about one core in five idle, mostly while the index backlog drained. That was
+[improved](deferred-scheduling.md) afterwards, and the comparison has not been repeated.
+
+## Bad day
+
+One baseline run on an 8-core host, with 10 nodes of half a core and one of them slow: peak 387/s, and 328 to 797/s per
+minute until the disk filled in the tenth. The [later runs](../docs/performance.md#bad-day) were on other hosts, whose
+speed differs by up to 2x, so they give no ratio.
