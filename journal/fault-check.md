@@ -46,3 +46,41 @@ Findings:
 - A node took 6 to 16 s to start after a power loss, and 3 to 6 s with an empty directory.
 - A restart costs more latency than the failure. The JIT compiler uses a quarter of the restarted machine for over a
   minute, and cluster-wide acknowledgment p99.9 was 520 to 700 ms. The clock jumps fell into such a minute.
+
+## Second round: 42e058b
+
+The same checker, workload and faults ran on two new clusters, with two more faults. Five histories hold 1,300,464
+accepted messages, about 540 of them above 1 MB. Nothing was lost, duplicated, reordered or corrupted, and no refused
+message was delivered. **Three histories fail**, on the figures in bold. None was repeated.
+
+| Fault | Accepted/s | No reply | Acknowledgment p99.9, other nodes (ms) | Faulted nodes' mail in the mailbox, max (s) |
+|---|---|---|---|---|
+| Power loss of one node | 1,048 | 13 (2) | 154 | 1.91 |
+| The same, restarted on an old copy of its data | 1,244 | 7 (1) | 139 | 1.21 |
+| The same, restarted with an empty directory | 1,177 | 9 (7) | 149 | 1.84 |
+| Machine destroyed, replaced with an empty disk | 730 | 11 (10) | **333** | 2.22 |
+| Pause, 15 s | 1,043 | 0 | **just above 250** | 1.96 |
+| One node isolated, 15 s | 1,148 | 0 | 216 | 1.72 |
+| One node receives but cannot send, 15 s | 1,207 | 0 | 222 | 1.39 |
+| Two nodes cannot send to a third, 20 s | 1,232 | 0 | 109 | 2.51 |
+| Two nodes against three, 15 s | 647 | 0 | 125 | 16.4 |
+| Clocks of two nodes jump by +1 h and -1 h | 1,461 | 0 | 273 | 1.11 |
+| Full disk, 25 s | 1,470 | 0 | 147 | 1.81 |
+| All disks full, 15 s | 145 | 0 | | 17.4 |
+| Power loss of all; one returns with old data and a clock 1 h behind | 159 | 26 (16) | | 22.0 |
+| Power loss of all; one is declared lost after 42 s (**UIDVALIDITY changed**) | 137 | 31 (19) | | 52.9 |
+
+- **Acknowledgment p99.9 missed 250 ms in two of seven single-node failures.** Both clusters were under three minutes
+  old and already refused 1.5% to 2% of transactions, so the load was above the target's 80% of peak. The destroyed
+  machine's interval also overlapped the read-back of a warm-up run. The cause was not isolated.
+- **A replay now changes UIDVALIDITY**, here in 22 of 40 mailboxes. The checker treats a new UIDVALIDITY as a new
+  folder, so it also reports `wrong_flag` and `slow_delivery`. With every UIDVALIDITY set to one value, the same history
+  passes: no UID, flag or expunge had changed. The 52.9 s comes from that form. Replays ended 8 to 11 s after the
+  declaration, on a log half as large as in the first round.
+- One transaction, down from 25, was closed without a reply by a running node, 30 ms after the first slot move.
+- With all disks filled by another process, the cluster answered 452 and recovered without a restart. The accepted mail
+  in flight waited for free space, because the Raft logs were not writable.
+- Repair copied 794 MB in about 115 s, or 7 MB/s, and `cluster status` now reports it. From 35 to 95 s after the empty
+  node's start the cluster accepted 1,347 messages/s, against about 1,400 just before the fault and 1,490 on warm nodes:
+  4% to 10% less, JIT warm-up included. That does not establish the 5% target. The other nodes used 0.9 to 1.1 cores
+  during the repair, and 1.0 to 1.1 before.
