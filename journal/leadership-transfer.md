@@ -31,3 +31,8 @@ The follower now reports congestion itself, when it is slow and its ticks are 80
 
 In the simulation (5 nodes, 1,000 requests/s, 4 ms per apply on the slow node, one seed), the p95 of all requests fell from 3,690 ms to 7 ms.
 The cost is availability: if the other follower fails, commits wait for the lag to be worked off.
+
+## Lifting the follower throttle
+
+With one level per 2 s, a recovered follower stayed throttled for 14 s and had not caught up after 17 s. With one per
+second it has, in each of 8 seeds. Latency p95 while the node is slow is then 7-61 ms; the slower decay gave 7 ms in its one seed.

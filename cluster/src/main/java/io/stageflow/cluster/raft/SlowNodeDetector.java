@@ -28,7 +28,7 @@ final class SlowNodeDetector {
 
     private static final double CONGESTED_LOOP_DELAY_NANOS = 80e6;
     private static final int MAX_THROTTLE_LEVEL = 7;
-    private static final int THROTTLE_DECAY_TICKS = 20;
+    private static final int THROTTLE_DECAY_TICKS = 10;
 
     private static final class Peer {
         int throttleLevel;
