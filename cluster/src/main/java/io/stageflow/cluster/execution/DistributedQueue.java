@@ -103,7 +103,7 @@ final class DistributedQueue<I, O> {
         this.membership = membership;
         this.vertex = vertex;
         this.localConsumer = localConsumer;
-        this.localEstimate = new ConsumerEstimate(environment.getNodeId(), eventLoop.getNanoTime());
+        this.localEstimate = new ConsumerEstimate(environment.getNodeId());
         membership.addMapListener(
                 map -> partnerEstimates.keySet().retainAll(map.listPartners(environment.getNodeId())));
         Metrics metrics = environment.getMetrics();
@@ -151,9 +151,7 @@ final class DistributedQueue<I, O> {
     }
 
     void updateReport(int partnerNodeId, ConsumerReport report) {
-        partnerEstimates.computeIfAbsent(
-                        partnerNodeId, _ -> new ConsumerEstimate(partnerNodeId, eventLoop.getNanoTime()))
-                .report = report;
+        partnerEstimates.computeIfAbsent(partnerNodeId, _ -> new ConsumerEstimate(partnerNodeId)).report = report;
     }
 
     boolean hasAvailableConsumer() {

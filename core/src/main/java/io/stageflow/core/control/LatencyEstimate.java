@@ -5,21 +5,36 @@ package io.stageflow.core.control;
  * share once it has recovered. Not thread-safe.
  */
 public final class LatencyEstimate {
-    private static final double HALF_LIFE_NANOS = 1e9;
-    private static final double SAMPLE_WEIGHT = 0.3;
+    private static final double DEFAULT_HALF_LIFE_NANOS = 1e9;
+    private static final double DEFAULT_SAMPLE_WEIGHT = 0.3;
     private static final double FAILURE_NANOS = 1e9;
 
+    private final double halfLifeNanos;
+    private final double sampleWeight;
     private double latencyNanos;
     private long measuredNanos;
+
+    public LatencyEstimate() {
+        this(DEFAULT_HALF_LIFE_NANOS, DEFAULT_SAMPLE_WEIGHT);
+    }
+
+    public LatencyEstimate(double halfLifeNanos, double sampleWeight) {
+        this.halfLifeNanos = halfLifeNanos;
+        this.sampleWeight = sampleWeight;
+    }
 
     public double getNanos(long nowNanos) {
         return latencyNanos == 0
                 ? 0
-                : latencyNanos * Math.pow(0.5, (double) (nowNanos - measuredNanos) / HALF_LIFE_NANOS);
+                : latencyNanos * Math.pow(0.5, (double) (nowNanos - measuredNanos) / halfLifeNanos);
     }
 
     public void recordSample(double sampleNanos, long nowNanos) {
-        latencyNanos = (1 - SAMPLE_WEIGHT) * getNanos(nowNanos) + SAMPLE_WEIGHT * sampleNanos;
+        setNanos((1 - sampleWeight) * getNanos(nowNanos) + sampleWeight * sampleNanos, nowNanos);
+    }
+
+    public void setNanos(double newLatencyNanos, long nowNanos) {
+        latencyNanos = newLatencyNanos;
         measuredNanos = nowNanos;
     }
 
