@@ -50,7 +50,15 @@ final class CoverageFileStore implements DeferredStore {
     }
 
     @Override
-    public void removeResults(int partitionId, List<Long> sequences) {}
+    public void removeResults(int partitionId, List<DeferredStore.Retraction> retractions) {}
+
+    @Override
+    public long getRetractionCursor(int partitionId) {
+        return Long.MAX_VALUE;
+    }
+
+    @Override
+    public void setRetractionCursor(int partitionId, long sequence) {}
 
     @Override
     public synchronized void removePartition(int partitionId) {

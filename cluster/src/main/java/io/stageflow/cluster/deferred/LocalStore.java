@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -50,6 +51,9 @@ final class LocalStore {
     private static final class Session {
         final DeferredStore store;
         final Map<Integer, SequenceSet> coverage;
+        /** By partition, the span of the results that were submitted since its last retraction pass started. */
+        final Map<Integer, SequenceSet.Range> addedSpans = new HashMap<>();
+
         long incarnation;
         long version;
         long committedVersion;
@@ -60,6 +64,35 @@ final class LocalStore {
         Session(DeferredStore store) {
             this.store = store;
             this.coverage = new TreeMap<>(store.getCoverage());
+        }
+    }
+
+    /** One pass of the {@link RetractionSweeper} over the outputs {@code range} of a partition. */
+    final class RetractionPass {
+        final DeferredTarget target;
+        final SequenceSet.Range range;
+        private final Session session;
+
+        private RetractionPass(Session session, DeferredTarget target, SequenceSet.Range range) {
+            this.session = session;
+            this.target = target;
+            this.range = range;
+        }
+
+        boolean isValid() {
+            return session.equals(currentSession) && context.hasLocalGeneration(target);
+        }
+
+        /** Applies the last {@code retractions} before {@code endSequence}, and advances the cursor. */
+        CompletableFuture<?> applyRetractions(List<DeferredStore.Retraction> retractions, long endSequence) {
+            int partitionId = target.getPartitionId();
+            SequenceSet.Range added = session.addedSpans.get(partitionId);
+            long cursor = added == null ? endSequence : Math.min(endSequence, added.start());
+            // Updates run in order, so a lower priority would delay the results behind this one.
+            return submitUpdate(session, environment.getWorkers(), Priority.ACCEPTED, store -> {
+                store.removeResults(partitionId, retractions);
+                store.setRetractionCursor(partitionId, cursor);
+            });
         }
     }
 
@@ -85,6 +118,7 @@ final class LocalStore {
 
     void start() {
         openSession();
+        new RetractionSweeper(context, this).scheduleNextRound();
         // The random phase keeps the members of a partition from flushing at the same time.
         environment.getEventLoop().schedule(environment.getRandom().nextLong(COMMIT_INTERVAL.toNanos()), () -> {
             runMaintenance();
@@ -121,12 +155,18 @@ final class LocalStore {
         long sizeBytes = request.getSerializedSize()
                 + values.stream().mapToLong(value -> value.length).sum();
         pendingBytes += sizeBytes;
+        session.addedSpans.merge(
+                partitionId,
+                range,
+                (left, right) -> new SequenceSet.Range(
+                        Math.min(left.start(), right.start()), Math.max(left.end(), right.end())));
         // Results hold memory, so storing them precedes producing more.
         Priority priority =
                 request.getUrgency() == ProcessRangeRequest.Urgency.CAPPED ? Priority.ACCEPTED : Priority.CATCH_UP;
         return submitUpdate(session, environment.getWorkers(), priority, store -> {
+                    store.setRetractionCursor(
+                            partitionId, Math.min(range.start(), store.getRetractionCursor(partitionId)));
                     store.addResults(partitionId, range, results);
-                    store.removeResults(partitionId, request.getRetractedSequencesList());
                 })
                 .whenComplete((_, _) -> pendingBytes -= sizeBytes)
                 .thenApply(elapsedNanos -> {
@@ -164,6 +204,39 @@ final class LocalStore {
                 .whenComplete((_, _) -> pendingQueryCount--);
     }
 
+    List<Integer> listPartitionIds() {
+        return currentSession == null
+                ? List.of()
+                : currentSession.coverage.keySet().stream()
+                        .filter(storedId -> storedId >= 0)
+                        .toList();
+    }
+
+    /**
+     * Returns a pass over the outputs that may retract a stored result of {@code partitionId}, or null if there are
+     * none.
+     */
+    @Nullable
+    RetractionPass startRetractionPass(int partitionId) {
+        Session session = currentSession;
+        DeferredTarget target =
+                context.createTarget(partitionId, context.outputs().getLossGeneration(partitionId));
+        if (session == null || !hasGeneration(session, target)) {
+            return null;
+        }
+        long startSequence = session.store.getRetractionCursor(partitionId);
+        long endSequence = context.outputs().getLastSequence(partitionId) + 1;
+        SequenceSet.Range added = session.addedSpans.remove(partitionId);
+        if (added != null) {
+            startSequence = Math.min(startSequence, added.start());
+            // Reading ahead of a backlog is wasted, because its results lower the cursor again.
+            endSequence = Math.min(endSequence, added.end());
+        }
+        return startSequence < endSequence
+                ? new RetractionPass(session, target, new SequenceSet.Range(startSequence, endSequence))
+                : null;
+    }
+
     /** Removes the partitions that {@code filter} selects. */
     CompletableFuture<Void> removePartitions(java.util.function.IntPredicate filter) {
         Session session = requireSession();
@@ -194,9 +267,8 @@ final class LocalStore {
         Session session = requireSession();
         int partitionId = target.getPartitionId();
         long generation = target.getLossGeneration();
-        SequenceSet marker = session.coverage.get(~partitionId);
         if (context.hasLocalGeneration(target)) {
-            if (marker == null ? generation == 0 : marker.contains(generation)) {
+            if (hasGeneration(session, target)) {
                 return session;
             }
             if (!session.isChangingGeneration) {
@@ -204,6 +276,11 @@ final class LocalStore {
             }
         }
         throw new UnavailableException("partitionId=" + partitionId + " is not at lossGeneration=" + generation);
+    }
+
+    private static boolean hasGeneration(Session session, DeferredTarget target) {
+        SequenceSet marker = session.coverage.get(~target.getPartitionId());
+        return marker == null ? target.getLossGeneration() == 0 : marker.contains(target.getLossGeneration());
     }
 
     private void changeGeneration(Session session, int partitionId, long generation) {

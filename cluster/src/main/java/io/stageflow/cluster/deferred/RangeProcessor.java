@@ -130,7 +130,7 @@ final class RangeProcessor {
         final long arrivalNanos = context.getNanoTime();
         final CompletableFuture<ProcessRangeResponse> response = new CompletableFuture<>();
         private final List<KeyedOutput> outputs = new ArrayList<>();
-        private final List<Long> retractedSequences = new ArrayList<>();
+
         private final ArrayDeque<Item> readItems = new ArrayDeque<>();
         private final List<byte[]> results = new ArrayList<>();
         private final List<Throwable> failures = new ArrayList<>();
@@ -157,11 +157,8 @@ final class RangeProcessor {
                         "the range at startSequence=" + request.getStartSequence() + " has expired or left this node"));
             }
             for (KeyedOutput output : range) {
-                long retractedSequence = stage.findRetractedSequence(output);
-                if (retractedSequence == 0) {
+                if (stage.findRetractedSequence(output) == 0) {
                     outputs.add(output);
-                } else {
-                    retractedSequences.add(retractedSequence);
                 }
             }
             return runNextStep();
@@ -247,14 +244,7 @@ final class RangeProcessor {
             }
             StoreResultsRequest.Builder builder = StoreResultsRequest.newBuilder()
                     .setTarget(request.getTarget())
-                    .setUrgency(request.getUrgency())
-                    .addAllRetractedSequences(retractedSequences);
-            for (int nodeId : context.listMemberIds(partitionId)) {
-                if (!retractedSequences.isEmpty()
-                        && !request.getHolderNodeIdsList().contains(nodeId)) {
-                    context.rpc().send(nodeId, DeferredMethods.STORE_RESULTS, Packet.of(builder.build()));
-                }
-            }
+                    .setUrgency(request.getUrgency());
             builder.setStartSequence(request.getStartSequence())
                     .setEndSequence(
                             results.size() < outputs.size()

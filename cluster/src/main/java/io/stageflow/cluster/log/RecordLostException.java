@@ -1,7 +1,6 @@
 package io.stageflow.cluster.log;
 
 import io.stageflow.cluster.io.Futures;
-import io.stageflow.core.graph.BodyReclaimedException;
 import io.stageflow.core.graph.UnavailableException;
 
 /** Each member of a record's pair lacks an intact copy or has been declared lost. */
@@ -10,9 +9,13 @@ public final class RecordLostException extends UnavailableException {
         super(message);
     }
 
+    @Override
+    public boolean isPermanent() {
+        return true;
+    }
+
     /** Whether a read that failed with {@code failure} can never succeed, because the record is lost or reclaimed. */
     public static boolean isPermanent(Throwable failure) {
-        Throwable cause = Futures.unwrapFailure(failure);
-        return cause instanceof RecordLostException || cause instanceof BodyReclaimedException;
+        return Futures.unwrapFailure(failure) instanceof UnavailableException cause && cause.isPermanent();
     }
 }

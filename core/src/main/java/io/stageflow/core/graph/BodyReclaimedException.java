@@ -5,4 +5,9 @@ public final class BodyReclaimedException extends UnavailableException {
     public BodyReclaimedException(String message) {
         super(message);
     }
+
+    @Override
+    public boolean isPermanent() {
+        return true;
+    }
 }

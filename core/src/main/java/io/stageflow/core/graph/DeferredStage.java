@@ -41,8 +41,8 @@ public interface DeferredStage {
     }
 
     /**
-     * Returns the earlier sequence whose result {@code output} makes obsolete, or 0 for an ordinary output. A
-     * retraction is not processed and its body is not read. Runs on the event loop.
+     * Returns the earlier sequence of the same key whose result {@code output} makes obsolete, or 0 for an ordinary
+     * output. A retraction is not processed and its body is not read. Runs on the event loop.
      */
     default long findRetractedSequence(KeyedOutput output) {
         return 0;

@@ -16,6 +16,9 @@ public interface DeferredStore extends java.io.Closeable {
     /** The result of one output. */
     record Result(long sequence, String key, byte[] value) {}
 
+    /** Makes the result of the output {@code sequence} of {@code key} obsolete. */
+    record Retraction(long sequence, String key) {}
+
     /** The answer to a query, which is complete for exactly the sequences in {@code coverage}. */
     record Answer(SequenceSet coverage, byte[] value) {}
 
@@ -29,9 +32,22 @@ public interface DeferredStore extends java.io.Closeable {
     void addResults(int partitionId, SequenceSet.Range sequences, List<Result> results) throws IOException;
 
     /**
-     * Frees the space of retracted results. A member that is down misses the call, so answers may still include them.
+     * Frees the space of retracted results, and ignores those that it does not hold. Answers may still include them.
+     * Runs on a shared worker.
      */
-    void removeResults(int partitionId, List<Long> sequences) throws IOException;
+    void removeResults(int partitionId, List<Retraction> retractions) throws IOException;
+
+    /**
+     * Returns the last value of {@link #setRetractionCursor}, or {@code Long.MAX_VALUE} if the partition has none. Runs
+     * on the event loop, at any time.
+     */
+    long getRetractionCursor(int partitionId);
+
+    /**
+     * Records that no output before {@code sequence} retracts a stored result. It is committed and removed with the
+     * coverage.
+     */
+    void setRetractionCursor(int partitionId, long sequence);
 
     /** Deletes the results and the coverage of a partition. May block. */
     void removePartition(int partitionId) throws IOException;

@@ -5,4 +5,9 @@ public class UnavailableException extends RuntimeException {
     public UnavailableException(String message) {
         super(message, null, false, false);
     }
+
+    /** Whether no retry can succeed, because the data no longer exists. */
+    public boolean isPermanent() {
+        return false;
+    }
 }

@@ -52,7 +52,11 @@ public final class InMemoryDeferredStage implements DeferredClient, java.io.Clos
             if (store != null) {
                 store.addResults(
                         PARTITION_ID, new SequenceSet.Range(output.sequence(), output.sequence() + 1), results);
-                store.removeResults(PARTITION_ID, retractedSequence == 0 ? List.of() : List.of(retractedSequence));
+                store.removeResults(
+                        PARTITION_ID,
+                        retractedSequence == 0
+                                ? List.of()
+                                : List.of(new DeferredStore.Retraction(retractedSequence, output.key())));
             }
             processedCount++;
         }

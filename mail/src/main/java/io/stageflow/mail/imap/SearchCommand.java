@@ -45,6 +45,7 @@ final class SearchCommand {
     private final SelectedFolder folder;
     private final CommandReader reader;
 
+    private final SequenceSet sequencesWithoutBody = new SequenceSet();
     private Charset charset = UTF_8;
     private int keyCount;
 
@@ -67,6 +68,10 @@ final class SearchCommand {
         if (key.cost() != Cost.NOTHING) {
             // Of an expunged message, only its numbers are still known.
             matches = SequenceSets.computeDifference(matches, folder.unreportedExpunges);
+        }
+        if (!sequencesWithoutBody.isEmpty()) {
+            connection.writeLine("* NO Messages whose content no longer exists were searched as empty: "
+                    + SequenceSets.countSequences(sequencesWithoutBody));
         }
         StringBuilder response = new StringBuilder("* SEARCH");
         for (SequenceSet.Range range : matches.listRanges()) {
@@ -189,12 +194,26 @@ final class SearchCommand {
                             folder.client.mailbox(),
                             List.of(condition),
                             folder.state.getLastSequence(),
-                            sequences -> readMessages(filterBySequence(uids, sequences::contains))
-                                    .map(MailboxStage::createSearchCandidate)
-                                    .iterator())
+                            createCandidateSource(uids))
                     .getFirst();
             return hits.length == 0 ? new SequenceSet() : filterBySequence(uids, new HitCursor(hits));
         });
+    }
+
+    private MailSearch.CandidateSource createCandidateSource(SequenceSet uids) {
+        return new MailSearch.CandidateSource() {
+            @Override
+            public java.util.Iterator<MailSearch.Candidate> listCandidates(SequenceSet sequences) {
+                return readMessages(filterBySequence(uids, sequences::contains))
+                        .map(MailboxStage::createSearchCandidate)
+                        .iterator();
+            }
+
+            @Override
+            public void onMissingBody(MailSearch.Candidate candidate) {
+                sequencesWithoutBody.add(candidate.sequence());
+            }
+        };
     }
 
     private Stream<StoredMessage> readMessages(SequenceSet uids) {

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.Term;
@@ -28,6 +29,7 @@ final class IndexStore implements DeferredStore {
     private final long memoryBytes;
     private final Object commitLock = new Object();
     private final Map<Integer, SequenceSet> coverage;
+    private final Map<Integer, Long> retractionCursors;
     private final List<Query> deletions = new ArrayList<>();
     private DocumentBuffer activeBuffer = new DocumentBuffer();
     /** Kept until the segments' reader has its documents, which after a failed commit is never. */
@@ -39,6 +41,8 @@ final class IndexStore implements DeferredStore {
         this.segments = SegmentIndex.openIndex(directory);
         this.memoryBytes = memoryBytes;
         this.coverage = segments.readCoverage();
+        this.retractionCursors = new java.util.concurrent.ConcurrentHashMap<>(segments.readRetractionCursors());
+        coverage.keySet().forEach(partitionId -> retractionCursors.putIfAbsent(partitionId, 1L));
     }
 
     @Override
@@ -63,8 +67,19 @@ final class IndexStore implements DeferredStore {
     }
 
     @Override
-    public synchronized void removeResults(int partitionId, List<Long> sequences) {
-        for (long sequence : sequences) {
+    public long getRetractionCursor(int partitionId) {
+        return retractionCursors.getOrDefault(partitionId, Long.MAX_VALUE);
+    }
+
+    @Override
+    public synchronized void setRetractionCursor(int partitionId, long sequence) {
+        retractionCursors.put(partitionId, sequence);
+    }
+
+    @Override
+    public synchronized void removeResults(int partitionId, List<DeferredStore.Retraction> retractions) {
+        for (DeferredStore.Retraction retraction : retractions) {
+            long sequence = retraction.sequence();
             deletions.add(new TermQuery(
                     new Term(IndexSchema.TERMS_FIELD, IndexSchema.createIdentifierTerm(partitionId, sequence))));
         }
@@ -75,6 +90,7 @@ final class IndexStore implements DeferredStore {
     public void removePartition(int partitionId) throws IOException {
         synchronized (this) {
             coverage.remove(partitionId);
+            retractionCursors.remove(partitionId);
             deletions.add(
                     new PrefixQuery(new Term(IndexSchema.TERMS_FIELD, IndexSchema.createPartitionPrefix(partitionId))));
         }
@@ -93,6 +109,7 @@ final class IndexStore implements DeferredStore {
             DocumentBuffer documents;
             List<Query> committedDeletions;
             Map<Integer, SequenceSet> committedCoverage;
+            Map<Integer, Long> committedCursors;
             synchronized (this) {
                 if (committingBuffer != null) {
                     throw new IOException(
@@ -104,8 +121,9 @@ final class IndexStore implements DeferredStore {
                 committedDeletions = List.copyOf(deletions);
                 deletions.clear();
                 committedCoverage = getCoverage();
+                committedCursors = new TreeMap<>(retractionCursors);
             }
-            segments.commitChanges(documents, committedDeletions, committedCoverage);
+            segments.commitChanges(documents, committedDeletions, committedCoverage, committedCursors);
             synchronized (this) {
                 committingBuffer = null;
                 updateCommitNeed();

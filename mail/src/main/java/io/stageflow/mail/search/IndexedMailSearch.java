@@ -15,6 +15,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -65,7 +66,7 @@ public final class IndexedMailSearch implements MailSearch {
             Arrays.stream(sortDistinct(candidates)).forEach(undecided::add);
             undecided.addAll(uncovered);
             if (!undecided.isEmpty() && !conditions.isEmpty()) {
-                scanMessages(source.listCandidates(undecided), query, matches);
+                scanMessages(source, undecided, query, matches);
             }
         } catch (IOException failure) {
             throw new UnavailableException("a message could not be scanned: " + failure.getMessage());
@@ -85,8 +86,9 @@ public final class IndexedMailSearch implements MailSearch {
     }
 
     private void scanMessages(
-            java.util.Iterator<MailSearch.Candidate> candidates, IndexQuery query, List<LongArrayList> matches)
+            MailSearch.CandidateSource source, SequenceSet sequences, IndexQuery query, List<LongArrayList> matches)
             throws IOException {
+        java.util.Iterator<MailSearch.Candidate> candidates = source.listCandidates(sequences);
         List<CompiledCondition> conditions = query.getConditionsList().stream()
                 .map(CompiledCondition::compileCondition)
                 .toList();
@@ -98,13 +100,26 @@ public final class IndexedMailSearch implements MailSearch {
                         new PendingScan(candidate, bodyReader.openBody(candidate.body(), Priority.INTERACTIVE)));
             }
             PendingScan scan = pendingScans.remove();
-            MessageScanner.scanMessage(
-                            conditions,
-                            scan.candidate().headerPrefix(),
-                            scan.body().join())
-                    .stream()
+            scanMessage(conditions, scan, source).stream()
                     .forEach(conditionIndex ->
                             matches.get(conditionIndex).add(scan.candidate().sequence()));
+        }
+    }
+
+    private static BitSet scanMessage(
+            List<CompiledCondition> conditions, PendingScan scan, MailSearch.CandidateSource source)
+            throws IOException {
+        byte[] headerPrefix = scan.candidate().headerPrefix();
+        try {
+            return MessageScanner.scanMessage(
+                    conditions, headerPrefix, scan.body().join());
+        } catch (java.util.concurrent.CompletionException | UnavailableException failure) {
+            Throwable cause = failure instanceof UnavailableException ? failure : failure.getCause();
+            if (!(cause instanceof UnavailableException unavailable && unavailable.isPermanent())) {
+                throw failure;
+            }
+            source.onMissingBody(scan.candidate());
+            return MessageScanner.scanMessage(conditions, headerPrefix, Body.wrap(new byte[0]));
         }
     }
 

@@ -1,6 +1,7 @@
 package io.stageflow.mail.search;
 
 import io.stageflow.core.graph.BodyReference;
+import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.util.SequenceSet;
 import java.util.List;
 
@@ -16,6 +17,9 @@ public interface MailSearch {
          * read the next page. It may omit messages that the caller has already excluded.
          */
         java.util.Iterator<Candidate> listCandidates(SequenceSet sequences);
+
+        /** Receives a candidate whose body no longer exists. Only its {@code headerPrefix} was searched. */
+        default void onMissingBody(Candidate candidate) {}
     }
 
     /**
@@ -23,7 +27,7 @@ public interface MailSearch {
      * messages and those of other folders, so the caller intersects them with its snapshot.
      *
      * <p>Blocks. {@code source} is asked only for messages that the index cannot decide. Throws
-     * {@link UnavailableException} if the body of such a message cannot be read.
+     * {@link UnavailableException} if the body of such a message is temporarily unreadable.
      *
      * @param mailbox the key of the keyed stage
      * @param lastSequence the highest output sequence in the snapshot

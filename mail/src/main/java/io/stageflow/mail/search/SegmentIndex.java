@@ -31,6 +31,7 @@ final class SegmentIndex implements java.io.Closeable {
     private static final String VERSION_KEY = "analyzer_version";
     private static final String VERSION = Integer.toString(IndexSchema.ANALYZER_VERSION);
     private static final String COVERAGE_PREFIX = "coverage.";
+    private static final String CURSOR_PREFIX = "retraction_cursor.";
     /** Merges dominate the cost of the index, while a search pays one term lookup for a segment without its mailbox. */
     private static final int SEGMENTS_PER_TIER = 32;
 
@@ -76,6 +77,18 @@ final class SegmentIndex implements java.io.Closeable {
         }
     }
 
+    Map<Integer, Long> readRetractionCursors() {
+        Map<Integer, Long> cursors = new TreeMap<>();
+        for (Map.Entry<String, String> entry : writer.getLiveCommitData()) {
+            if (entry.getKey().startsWith(CURSOR_PREFIX)) {
+                cursors.put(
+                        Integer.valueOf(entry.getKey().substring(CURSOR_PREFIX.length())),
+                        Long.valueOf(entry.getValue()));
+            }
+        }
+        return cursors;
+    }
+
     Map<Integer, SequenceSet> readCoverage() {
         Map<Integer, SequenceSet> coverage = new TreeMap<>();
         for (Map.Entry<String, String> entry : writer.getLiveCommitData()) {
@@ -94,9 +107,15 @@ final class SegmentIndex implements java.io.Closeable {
      * Adds {@code documents} as one segment, applies {@code deletions} and commits both with {@code coverage}. One call
      * at a time.
      */
-    void commitChanges(DocumentBuffer documents, List<Query> deletions, Map<Integer, SequenceSet> coverage)
+    void commitChanges(
+            DocumentBuffer documents,
+            List<Query> deletions,
+            Map<Integer, SequenceSet> coverage,
+            Map<Integer, Long> retractionCursors)
             throws IOException {
         Map<String, String> userData = new TreeMap<>(Map.of(VERSION_KEY, VERSION));
+        retractionCursors.forEach(
+                (partitionId, cursor) -> userData.put(CURSOR_PREFIX + partitionId, cursor.toString()));
         coverage.forEach((partitionId, sequences) -> userData.put(
                 COVERAGE_PREFIX + partitionId,
                 sequences.toDeltas().stream().map(String::valueOf).collect(java.util.stream.Collectors.joining(","))));

@@ -86,7 +86,7 @@ class IndexStoreTest {
             store.commit();
             addMessage(store, 0, 2);
             store.removePartition(0);
-            store.removeResults(1, List.of(1L));
+            store.removeResults(1, List.of(new DeferredStore.Retraction(1, "user1")));
             store.commit();
         }
         try (DeferredStore store = openStore()) {

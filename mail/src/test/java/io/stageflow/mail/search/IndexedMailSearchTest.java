@@ -3,6 +3,8 @@ package io.stageflow.mail.search;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stageflow.core.graph.BodyReclaimedException;
+import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.mail.search.TextCondition.BodyText;
 import io.stageflow.mail.search.TextCondition.HeaderText;
 import io.stageflow.mail.search.TextCondition.MessageText;
@@ -124,6 +126,18 @@ class IndexedMailSearchTest {
         assertThat(fixture.findMatches(SearchFixture.MAILBOX, new BodyText("inv2026")))
                 .containsExactly(1);
         assertThat(fixture.scannedCount).isZero();
+    }
+
+    @Test
+    void skipsAMissingBodyButFailsForAnUnreachableOne() {
+        fixture.addMessages("\ninvoice one", "\ninvoice two", "\ninvoice three");
+        fixture.readFailuresByMessage.put("\r\ninvoice two", new BodyReclaimedException("no copy exists"));
+        assertThat(fixture.findMatches(SearchFixture.MAILBOX, new BodyText("invoice")))
+                .containsExactly(1, 3);
+        fixture.readFailuresByMessage.put("\r\ninvoice two", new UnavailableException("no copy answers"));
+        org.assertj.core.api.Assertions.assertThatThrownBy(
+                        () -> fixture.findMatches(SearchFixture.MAILBOX, new BodyText("invoice")))
+                .isInstanceOf(UnavailableException.class);
     }
 
     @Test

@@ -8,11 +8,14 @@ import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.BodyReader;
 import io.stageflow.core.graph.BodyReference;
 import io.stageflow.core.graph.KeyedOutput;
+import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.testing.InMemoryDeferredStage;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -21,6 +24,7 @@ final class SearchFixture implements AutoCloseable {
     static final String MAILBOX = "user1";
 
     final InMemoryDeferredStage index;
+    final Map<String, UnavailableException> readFailuresByMessage = new HashMap<>();
     int scannedCount;
     private final List<KeyedOutput> outputs = new ArrayList<>();
     private final MailSearch search;
@@ -28,6 +32,10 @@ final class SearchFixture implements AutoCloseable {
     SearchFixture(Path directory) {
         BodyReader bodyReader = (reference, _) -> {
             scannedCount++;
+            UnavailableException failure = readFailuresByMessage.get(new String(reference.encoded(), UTF_8));
+            if (failure != null) {
+                return CompletableFuture.failedFuture(failure);
+            }
             return CompletableFuture.completedFuture(Body.wrap(reference.encoded()));
         };
         index = new InMemoryDeferredStage(
@@ -58,7 +66,10 @@ final class SearchFixture implements AutoCloseable {
 
     void expungeMessage(long sequence) {
         outputs.add(new KeyedOutput(
-                outputs.size() + 1L, "", IndexOutputs.encodeExpunged(sequence), new BodyReference(new byte[0])));
+                outputs.size() + 1L,
+                outputs.get((int) sequence - 1).key(),
+                IndexOutputs.encodeExpunged(sequence),
+                new BodyReference(new byte[0])));
     }
 
     long[] findMatches(String mailbox, TextCondition condition) {

@@ -9,7 +9,7 @@ import java.util.TreeMap;
 
 /** The deferred stage's store on one machine. The next process sees what the last {@link #commit} saw. */
 final class ChecksumStore implements DeferredStore {
-    private record Partition(SequenceSet coverage, Map<Long, DeferredStore.Result> results) {}
+    private record Partition(SequenceSet coverage, Map<Long, DeferredStore.Result> results, long retractionCursor) {}
 
     private Map<Integer, Partition> partitions = new TreeMap<>();
     private Map<Integer, Partition> committedPartitions = new TreeMap<>();
@@ -45,9 +45,21 @@ final class ChecksumStore implements DeferredStore {
     }
 
     @Override
-    public void removeResults(int partitionId, List<Long> sequences) {
-        sequences.forEach(
-                partitions.getOrDefault(partitionId, createPartition()).results()::remove);
+    public void removeResults(int partitionId, List<DeferredStore.Retraction> retractions) {
+        retractions.stream()
+                .map(DeferredStore.Retraction::sequence)
+                .forEach(partitions.getOrDefault(partitionId, createPartition()).results()::remove);
+    }
+
+    @Override
+    public long getRetractionCursor(int partitionId) {
+        return partitions.getOrDefault(partitionId, createPartition()).retractionCursor();
+    }
+
+    @Override
+    public void setRetractionCursor(int partitionId, long sequence) {
+        Partition partition = partitions.getOrDefault(partitionId, createPartition());
+        partitions.put(partitionId, new Partition(partition.coverage(), partition.results(), sequence));
     }
 
     @Override
@@ -80,13 +92,13 @@ final class ChecksumStore implements DeferredStore {
     public void close() {}
 
     private static Partition createPartition() {
-        return new Partition(new SequenceSet(), new TreeMap<>());
+        return new Partition(new SequenceSet(), new TreeMap<>(), Long.MAX_VALUE);
     }
 
     private static Map<Integer, Partition> copyPartitions(Map<Integer, Partition> source) {
         Map<Integer, Partition> copy = new TreeMap<>(source);
-        copy.replaceAll(
-                (_, partition) -> new Partition(partition.coverage().copy(), new TreeMap<>(partition.results())));
+        copy.replaceAll((_, partition) -> new Partition(
+                partition.coverage().copy(), new TreeMap<>(partition.results()), partition.retractionCursor()));
         return copy;
     }
 }

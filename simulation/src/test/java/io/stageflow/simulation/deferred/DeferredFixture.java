@@ -28,6 +28,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Three nodes that run one deferred stage over one partition. The test sets the partition's outputs and its leader. */
 final class DeferredFixture {
@@ -39,6 +40,12 @@ final class DeferredFixture {
     final long[] processedCounts = new long[3];
     final List<Long> fallbackSequences = new ArrayList<>();
     final Map<Long, RuntimeException> readFailures = new HashMap<>();
+    final Map<Long, Long> retractedSequences = new HashMap<>();
+
+    /** By node id. Empty if the stage keeps no results. */
+    final Map<Integer, SequenceStore> stores = new HashMap<>();
+
+    private final boolean keepsResults;
     long poisonSequence;
     long lastSequence;
     long lossGeneration;
@@ -46,6 +53,11 @@ final class DeferredFixture {
     double sourceLoad;
 
     DeferredFixture(long seed) {
+        this(seed, false);
+    }
+
+    DeferredFixture(long seed, boolean keepsResults) {
+        this.keepsResults = keepsResults;
         cluster = new SimulatedCluster<>(seed, 3, this::createNode);
         simulation = cluster.getSimulation();
         cluster.listMachines().forEach(machine -> machine.setCoreCount(1));
@@ -125,6 +137,18 @@ final class DeferredFixture {
         public byte[] createFallback(KeyedOutput output) {
             fallbackSequences.add(output.sequence());
             return new byte[0];
+        }
+
+        @Override
+        public long findRetractedSequence(KeyedOutput output) {
+            return retractedSequences.getOrDefault(output.sequence(), 0L);
+        }
+
+        @Override
+        public @Nullable DeferredStore openStore() {
+            return keepsResults
+                    ? stores.compute(environment.getNodeId(), (_, previous) -> new SequenceStore(previous))
+                    : null;
         }
 
         @Override

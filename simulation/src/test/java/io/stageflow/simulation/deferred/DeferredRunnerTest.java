@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stageflow.cluster.deferred.DeferredRunner;
 import io.stageflow.core.graph.BodyReclaimedException;
 import io.stageflow.core.graph.UnavailableException;
+import io.stageflow.core.util.SequenceSet;
+import io.stageflow.core.util.SequenceSets;
 import io.stageflow.simulation.SimulatedMachine;
 import java.time.Duration;
 import java.util.Arrays;
@@ -105,6 +107,32 @@ class DeferredRunnerTest {
                 run.cluster.getMachine(nodeId).resume();
                 run.simulation.advanceTime(Duration.ofSeconds(1));
             }
+        }
+    }
+
+    @Test
+    void removesRetractedResultsFromEveryMemberAfterRandomFaults() {
+        for (long seed = 1; seed <= 6; seed++) {
+            DeferredFixture run = new DeferredFixture(seed, true);
+            for (long sequence = 10; sequence <= 9000; sequence += 10) {
+                run.retractedSequences.put(
+                        sequence, sequence - 1 - 10 * run.simulation.getRandom().nextLong(sequence / 10));
+            }
+            run.cluster.getNetwork().setReordering(0.05, Duration.ofMillis(300));
+            for (int round = 0; round < 10; round++) {
+                injectFault(run);
+            }
+            run.simulation.advanceTime(Duration.ofSeconds(6));
+            run.awaitTwoCopies(Duration.ofSeconds(60));
+            run.simulation.advanceTime(Duration.ofSeconds(12));
+            SequenceSet stored = new SequenceSet();
+            run.stores.values().forEach(store -> stored.addAll(store.resultSequences));
+            SequenceSet expected = SequenceSets.createRange(1, run.lastSequence + 1);
+            run.retractedSequences.forEach((retraction, retracted) -> {
+                expected.removeRange(retraction, retraction + 1);
+                expected.removeRange(retracted, retracted + 1);
+            });
+            assertThat(stored).as("seed=%d", seed).isEqualTo(expected);
         }
     }
 

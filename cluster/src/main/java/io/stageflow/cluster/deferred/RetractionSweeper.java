@@ -1,0 +1,76 @@
+package io.stageflow.cluster.deferred;
+
+import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.core.graph.DeferredStore;
+import io.stageflow.core.graph.KeyedOutput;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Applies retractions to this node's store. It reads them from the local replicas, so a member that was down misses
+ * none. Owned by the event loop.
+ *
+ * <p>A result may arrive after its retraction was applied. Storing it therefore lowers the store's retraction cursor,
+ * and the next pass reads from there again.
+ */
+final class RetractionSweeper {
+    private static final Duration PASS_INTERVAL = Duration.ofSeconds(5);
+    private static final long STEP_INTERVAL_NANOS = Duration.ofMillis(5).toNanos();
+    private static final int STEP_LENGTH = 256;
+
+    private final DeferredContext context;
+    private final LocalStore store;
+    private final ArrayDeque<Integer> remainingPartitionIds = new ArrayDeque<>();
+
+    RetractionSweeper(DeferredContext context, LocalStore store) {
+        this.context = context;
+        this.store = store;
+    }
+
+    void scheduleNextRound() {
+        context.environment().getEventLoop().schedule(PASS_INTERVAL.toNanos(), () -> {
+            remainingPartitionIds.addAll(store.listPartitionIds());
+            startNextPass();
+        });
+    }
+
+    private void startNextPass() {
+        while (!remainingPartitionIds.isEmpty()) {
+            LocalStore.RetractionPass pass = store.startRetractionPass(remainingPartitionIds.remove());
+            if (pass != null) {
+                runStep(pass, pass.range.start());
+                return;
+            }
+        }
+        scheduleNextRound();
+    }
+
+    private void runStep(LocalStore.RetractionPass pass, long startSequence) {
+        long endSequence = Math.min(pass.range.end(), startSequence + STEP_LENGTH);
+        List<KeyedOutput> outputs =
+                context.outputs().readOutputs(pass.target.getPartitionId(), startSequence, endSequence);
+        if (!pass.isValid() || outputs.size() != endSequence - startSequence) {
+            startNextPass();
+            return;
+        }
+        List<DeferredStore.Retraction> retractions = new ArrayList<>();
+        for (KeyedOutput output : outputs) {
+            long sequence = context.vertex().stage().findRetractedSequence(output);
+            if (sequence != 0) {
+                retractions.add(new DeferredStore.Retraction(sequence, output.key()));
+            }
+        }
+        NodeEnvironment environment = context.environment();
+        Runnable nextStep = endSequence == pass.range.end() ? this::startNextPass : () -> runStep(pass, endSequence);
+        Futures.handleResult(
+                environment,
+                pass.applyRetractions(retractions, endSequence),
+                _ -> environment
+                        .getEventLoop()
+                        .schedule(STEP_INTERVAL_NANOS / environment.getWorkers().getThreadCount(), nextStep),
+                _ -> startNextPass());
+    }
+}
