@@ -11,5 +11,12 @@ rate and its cost have not been measured.
 ## A failed sync followed by a restart
 
 The fault simulation (seed 5) delivered a record with one durable copy. After a failed sync the page cache still returns
-the entry, so the next process indexed it. The segment is now truncated after a failed write or sync. A crash between the
-failure and the truncation still has that effect, for a record that was not acknowledged on that pair.
+the entry, so the next process indexed it. The first fix truncated the segment after a failed write or sync, which
+left a window: a crash between the failure and the truncation had the same effect.
+
+No action after the failure can close that window, so the start now does the work. It writes the last 4 MiB of each
+segment that it replays back in place, which makes the pages dirty again, then syncs the file and its directory, and only
+then indexes. An append syncs after every 4 MiB, so nothing earlier can be affected. The truncation is gone.
+`FailedSyncTest` fails without the rewrite. The directory sync closes a second gap that reading the code showed: a process
+killed before the first directory sync of a new segment left a file that the next process indexed and a power loss could
+drop. Reading with O_DIRECT would also work, but needs a second kind of file in `Disk` and in its simulation.

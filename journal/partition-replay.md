@@ -50,3 +50,20 @@ all, and one had not ended after 156 s. From the code: a blocked partition's wat
 mail for others, the leader fetched each of those bodies only to read its keys, and a change of leader or map discarded
 that work. Holders now read the keys locally, and the partition stores the sequences that do not concern it after each
 window. That run has not been repeated yet.
+
+## Keeping UIDVALIDITY when nothing was lost
+
+A power loss of all five nodes, with one that never returned, changed UIDVALIDITY in 22 of 40 mailboxes, although no
+survivor had lost anything. Every replay raised the loss generation, and the survivors cannot tell this case from one in
+which a survivor's disk was also rolled back.
+
+- **Change it only if the replay delivers something.** It always does under load: the deliveries in flight.
+- **Change it only on proof.** A record that a checkpoint calls finished, and that the partition has not applied, is proof.
+  But checkpoints lag by up to 2 s on disk, and APPEND and COPY are not in the log, so a small rollback would reuse UIDs.
+- **Only skip UIDs.** No UID is reused, but after a large loss expunged messages return under old UIDs, which IMAP forbids.
+- **Both**, chosen: proof or a lost majority changes UIDVALIDITY, and every replay makes each folder skip 2^20 UIDs at its
+  next message. The gap is applied lazily from a counter, so a replay touches no idle mailbox. It costs one point read per
+  Raft operation. A gap derived from the clock, like the loss generation, does not fit in 32 bits.
+
+The search index is keyed by output sequences, which an unnoticed loss can reassign, so it keeps a generation that every
+replay raises.

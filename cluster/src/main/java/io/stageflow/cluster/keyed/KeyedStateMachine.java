@@ -85,9 +85,16 @@ public final class KeyedStateMachine<I> implements GroupStateMachine {
 
     /** Starts a replay. Until it ends, the partition rejects ordinary deliveries, commands and queries. */
     @Override
-    public void applyPossibleLoss(int groupId, KeyValueTransaction state) {
-        long generation = readNumber(state, PartitionLayout.LOSS_GENERATION_KEY) + 1;
-        writeNumber(state, PartitionLayout.LOSS_GENERATION_KEY, generation);
+    public void applyPossibleLoss(int groupId, KeyValueTransaction state, boolean hasLostMajority) {
+        if (getReplayId(state) == 0) {
+            writeNumber(
+                    state, PartitionLayout.REPLAY_COUNT_KEY, readNumber(state, PartitionLayout.REPLAY_COUNT_KEY) + 1);
+        }
+        if (hasLostMajority) {
+            writeNumber(state, PartitionLayout.CONFIRMED_LOSS_KEY, 1);
+        }
+        long generation = PartitionLayout.readOutputGeneration(state) + 1;
+        writeNumber(state, PartitionLayout.OUTPUT_GENERATION_KEY, generation);
         writeNumber(state, PartitionLayout.REPLAY_ID_KEY, generation);
     }
 
@@ -113,10 +120,12 @@ public final class KeyedStateMachine<I> implements GroupStateMachine {
     private static byte[] endReplay(KeyValueTransaction state, ReplayEnd end) {
         if (end.getReplayId() == getReplayId(state)) {
             state.delete(PartitionLayout.REPLAY_ID_KEY);
-            writeNumber(
-                    state,
-                    PartitionLayout.LOSS_GENERATION_KEY,
-                    Math.max(end.getReplayId(), end.getMinLossGeneration()));
+            long generation = Math.max(end.getReplayId(), end.getMinLossGeneration());
+            writeNumber(state, PartitionLayout.OUTPUT_GENERATION_KEY, generation);
+            if (!end.getRequiresConfirmedLoss() || readNumber(state, PartitionLayout.CONFIRMED_LOSS_KEY) != 0) {
+                state.delete(PartitionLayout.CONFIRMED_LOSS_KEY);
+                writeNumber(state, PartitionLayout.LOSS_GENERATION_KEY, generation);
+            }
         }
         return NO_RESULT;
     }
@@ -143,6 +152,9 @@ public final class KeyedStateMachine<I> implements GroupStateMachine {
                     duplicateCount++;
                     result.setHasDuplicates(true);
                 } else {
+                    if (batch.getWereFinished()) {
+                        writeNumber(state, PartitionLayout.CONFIRMED_LOSS_KEY, 1);
+                    }
                     applied.add(record.getSequence());
                     applyRecord(transaction, record);
                 }

@@ -27,7 +27,7 @@ public final class LocalPartitionOutputs implements PartitionOutputs {
     @Override
     public long getLossGeneration(int partitionId) {
         KeyValueReader state = groups.getLocalState(partitionId);
-        return state == null ? -1 : PartitionLayout.readNumber(state, PartitionLayout.LOSS_GENERATION_KEY);
+        return state == null ? -1 : PartitionLayout.readOutputGeneration(state);
     }
 
     @Override

@@ -19,6 +19,9 @@ final class PartitionLayout {
     static final byte[] LAST_RELEASE_KEY = {7};
     static final byte[] LOSS_GENERATION_KEY = {8};
     static final byte[] REPLAY_ID_KEY = {9};
+    static final byte[] OUTPUT_GENERATION_KEY = {10};
+    static final byte[] REPLAY_COUNT_KEY = {11};
+    static final byte[] CONFIRMED_LOSS_KEY = {12};
 
     static final byte APPLIED_SEQUENCES = 0;
     static final byte LOWEST_PENDING_COMMAND = 2;
@@ -75,6 +78,12 @@ final class PartitionLayout {
     static long readNumber(KeyValueReader state, byte[] entryKey) {
         byte[] value = state.get(entryKey);
         return value == null ? 0 : ByteBuffer.wrap(value).getLong();
+    }
+
+    /** Returns a number that increases with every replay, since any replay may reassign output sequences. */
+    static long readOutputGeneration(KeyValueReader state) {
+        long generation = readNumber(state, OUTPUT_GENERATION_KEY);
+        return generation != 0 ? generation : readNumber(state, LOSS_GENERATION_KEY);
     }
 
     static void writeNumber(KeyValueTransaction state, byte[] entryKey, long number) {

@@ -125,6 +125,7 @@ public final class PartitionReplay {
                             .thenCompose(_ -> replicateOperation(PartitionOperation.newBuilder()
                                     .setReplayEnd(ReplayEnd.newBuilder()
                                             .setReplayId(replayId)
+                                            .setRequiresConfirmedLoss(true)
                                             .setMinLossGeneration(Math.clamp(
                                                     Duration.ofMillis(environment
                                                                     .getEventLoop()
@@ -166,7 +167,7 @@ public final class PartitionReplay {
                                                                 .map(this::processRecord)
                                                                 .toList())
                                                         .thenCompose(deliveries -> sendDeliveries(
-                                                                streamKey,
+                                                                stream,
                                                                 new ArrayDeque<>(deliveries.stream()
                                                                         .flatMap(Optional::stream)
                                                                         .toList()))))
@@ -194,20 +195,26 @@ public final class PartitionReplay {
                                             .build())));
         }
 
-        private CompletableFuture<Void> sendDeliveries(StreamKey stream, ArrayDeque<DeliveryRecord> records) {
+        private CompletableFuture<Void> sendDeliveries(
+                LogInventory.StoredStream stream, ArrayDeque<DeliveryRecord> records) {
             return records.isEmpty()
                     ? CompletableFuture.completedFuture(null)
                     : Futures.repeatWhileTrue(environment, () -> {
-                        StreamDeliveries.Builder deliveries =
-                                StreamDeliveries.newBuilder().setStream(stream);
+                        StreamDeliveries.Builder deliveries = StreamDeliveries.newBuilder()
+                                .setStream(PartitionLayout.encodeStreamId(stream.getStreamId()));
+                        boolean wereFinished =
+                                stream.isFinished(records.element().getSequence());
                         int sizeBytes = 0;
-                        while (!records.isEmpty() && sizeBytes < MAX_REQUEST_SIZE_BYTES) {
+                        while (!records.isEmpty()
+                                && sizeBytes < MAX_REQUEST_SIZE_BYTES
+                                && stream.isFinished(records.element().getSequence()) == wereFinished) {
                             sizeBytes += records.element().getSerializedSize();
                             deliveries.addRecords(records.remove());
                         }
                         return replicateOperation(PartitionOperation.newBuilder()
                                         .setDeliveries(DeliveryBatch.newBuilder()
                                                 .setReplayId(replayId)
+                                                .setWereFinished(wereFinished)
                                                 .addStreams(deliveries)))
                                 .thenApply(result -> {
                                     if (PartitionLayout.parseMessage(DeliveryResult.parser(), result)

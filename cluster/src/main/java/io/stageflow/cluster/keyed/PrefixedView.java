@@ -23,6 +23,11 @@ class PrefixedView implements KeyedView {
     }
 
     @Override
+    public long getReplayCount() {
+        return PartitionLayout.readNumber(partition, PartitionLayout.REPLAY_COUNT_KEY);
+    }
+
+    @Override
     public long getLossGeneration() {
         return PartitionLayout.readNumber(partition, PartitionLayout.LOSS_GENERATION_KEY);
     }

@@ -14,10 +14,12 @@ final class StageTransaction {
 
     private final KeyValueTransaction partition;
     private final StoredOutputs.Builder outputs = StoredOutputs.newBuilder();
+    private final long replayCount;
     private long lastOutputSequence;
 
     StageTransaction(KeyValueTransaction partition) {
         this.partition = partition;
+        this.replayCount = PartitionLayout.readNumber(partition, PartitionLayout.REPLAY_COUNT_KEY);
         this.lastOutputSequence = PartitionLayout.readNumber(partition, PartitionLayout.LAST_OUTPUT_KEY);
     }
 
@@ -39,6 +41,11 @@ final class StageTransaction {
     private final class KeyState extends PrefixedView implements KeyedState {
         KeyState(String key) {
             super(partition, key);
+        }
+
+        @Override
+        public long getReplayCount() {
+            return replayCount;
         }
 
         @Override

@@ -16,6 +16,9 @@
  * 7                                    -> last release id (8)
  * 8                                    -> loss generation (8)
  * 9                                    -> id of the replay in progress (8)
+ * 10                                  -> output generation (8); if absent, the loss generation
+ * 11                                  -> replay count (8)
+ * 12                                  -> 1 (8), if the replay in progress has confirmed a loss
  * }</pre>
  *
  * <p>A delivery record carries all keys of its message in one partition, so deduplicating by message id per partition

@@ -36,6 +36,8 @@ public final class LogInventory {
         private final StreamId streamId;
         private final long mapEpoch;
         private final List<Integer> holderNodeIds = new ArrayList<>();
+        private final SequenceSet finished = new SequenceSet();
+
         /** The finished sequences, and the listed ones whose predecessors are all finished or stored (I9). */
         private final SequenceSet deliverable = new SequenceSet();
         /** The records from here on were appended after the inventory began. */
@@ -48,6 +50,11 @@ public final class LogInventory {
         private StoredStream(StreamId streamId, long mapEpoch) {
             this.mapEpoch = mapEpoch;
             this.streamId = streamId;
+        }
+
+        /** Whether a checkpoint says that every partition has applied the record. */
+        public boolean isFinished(long sequence) {
+            return finished.contains(sequence);
         }
 
         public StreamId getStreamId() {
@@ -86,7 +93,8 @@ public final class LogInventory {
                                         new StreamId(state.getNodeId(), state.getEpoch()),
                                         streamId -> new StoredStream(streamId, mapEpoch));
                                 stream.holderNodeIds.add(nodeId);
-                                stream.deliverable.addAll(SequenceSet.fromDeltas(state.getCheckpointDeltasList()));
+                                stream.finished.addAll(SequenceSet.fromDeltas(state.getCheckpointDeltasList()));
+                                stream.deliverable.addAll(stream.finished);
                                 stream.allowsGaps |= state.getHasLostPair();
                                 InventoryResponse writer =
                                         settled.getOrDefault(state.getNodeId(), InventoryResponse.getDefaultInstance());

@@ -34,6 +34,9 @@ final class SegmentFiles {
     private static final int MAX_HEADER_SIZE_BYTES = 16 << 20;
     private static final int SEGMENT_SIZE_BYTES = 128 << 20;
 
+    /** Only this many bytes at the end of a segment can have been written without a successful sync. */
+    private static final int MAX_UNSYNCED_BYTES = 4 << 20;
+
     private final Disk disk;
     private final Map<Long, Long> finalSizes = new TreeMap<>();
     private ByteBuffer buffer = ByteBuffer.allocate(0);
@@ -52,11 +55,24 @@ final class SegmentFiles {
             if (segmentId >= startPosition >>> 32) {
                 activeSegmentId = segmentId;
                 try (DiskFile file = openSegment(segmentId << 32)) {
-                    file.sync();
+                    rewriteTail(file);
+                    disk.syncDirectory(DIRECTORY);
                     replaySegment(file, Math.max(startPosition, segmentId << 32 | PREFIX_SIZE_BYTES), visitor);
                 }
             }
         }
+    }
+
+    /**
+     * Makes what the page cache returns durable. A sync alone does not: after a failed one, Linux keeps the unwritten
+     * pages and marks them clean.
+     */
+    private static void rewriteTail(DiskFile file) throws IOException {
+        long sizeBytes = file.getSizeBytes();
+        int tailSizeBytes = (int) Math.min(sizeBytes, MAX_UNSYNCED_BYTES);
+        long offset = sizeBytes - tailSizeBytes;
+        file.write(offset, ByteBuffer.wrap(readBytes(file, offset, tailSizeBytes)));
+        file.sync();
     }
 
     /** Writes and syncs {@code entries}, and returns the position after them. {@code visitor} runs before the sync. */
@@ -85,19 +101,19 @@ final class SegmentFiles {
                 visitor.visitEntry(entry.header(), startPosition + buffer.position());
                 entry.records().forEach(buffer::put);
             }
-            file.write(activeOffset, buffer.flip());
-            file.sync();
+            buffer.flip();
+            for (int offset = 0; offset < buffer.limit(); offset += MAX_UNSYNCED_BYTES) {
+                file.write(
+                        (long) activeOffset + offset,
+                        buffer.slice(offset, Math.min(MAX_UNSYNCED_BYTES, buffer.limit() - offset)));
+                file.sync();
+            }
             if (activeOffset == 0) {
                 disk.syncDirectory(DIRECTORY);
             }
             activeOffset += buffer.limit();
             activeFile = activeOffset < SEGMENT_SIZE_BYTES ? file : null;
             return startPosition + buffer.limit();
-        } catch (IOException failure) {
-            // After a failed sync the page cache still returns these entries, and the next start would index them as
-            // durable.
-            file.truncate(activeOffset);
-            throw failure;
         } finally {
             if (activeFile == null) {
                 file.close();

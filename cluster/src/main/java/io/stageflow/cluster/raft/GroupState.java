@@ -84,7 +84,8 @@ final class GroupState {
         } else if (entry.hasMembers()) {
             next.setMembers(entry.getMembers()).setMembersIndex(entry.getIndex());
         } else if (entry.getTermStart().getFollowsPossibleLoss()) {
-            stateMachine.applyPossibleLoss(groupId, transaction);
+            stateMachine.applyPossibleLoss(
+                    groupId, transaction, entry.getTermStart().getHasLostMajority());
         }
         writeBatch(transaction.listMutations(reader::addPrefix), next.build());
         return result;

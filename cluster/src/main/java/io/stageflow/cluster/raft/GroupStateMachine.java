@@ -16,7 +16,8 @@ public interface GroupStateMachine {
     /**
      * Called on every member, at one point of the log, when operations that were acknowledged before that point may be
      * missing from {@code state}: members were declared lost, or a majority came back empty. Whatever can be replayed
-     * must be.
+     * must be. Without {@code hasLostMajority}, operations are missing only if a remaining member has lost synced data
+     * too.
      */
-    default void applyPossibleLoss(int groupId, KeyValueTransaction state) {}
+    default void applyPossibleLoss(int groupId, KeyValueTransaction state, boolean hasLostMajority) {}
 }

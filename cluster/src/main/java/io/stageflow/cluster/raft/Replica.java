@@ -212,7 +212,8 @@ final class Replica {
         log.raiseTerm(log.getCurrentTerm() + 1);
         RaftEntry.Builder entry = RaftEntry.newBuilder().setTerm(log.getCurrentTerm());
         log.appendEntry(entry.setIndex(log.getLastIndex() + 1)
-                .setTermStart(TermStart.newBuilder().setFollowsPossibleLoss(true))
+                .setTermStart(
+                        TermStart.newBuilder().setFollowsPossibleLoss(true).setHasLostMajority(true))
                 .build());
         log.appendEntry(entry.setIndex(log.getLastIndex() + 1)
                 .setMembers(GroupMembers.newBuilder().addVoterIds(context.nodeId))

@@ -21,11 +21,20 @@ public interface KeyedView extends KeyValueReader {
     }
 
     /**
-     * Returns a number below 2^30 that is 0 at first, and increases each time the key's partition may have lost applied
-     * operations. Items are then applied again, possibly in another order, so identifiers that the stage assigned may
-     * change.
+     * Returns a number below 2^30 that is 0 at first, and increases each time the key's partition has lost its
+     * majority, or is found to have lost applied items. Items are then applied again, possibly in another order, so
+     * identifiers that the stage assigned may change.
      */
     default long getLossGeneration() {
+        return 0;
+    }
+
+    /**
+     * Returns how often the key's partition could not rule out the loss of its latest operations. Usually nothing was
+     * lost, and the loss generation stays. A stage that assigns ascending identifiers skips some when this count
+     * increases, so that it reuses none in either case.
+     */
+    default long getReplayCount() {
         return 0;
     }
 }

@@ -30,6 +30,7 @@ public final class InMemoryPartition<T> implements KeyedClient {
     private final List<Release> releases = new ArrayList<>();
     private volatile boolean isAvailable = true;
     private volatile long lossGeneration;
+    private volatile long replayCount;
 
     InMemoryPartition(Object lock, Graph.KeyedVertex<T> vertex) {
         this.lock = lock;
@@ -47,6 +48,11 @@ public final class InMemoryPartition<T> implements KeyedClient {
             this.lossGeneration = lossGeneration;
             List.copyOf(states.values()).forEach(State::notifyWatchers);
         }
+    }
+
+    /** Sets the value that {@link KeyedState#getReplayCount} returns. The entries are kept. */
+    public void setReplayCount(long replayCount) {
+        this.replayCount = replayCount;
     }
 
     public List<KeyedOutput> listOutputs() {
@@ -120,6 +126,11 @@ public final class InMemoryPartition<T> implements KeyedClient {
             CompletableFuture<Void> change = nextChange;
             nextChange = new CompletableFuture<>();
             change.complete(null);
+        }
+
+        @Override
+        public long getReplayCount() {
+            return replayCount;
         }
 
         @Override

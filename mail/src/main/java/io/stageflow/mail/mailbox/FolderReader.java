@@ -18,6 +18,12 @@ class FolderReader {
     /** A session that is further behind gets a snapshot. */
     static final int RETAINED_CHANGE_COUNT = 256;
 
+    /** The UIDs that a folder skips per replay, because operations that were lost unnoticed may have assigned them. */
+    static final long REPLAY_UID_GAP = 1 << 20;
+
+    /** No gap extends beyond this UID, since some clients store UIDs as signed 32-bit integers. */
+    private static final long MAX_SKIPPED_UID = Integer.MAX_VALUE / 2;
+
     private static final int MAX_BLOCKS_PER_REPLY = 1024;
 
     final int folderId;
@@ -32,6 +38,14 @@ class FolderReader {
         this.reader = reader;
         this.folderId = folderId;
         this.folder = MailboxLayout.parseValue(FolderState.parser(), value).toBuilder();
+        if (folder.getLastUid() + countNewReplays() * REPLAY_UID_GAP > MAX_SKIPPED_UID) {
+            folder.setUidValidityOffset(folder.getUidValidityOffset() + countNewReplays())
+                    .setReplayCount(reader.getReplayCount());
+        }
+    }
+
+    final long countNewReplays() {
+        return reader.getReplayCount() - folder.getReplayCount();
     }
 
     final long getUidValidity() {

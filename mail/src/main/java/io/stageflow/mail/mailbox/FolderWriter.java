@@ -43,6 +43,7 @@ final class FolderWriter extends FolderReader {
 
     /** Adds a message without a UID, and returns the UID. */
     long addMessage(StoredMessage message) {
+        skipReplayGap();
         long uid = folder.getLastUid() + 1;
         folder.setLastUid(uid).setLastSequence(Math.max(folder.getLastSequence(), message.getSequence()));
         putMessage(uid, message);
@@ -52,6 +53,16 @@ final class FolderWriter extends FolderReader {
                     buildLastSequenceBlock().toByteArray());
         }
         return uid;
+    }
+
+    private void skipReplayGap() {
+        long gap = countNewReplays() * REPLAY_UID_GAP;
+        if (gap > 0) {
+            skipUids(folder.getLastUid() + gap);
+            deleteEntries(MailboxLayout.CHANGE);
+            // A session may have seen lost change numbers too. After this gap it gets a snapshot.
+            folder.setChangeNumber(folder.getChangeNumber() + gap).setReplayCount(state.getReplayCount());
+        }
     }
 
     /** Marks the unassigned UIDs up to {@code uid} as expunged. */
@@ -93,8 +104,10 @@ final class FolderWriter extends FolderReader {
                 .forEach(append -> defineKeywords(append.getFlags().getKeywordsList()));
         folder.setSourceUidValidity(sourceValidity);
         if (folder.getLastUid() == 0) {
-            folder.setUidValidityOffset(folder.getUidValidityOffset() + sourceValidity - getUidValidity());
+            folder.setUidValidityOffset(folder.getUidValidityOffset() + sourceValidity - getUidValidity())
+                    .setReplayCount(state.getReplayCount());
         }
+        skipReplayGap();
         for (MailboxCommand.Append append : batch.getMessagesList()) {
             long sourceUid = append.getMessage().getUid();
             if (sourceUid <= folder.getLastSourceUid()) {
@@ -149,9 +162,12 @@ final class FolderWriter extends FolderReader {
         if (folder.getMessageCount() > 0) {
             throw new MailboxException(MailboxReply.Status.FOLDER_NOT_EMPTY);
         }
+        deleteEntries(MailboxLayout.FOLDER, MailboxLayout.EXPUNGED, MailboxLayout.CHANGE, MailboxLayout.SEQUENCES);
+    }
+
+    private void deleteEntries(MailboxLayout... kinds) {
         List<byte[]> entryKeys = new ArrayList<>();
-        for (MailboxLayout kind :
-                List.of(MailboxLayout.FOLDER, MailboxLayout.EXPUNGED, MailboxLayout.CHANGE, MailboxLayout.SEQUENCES)) {
+        for (MailboxLayout kind : kinds) {
             kind.scanEntries(state, folderId, 0, Long.MAX_VALUE, (entryKey, _) -> entryKeys.add(entryKey));
         }
         entryKeys.forEach(state::delete);

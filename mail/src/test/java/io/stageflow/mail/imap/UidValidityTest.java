@@ -65,6 +65,34 @@ class UidValidityTest {
     }
 
     @Test
+    void skipsUidsAfterAReplayWithoutConfirmedLoss() throws IOException {
+        String status = client.runCommand("STATUS INBOX (UIDVALIDITY UIDNEXT MESSAGES)");
+        long initialValidity = readUidValidity("INBOX");
+        fixture.runtime.getKeyedClient().setReplayCount(1);
+        assertThat(client.runCommand("STATUS INBOX (UIDVALIDITY UIDNEXT MESSAGES)"))
+                .isEqualTo(status);
+
+        fixture.deliverMessage("\nsecond content");
+        fixture.deliverMessage("\nthird content");
+        assertThat(client.runCommand("NOOP")).contains("* 3 EXISTS").doesNotContain("EXPUNGE");
+        assertThat(client.runCommand("UID SEARCH BODY content")).isEqualTo("* SEARCH 1 1048578 1048579\n");
+        assertThat(fixture.selectInbox().runCommand("UID SEARCH ALL")).isEqualTo("* SEARCH 1 1048578 1048579\n");
+        assertThat(readUidValidity("INBOX")).isEqualTo(initialValidity);
+    }
+
+    @Test
+    void increasesWhenTheGapWouldExhaustTheUids() throws IOException {
+        client.runCommand("UNSELECT");
+        long initialValidity = readUidValidity("INBOX");
+        fixture.runtime.getKeyedClient().setReplayCount(1024);
+        long newValidity = readUidValidity("INBOX");
+        fixture.deliverMessage("\nsecond");
+
+        assertThat(readUidValidity("INBOX")).isEqualTo(newValidity).isGreaterThan(initialValidity);
+        assertThat(fixture.selectInbox().runCommand("UID SEARCH ALL")).isEqualTo("* SEARCH 1 2\n");
+    }
+
+    @Test
     void endsAnIdleSession() throws IOException {
         client.sendLine("tag IDLE");
         client.readUntil("+");

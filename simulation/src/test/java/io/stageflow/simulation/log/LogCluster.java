@@ -166,6 +166,10 @@ final class LogCluster {
                 .isEmpty());
     }
 
+    List<Integer> listMemberIds(String key) {
+        return initialMap.getGroupCopyset(initialMap.findPartitionId(key)).nodeIds();
+    }
+
     String findKey(int partitionId) {
         return java.util.stream.IntStream.range(0, 10_000)
                 .mapToObj(index -> "key" + index)

@@ -17,7 +17,7 @@ import java.util.Objects;
 final class ReferenceStage implements KeyedStage<Integer> {
     record Element(int requestId, BodyReference reference) {}
 
-    record Listing(long lossGeneration, List<Element> elements) {}
+    record Listing(long lossGeneration, long replayCount, List<Element> elements) {}
 
     private static final byte[] LIST_KEY = {0};
 
@@ -32,7 +32,7 @@ final class ReferenceStage implements KeyedStage<Integer> {
 
     static Listing decodeListing(byte[] result) {
         ByteBuffer buffer = ByteBuffer.wrap(result);
-        Listing listing = new Listing(buffer.getLong(), new ArrayList<>());
+        Listing listing = new Listing(buffer.getLong(), buffer.getLong(), new ArrayList<>());
         while (buffer.hasRemaining()) {
             int requestId = buffer.getInt();
             byte[] reference = new byte[buffer.getInt()];
@@ -65,8 +65,9 @@ final class ReferenceStage implements KeyedStage<Integer> {
     @Override
     public byte[] runQuery(KeyedView state, byte[] query) {
         byte[] list = readList(state);
-        return ByteBuffer.allocate(8 + list.length)
+        return ByteBuffer.allocate(16 + list.length)
                 .putLong(state.getLossGeneration())
+                .putLong(state.getReplayCount())
                 .put(list)
                 .array();
     }

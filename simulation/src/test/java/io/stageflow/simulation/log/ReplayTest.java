@@ -18,6 +18,59 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplayTest {
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void keepsTheLossGenerationIfBothSurvivorsAreCurrent(long seed) {
+        LogCluster cluster = new LogCluster(seed, 4);
+        int lostId = cluster.listMemberIds("a").getLast();
+        cluster.clientNodeId = cluster.listMemberIds("a").getFirst();
+        List<Integer> expectedIds = cluster.sendRequests(lostId, List.of("a"), 50, 100);
+        List<Element> prefix = cluster.awaitElements("a", 50);
+        expectedIds.addAll(cluster.sendRequests(lostId, List.of("a"), 20, 100));
+
+        cluster.machines.listMachines().forEach(SimulatedMachine::cutPower);
+        cluster.machines.listMachines().stream()
+                .filter(machine -> machine.getNodeId() != lostId)
+                .forEach(SimulatedMachine::start);
+        cluster.declareLost(lostId);
+
+        List<Element> elements = cluster.awaitElements("a", expectedIds.size());
+        assertThat(elements.stream().map(Element::requestId).toList()).isEqualTo(expectedIds);
+        assertThat(elements.subList(0, prefix.size())).isEqualTo(prefix);
+        assertThat(cluster.queryKey("a").replayCount()).isPositive();
+        assertThat(cluster.queryKey("a").lossGeneration()).isZero();
+    }
+
+    @Test
+    void raisesTheLossGenerationIfASurvivorLostFinishedDeliveries() {
+        LogCluster cluster = new LogCluster(1, 5);
+        List<SimulatedMachine<ClusterNode<Integer>>> members = cluster.listMemberIds("a").stream()
+                .map(cluster.machines::getMachine)
+                .toList();
+        cluster.clientNodeId = cluster.machines.listMachines().stream()
+                .filter(machine -> !members.contains(machine))
+                .findFirst()
+                .orElseThrow()
+                .getNodeId();
+        cluster.sendRequests(cluster.clientNodeId, List.of("a"), 10, 100);
+        cluster.awaitElements("a", 10);
+        SimulatedMachine.StorageImage image = members.get(1).snapshotStorage();
+        members.get(0).kill();
+        cluster.sendRequests(cluster.clientNodeId, List.of("a"), 50, 100);
+        cluster.awaitElements("a", 60);
+        cluster.simulation.advanceTime(Duration.ofSeconds(1));
+
+        members.get(1).kill();
+        members.get(2).kill();
+        members.get(1).restoreStorage(image);
+        members.get(0).start();
+        members.get(1).start();
+        cluster.declareLost(members.get(2).getNodeId());
+
+        assertThat(cluster.queryKey("a").lossGeneration()).isPositive();
+        assertThat(cluster.queryKey("a").elements()).hasSizeGreaterThan(10);
+    }
+
     @Test
     void sealingDeliversTheSuccessorsOfALostRecord() {
         LogCluster cluster = new LogCluster(1, 9);

@@ -53,7 +53,7 @@ final class SequenceStateMachine implements GroupStateMachine {
     }
 
     @Override
-    public void applyPossibleLoss(int groupId, KeyValueTransaction state) {
+    public void applyPossibleLoss(int groupId, KeyValueTransaction state, boolean hasLostMajority) {
         state.put(LOSS_KEY, LOSS_KEY);
     }
 }
