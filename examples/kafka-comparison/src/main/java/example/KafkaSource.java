@@ -117,6 +117,11 @@ final class KafkaSource implements Source<Event> {
         }
 
         @Override
+        public CompletableFuture<String> commit(List<String> keys, Event event, Runnable onApplied) {
+            throw new UnsupportedOperationException("the HTTP front end does not wait until a request is applied");
+        }
+
+        @Override
         public CompletableFuture<BodyReference> storeBody(String key) {
             throw new UnsupportedOperationException("the HTTP front end only commits");
         }

@@ -144,7 +144,7 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
         return executor.getClosedReason() == null;
     }
 
-    /** Returns the oldest matching requests that this process acknowledged and has not delivered. */
+    /** Returns the oldest matching undelivered requests: those that this process took over, then its own. */
     public List<UndeliveredRequest> listUndeliveredRequests(Predicate<UndeliveredRequest> filter, int maxCount) {
         return executor.streamUndeliveredRequests()
                 .filter(filter)

@@ -7,6 +7,7 @@ import io.stageflow.core.graph.KeyedStage;
 import io.stageflow.core.graph.StatelessStage;
 import io.stageflow.mail.proto.Delivery;
 import io.stageflow.mail.proto.Envelope;
+import io.stageflow.mail.score.UploadBypass;
 
 /** The mail graph. SMTP feeds its source; IMAP reads its keyed state and its index. */
 public final class MailGraph {
@@ -22,7 +23,8 @@ public final class MailGraph {
             KeyedStage<Delivery> mailboxStage,
             DeferredStage indexStage) {
         return Graph.fromSource(RECEIVE_STAGE, Codec.of(Envelope::toByteArray, Envelope::parseFrom))
-                .addStatelessStage(SCORE_STAGE, scoreStage, Codec.of(Delivery::toByteArray, Delivery::parseFrom))
+                .addStatelessStage(
+                        SCORE_STAGE, new UploadBypass(scoreStage), Codec.of(Delivery::toByteArray, Delivery::parseFrom))
                 .addKeyedStage(MAILBOX_STAGE, mailboxStage)
                 .addDeferredStage(INDEX_STAGE, indexStage);
     }

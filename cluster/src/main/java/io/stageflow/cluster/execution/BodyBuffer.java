@@ -30,32 +30,39 @@ final class BodyBuffer {
     private byte[] buffer = {};
     private int length;
 
-    BodyBuffer(EventLoop eventLoop, MessageLog log, BodyMemory memory) {
+    /** Takes the {@code permit} of a body whose declared size is large. */
+    BodyBuffer(EventLoop eventLoop, MessageLog log, BodyMemory memory, BodyMemory.@Nullable Permit permit) {
+        this.permit = permit;
         this.eventLoop = eventLoop;
         this.log = log;
         this.memory = memory;
     }
 
     CompletableFuture<Void> writeBytes(ByteBuffer bytes) {
+        int requiredBytes = length + bytes.remaining();
+        if (permit == null && !reserveMemory(requiredBytes)) {
+            return CompletableFuture.failedFuture(new UnavailableException("the memory for bodies is exhausted"));
+        }
+        boolean isWaiting = permit != null && !permit.isDone();
         while (bytes.hasRemaining()) {
             if (length == Body.CHUNK_SIZE_BYTES) {
                 appendChunk();
             }
             int copyLength = Math.min(bytes.remaining(), Body.CHUNK_SIZE_BYTES - length);
             if (length + copyLength > buffer.length) {
-                if (memory.isExhausted()) {
-                    return CompletableFuture.failedFuture(
-                            new UnavailableException("the memory for bodies is exhausted"));
-                }
                 resizeBuffer(Math.clamp(
-                        Math.max(2L * buffer.length, length + copyLength),
+                        Math.max(isWaiting ? 0 : 2L * buffer.length, length + copyLength),
                         INITIAL_CAPACITY_BYTES,
                         Body.CHUNK_SIZE_BYTES));
             }
             bytes.get(buffer, length, copyLength);
             length += copyLength;
         }
-        return chunks.isEmpty() && length <= BodyMemory.SMALL_BODY_SIZE_BYTES ? READY : awaitCapacity();
+        if (permit == null) {
+            return READY;
+        }
+        // One chunk may be in flight while the next one fills.
+        return chunks.size() < 2 ? permit : CompletableFuture.allOf(permit, chunks.get(chunks.size() - 2));
     }
 
     /**
@@ -70,6 +77,7 @@ final class BodyBuffer {
             CompletableFuture<Void> durable = CompletableFuture.allOf(chunks.toArray(CompletableFuture<?>[]::new));
             durable.whenComplete((_, failure) -> {
                 if (heldPermit != null) {
+                    memory.addBytes(tail.length);
                     memory.releasePermit(heldPermit);
                 }
                 if (failure != null) {
@@ -95,29 +103,31 @@ final class BodyBuffer {
                         .toList();
     }
 
-    /** Allows one chunk to be in flight while the next one fills. */
-    private CompletableFuture<Void> awaitCapacity() {
-        if (permit == null) {
-            BodyMemory.Permit requestedPermit = new BodyMemory.Permit();
-            permit = requestedPermit;
-            eventLoop.execute(() -> memory.requestPermit(requestedPermit));
+    private boolean reserveMemory(int requiredBytes) {
+        if (requiredBytes <= BodyMemory.SMALL_BODY_SIZE_BYTES
+                && (requiredBytes <= buffer.length || !memory.isExhausted())) {
+            return true;
         }
-        return chunks.size() < 2 ? permit : CompletableFuture.allOf(permit, chunks.get(chunks.size() - 2));
+        permit = memory.requestPermit(Math.max(requiredBytes, buffer.length));
+        if (permit != null) {
+            memory.addBytes(-buffer.length);
+        }
+        return permit != null;
     }
 
     private void appendChunk() {
         byte[] chunk = buffer;
         chunks.add(CompletableFuture.supplyAsync(() -> log.appendChunk(chunk), eventLoop)
-                .thenCompose(Function.identity())
-                .whenComplete((_, _) -> memory.addBytes(-Body.CHUNK_SIZE_BYTES)));
-        buffer = new byte[Body.CHUNK_SIZE_BYTES];
-        memory.addBytes(buffer.length);
+                .thenCompose(Function.identity()));
+        buffer = new byte[BodyMemory.MAX_WAITING_SIZE_BYTES];
         length = 0;
     }
 
     private void resizeBuffer(int capacityBytes) {
         if (capacityBytes != buffer.length) {
-            memory.addBytes(capacityBytes - buffer.length);
+            if (permit == null) {
+                memory.addBytes(capacityBytes - buffer.length);
+            }
             buffer = Arrays.copyOf(buffer, capacityBytes);
         }
     }

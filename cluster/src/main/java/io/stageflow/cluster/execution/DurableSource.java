@@ -2,6 +2,7 @@ package io.stageflow.cluster.execution;
 
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.Mechanism;
+import io.stageflow.cluster.io.MemoryShare;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.keyed.DeliveryRouter;
 import io.stageflow.cluster.keyed.PartitionClient;
@@ -45,7 +46,7 @@ final class DurableSource<I> implements Source<I> {
         this.context = context;
         NodeEnvironment environment = context.environment();
         window = new AdmissionWindow(environment);
-        memory = new BodyMemory(environment);
+        memory = new BodyMemory(MemoryShare.SOURCE_BODIES.getBytes(environment), environment.getMetrics());
         writer = new RequestWriter<>(context, window, memory);
         isAdmissionControlEnabled = environment.isEnabled(Mechanism.ADMISSION_CONTROL);
         isPartitionRefusalEnabled = environment.isEnabled(Mechanism.PARTITION_REFUSAL);
@@ -93,7 +94,7 @@ final class DurableSource<I> implements Source<I> {
     @Override
     public double getLoad() {
         // A full disk or an unavailable stage is reported per request, where the protocol can name the cause.
-        if (closedReason == OverloadReason.NOT_READY || !memory.canAdmit(0)) {
+        if (closedReason == OverloadReason.NOT_READY || memory.getLoad() >= 1) {
             return Double.POSITIVE_INFINITY;
         }
         return isAdmissionControlEnabled ? Math.max(window.getLoad(), memory.getLoad()) : 0;
@@ -119,19 +120,24 @@ final class DurableSource<I> implements Source<I> {
     public SourceSession<I> openSession() {
         RequestWriter<I>.Session session = writer.openSession();
         return (declaredSizeBytes, maxLoad) -> {
-            OverloadReason reason = checkCapacity(declaredSizeBytes, maxLoad);
+            OverloadReason reason = checkCapacity(maxLoad);
+            BodyMemory.Permit permit = null;
+            if (reason == null && declaredSizeBytes > BodyMemory.SMALL_BODY_SIZE_BYTES) {
+                permit = memory.requestPermit(BodyMemory.MAX_WAITING_SIZE_BYTES);
+                reason = permit == null ? OverloadReason.MEMORY_FULL : null;
+            }
             return reason == null
-                    ? new Admission.Admitted<>(new SourceUpload(session))
+                    ? new Admission.Admitted<>(new SourceUpload(session, permit))
                     : new Admission.Refused<>(countRefusal(reason));
         };
     }
 
-    private @Nullable OverloadReason checkCapacity(long declaredSizeBytes, double maxLoad) {
+    private @Nullable OverloadReason checkCapacity(double maxLoad) {
         OverloadReason reason = closedReason;
         if (reason != null) {
             return reason;
         }
-        if (!memory.canAdmit(declaredSizeBytes)) {
+        if (memory.getLoad() >= 1) {
             return OverloadReason.MEMORY_FULL;
         }
         return getLoad() < Math.min(maxLoad, SourceSession.MAX_LOAD) ? null : OverloadReason.WINDOW_FULL;
@@ -145,11 +151,11 @@ final class DurableSource<I> implements Source<I> {
     private final class SourceUpload implements Upload<I> {
         private final RequestWriter<I>.Session session;
         private final AtomicInteger reservations = window.addReservation();
-        private @Nullable BodyBuffer buffer =
-                new BodyBuffer(context.environment().getEventLoop(), context.log(), memory);
+        private @Nullable BodyBuffer buffer;
 
-        SourceUpload(RequestWriter<I>.Session session) {
+        SourceUpload(RequestWriter<I>.Session session, BodyMemory.@Nullable Permit permit) {
             this.session = session;
+            buffer = new BodyBuffer(context.environment().getEventLoop(), context.log(), memory, permit);
         }
 
         @Override
@@ -158,7 +164,7 @@ final class DurableSource<I> implements Source<I> {
         }
 
         @Override
-        public CompletableFuture<String> commit(List<String> keys, I input) {
+        public CompletableFuture<String> commit(List<String> keys, I input, Runnable onApplied) {
             List<String> distinctKeys = keys.size() == 1
                     ? List.copyOf(keys)
                     : keys.stream().distinct().toList();
@@ -166,8 +172,8 @@ final class DurableSource<I> implements Source<I> {
             checkLimits(distinctKeys, encodedInput);
             CompletableFuture<String> acknowledgment = new CompletableFuture<>();
             endUpload()
-                    .finishBody(body -> session.commitRequest(
-                            new RequestWriter.Commit<>(distinctKeys, input, encodedInput, body, acknowledgment)));
+                    .finishBody(body -> session.commitRequest(new RequestWriter.Commit<>(
+                            distinctKeys, input, encodedInput, body, acknowledgment, onApplied)));
             return acknowledgment;
         }
 

@@ -75,7 +75,7 @@ public final class GraphExecutor<I> {
     }
 
     public Stream<UndeliveredRequest> streamUndeliveredRequests() {
-        return source.streamUndeliveredRequests();
+        return Stream.concat(takeovers.streamUndeliveredRequests(), source.streamUndeliveredRequests());
     }
 
     public Source<I> getSource() {

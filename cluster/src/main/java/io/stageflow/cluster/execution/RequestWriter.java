@@ -27,7 +27,8 @@ final class RequestWriter<I> {
             I input,
             byte[] encodedInput,
             CompletableFuture<CompleteBody> body,
-            CompletableFuture<String> acknowledgment) {}
+            CompletableFuture<String> acknowledgment,
+            Runnable onApplied) {}
 
     /** Estimates of the objects that track a request until it is finished, and each of its keys until it is applied. */
     private static final int REQUEST_OVERHEAD_BYTES = 128;
@@ -160,7 +161,8 @@ final class RequestWriter<I> {
                     predecessorSequence, commit.keys(), commit.encodedInput(), body.chunks(), body.tail());
             MessageLog.Append append = log.append(content);
             DeliveryRouter.Route route = context.router().createOwnRoute(append.messageId(), commit.keys());
-            OwnRequest request = new OwnRequest(append.messageId(), commit.keys(), body.tail().length);
+            OwnRequest request =
+                    new OwnRequest(append.messageId(), commit.keys(), body.tail().length, commit.onApplied());
             resequencer.addRequest(request);
             CompletableFuture<BodyReference> durable = lastAcknowledgment.thenCompose(_ -> append.durable());
             lastAcknowledgment = commit.acknowledgment();
@@ -190,12 +192,14 @@ final class RequestWriter<I> {
     private final class OwnRequest extends Resequencer.Request {
         private final AdmissionWindow.Slot slot;
         private final List<String> keys;
+        private final Runnable appliedCallback;
         private boolean isProcessed;
         private long heldBytes;
         private long acknowledgedNanos;
 
-        OwnRequest(MessageId messageId, List<String> keys, int tailSizeBytes) {
+        OwnRequest(MessageId messageId, List<String> keys, int tailSizeBytes, Runnable appliedCallback) {
             super(messageId);
+            this.appliedCallback = appliedCallback;
             slot = window.acquireSlot(keys);
             this.keys = keys;
             heldBytes = tailSizeBytes; // The BodyBuffer has counted these bytes.
@@ -237,6 +241,7 @@ final class RequestWriter<I> {
             slot.complete();
             undeliveredRequests.remove(this);
             setHeldBytes(REQUEST_OVERHEAD_BYTES);
+            appliedCallback.run();
         }
 
         @Override

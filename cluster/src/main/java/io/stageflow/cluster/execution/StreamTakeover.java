@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Runs the unfinished records of one stream through the graph, in passes. Owned by the event loop.
@@ -34,6 +35,7 @@ final class StreamTakeover<I> {
     private final StreamId streamId;
 
     private final Map<Long, Resequencer> resequencersBySequence = new TreeMap<>();
+    private final Map<Long, RecoveredRequest> unappliedRequests = new TreeMap<>();
     private final SequenceSet finishedSequences = new SequenceSet();
 
     StreamTakeover(ExecutionContext<I> context, AttemptRegistry attempts, StreamId streamId) {
@@ -46,6 +48,7 @@ final class StreamTakeover<I> {
     /** Runs a pass, and returns the number of records that were deliverable and not finished at its start. */
     CompletableFuture<Integer> runPass(StreamScan scan) {
         finishedSequences.addAll(scan.checkpoint());
+        unappliedRequests.keySet().removeIf(finishedSequences::contains);
         Pass pass = new Pass();
         for (FoundRecord record : scan.records()) {
             long sequence = record.getMessageId().sequence();
@@ -62,6 +65,7 @@ final class StreamTakeover<I> {
                 resequencer.addRequest(request);
                 resequencersBySequence.put(sequence, resequencer);
                 pass.waitingRequests.add(request);
+                unappliedRequests.put(sequence, request);
             }
         }
         int unfinishedCount = resequencersBySequence.size();
@@ -73,24 +77,53 @@ final class StreamTakeover<I> {
                 .thenApply(_ -> unfinishedCount);
     }
 
+    /** The age of a request counts from the scan that found it. */
+    Stream<UndeliveredRequest> streamUndeliveredRequests() {
+        return unappliedRequests.values().stream()
+                .filter(request -> !context.log().isFinished(request.messageId))
+                .map(RecoveredRequest::describeRequest);
+    }
+
     private final class RecoveredRequest extends Resequencer.Request {
+        private final long foundNanos;
         private final FoundRecord record;
         private final Resequencer resequencer;
+
+        private List<String> keys = List.of();
 
         RecoveredRequest(FoundRecord record, Resequencer resequencer) {
             super(record.getMessageId());
             this.record = record;
             this.resequencer = resequencer;
+            RecoveredRequest failedRequest = unappliedRequests.get(messageId.sequence());
+            foundNanos = failedRequest == null ? environment.getEventLoop().getNanoTime() : failedRequest.foundNanos;
         }
 
         CompletableFuture<Void> process(RecoveredRecord recovered, boolean usesFallback) {
             RecordContent content = recovered.content();
+            keys = content.keys();
             return context.processStoredRecord(content, usesFallback)
                     .thenAccept(bytes -> resequencer.releaseRequest(
                             this,
                             context.router().createRoute(messageId, content.keys()),
                             bytes,
                             recovered.reference()));
+        }
+
+        UndeliveredRequest describeRequest() {
+            return new UndeliveredRequest(
+                    messageId.toString(),
+                    keys,
+                    (double) (environment.getEventLoop().getNanoTime() - foundNanos) / 1e9,
+                    "taken over by node " + environment.getNodeId() + ", "
+                            + (keys.isEmpty()
+                                    ? "waiting for a second copy of the body"
+                                    : context.router().describeWait(keys)));
+        }
+
+        @Override
+        void onApplied() {
+            unappliedRequests.remove(messageId.sequence());
         }
 
         @Override

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -88,6 +89,10 @@ final class TakeoverCoordinator<I> {
         return (int) recovery.listOpenStreams().stream()
                 .filter(OpenStream::isSuperseded)
                 .count();
+    }
+
+    Stream<UndeliveredRequest> streamUndeliveredRequests() {
+        return watches.values().stream().flatMap(watch -> watch.takeover.streamUndeliveredRequests());
     }
 
     void setStalledPartitions(int writerNodeId, List<Integer> partitionIds) {

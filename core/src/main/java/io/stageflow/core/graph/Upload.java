@@ -18,7 +18,15 @@ public interface Upload<I> {
      * the request id, and the caller then acknowledges. If it fails, the request may still be applied: the caller must
      * not report a refusal, and closes the connection instead (I3).
      */
-    CompletableFuture<String> commit(List<String> keys, I input);
+    default CompletableFuture<String> commit(List<String> keys, I input) {
+        return commit(keys, input, () -> {});
+    }
+
+    /**
+     * Commits, and calls {@code onApplied} on the event loop once every key has applied the request, so that queries
+     * see it.
+     */
+    CompletableFuture<String> commit(List<String> keys, I input, Runnable onApplied);
 
     /**
      * Stores the body on two machines for {@code key} without running the graph. The caller passes the reference to a

@@ -141,7 +141,7 @@ public final class InMemorySource<I> implements Source<I> {
         }
 
         @Override
-        public CompletableFuture<String> commit(List<String> keys, I input) {
+        public CompletableFuture<String> commit(List<String> keys, I input, Runnable onApplied) {
             var request = new InMemoryRuntime.Request<>(keys.stream().distinct().toList(), input, endUpload());
             CompletableFuture<String> future = new CompletableFuture<>();
             synchronized (runtime) {
@@ -150,7 +150,10 @@ public final class InMemorySource<I> implements Source<I> {
                     releaseCommits();
                 }
             }
-            return future;
+            return future.thenApply(id -> {
+                onApplied.run();
+                return id;
+            });
         }
 
         @Override

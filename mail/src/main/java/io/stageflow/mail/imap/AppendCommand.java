@@ -1,11 +1,14 @@
 package io.stageflow.mail.imap;
 
-import com.google.protobuf.ByteString;
 import io.stageflow.core.graph.Admission;
+import io.stageflow.core.graph.OverloadReason;
 import io.stageflow.core.graph.SourceSession;
 import io.stageflow.core.graph.Upload;
 import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.mailbox.MailboxClient;
+import io.stageflow.mail.mailbox.MailboxException;
+import io.stageflow.mail.mailbox.MailboxStage;
+import io.stageflow.mail.mailbox.MessageUploads;
 import io.stageflow.mail.proto.Envelope;
 import io.stageflow.mail.proto.FlagSet;
 import io.stageflow.mail.proto.MailboxCommand;
@@ -13,7 +16,7 @@ import io.stageflow.mail.proto.MailboxReply;
 import io.stageflow.mail.proto.StoredMessage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 
 /**
  * APPEND: streams the message to the message log, and adds it to the folder once it is durable on two machines (I4).
@@ -38,41 +41,74 @@ final class AppendCommand {
         }
         int folderId = client.findFolderId(folderName, MailboxReply.Status.NO_SUCH_TARGET);
         FolderCommands.checkQuota(client, account, () -> sizeBytes);
-        if (!(context.runtime().getSource().openSession().admitRequest(sizeBytes, SourceSession.MAX_LOAD)
-                instanceof Admission.Admitted<Envelope>(Upload<Envelope> upload))) {
+        if (context.runtime().getSource().checkKey(account.mailbox()) == OverloadReason.PARTITION_BEHIND
+                || !(context.runtime().getSource().openSession().admitRequest(sizeBytes, SourceSession.MAX_LOAD)
+                        instanceof Admission.Admitted<Envelope>(Upload<Envelope> upload))) {
             throw ImapException.createNo("[UNAVAILABLE] The server is overloaded; try again later");
         }
+        MailboxReply target;
         try {
             reader.startLiteral();
             for (long remainingBytes = sizeBytes; remainingBytes > 0; ) {
                 ByteBuffer bytes = connection.readBytes(remainingBytes);
                 remainingBytes -= bytes.remaining();
-                awaitWrite(upload.writeBody(bytes));
+                MessageUploads.awaitCompletion(upload.writeBody(bytes));
             }
             reader.readNextLine();
             reader.expectEnd();
+            target = prepareFolder(client, folderId, flags);
         } catch (IOException | RuntimeException failure) {
             upload.abort();
             throw failure;
         }
-        StoredMessage.Builder message = StoredMessage.newBuilder()
-                .setBodyReference(ByteString.copyFrom(
-                        upload.storeBody(account.mailbox()).join().encoded()))
+        long appendId = java.util.concurrent.ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+        MailboxCommand.Builder command = MailboxCommand.newBuilder().setFolderId(folderId);
+        command.getAppendBuilder()
+                .setFlags(flags)
+                .getMessageBuilder()
+                .setAppendId(appendId)
                 .setSizeBytes(sizeBytes)
                 .setReceivedEpochSeconds(epochSeconds);
-        MailboxReply reply = client.executeCommand(MailboxCommand.newBuilder()
-                .setFolderId(folderId)
-                .setAppend(
-                        MailboxCommand.Append.newBuilder().setMessage(message).setFlags(flags)));
-        return "APPENDUID " + reply.getNewUidValidity() + " " + reply.getNewUids(0);
+        // The message may appear despite a failure, so the IOException ends the connection without a NO (I3).
+        MessageUploads.awaitCompletion(MessageUploads.commitMessage(upload, account.mailbox(), command));
+        return findResponseCode(client, folderId, target.getState().getLastUid() + 1, appendId);
     }
 
-    /** A failure inside a literal ends the connection, because the rest of the literal is not a command. */
-    private static void awaitWrite(CompletableFuture<Void> write) throws IOException {
+    /** Defines the keywords, so that the folder cannot reject the message, and returns the folder's state. */
+    private static MailboxReply prepareFolder(MailboxClient client, int folderId, FlagSet flags) {
         try {
-            write.join();
-        } catch (java.util.concurrent.CompletionException failure) {
-            throw new IOException("[UNAVAILABLE] The message could not be stored", failure);
+            return flags.getKeywordsCount() == 0
+                    ? client.readState(folderId)
+                    : client.executeCommand(
+                            MailboxCommand.newBuilder().setFolderId(folderId).setAddFlags(flags));
+        } catch (MailboxException rejection) {
+            throw rejection.getStatus() == MailboxReply.Status.NO_SUCH_FOLDER
+                    ? new MailboxException(MailboxReply.Status.NO_SUCH_TARGET)
+                    : rejection;
+        }
+    }
+
+    /** Returns no code if the message is already expunged or cannot be looked up, because APPEND has succeeded. */
+    private static String findResponseCode(MailboxClient client, int folderId, long firstUid, long appendId) {
+        try {
+            MailboxReply reply;
+            long startUid = firstUid;
+            do {
+                reply = client.readMessages(
+                        folderId,
+                        java.util.stream.LongStream.range(startUid, startUid + MailboxStage.BATCH_SIZE)
+                                .boxed()
+                                .toList());
+                for (StoredMessage message : reply.getMessagesList()) {
+                    if (message.getAppendId() == appendId) {
+                        return "APPENDUID " + reply.getUidValidity() + " " + message.getUid();
+                    }
+                }
+                startUid += MailboxStage.BATCH_SIZE;
+            } while (startUid <= reply.getState().getLastUid());
+            return "";
+        } catch (MailboxException | CompletionException _) {
+            return "";
         }
     }
 }

@@ -340,7 +340,8 @@ final class ImapSession implements Runnable {
                 "[LIMIT] The limits are %d folders, %d characters per name and %d keywords per folder"
                         .formatted(Folders.MAX_FOLDER_COUNT, Folders.MAX_NAME_LENGTH, Keywords.MAX_COUNT);
             case UID_VALIDITY_CHANGED -> "The UIDVALIDITY has changed; select the folder again";
-            case OK, UNSUPPORTED, UNRECOGNIZED -> "[SERVERBUG] The mailbox answered with status=" + status;
+            case OK, UNSUPPORTED, PREVIOUS_MESSAGE_MISSING, UNRECOGNIZED ->
+                "[SERVERBUG] The mailbox answered with status=" + status;
         };
     }
 }

@@ -39,6 +39,10 @@ public final class Folders {
                 .toList();
     }
 
+    static int getLastFolderId(FolderCatalog catalog) {
+        return JUNK.getFolderId() + catalog.getCreatedCount();
+    }
+
     static boolean isPermanent(String name) {
         return name.equals(INBOX.getName()) || name.equals(JUNK.getName());
     }
@@ -47,9 +51,7 @@ public final class Folders {
     static FolderCatalog addFolder(FolderCatalog catalog, String name) {
         return validateCatalog(catalog.toBuilder()
                 .setCreatedCount(catalog.getCreatedCount() + 1)
-                .addFolders(FolderEntry.newBuilder()
-                        .setName(name)
-                        .setFolderId(JUNK.getFolderId() + catalog.getCreatedCount() + 1)));
+                .addFolders(FolderEntry.newBuilder().setName(name).setFolderId(getLastFolderId(catalog) + 1)));
     }
 
     static FolderCatalog removeFolder(FolderCatalog catalog, FolderEntry removed) {

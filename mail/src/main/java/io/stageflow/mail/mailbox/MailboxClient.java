@@ -47,6 +47,10 @@ public record MailboxClient(KeyedClient keyedClient, String mailbox, long uidVal
         return runQuery(StateQuery.newBuilder().setCatalog(true)).getCatalog();
     }
 
+    public MailboxReply readState(int folderId) {
+        return runQuery(StateQuery.newBuilder().setFolderId(folderId).setState(true));
+    }
+
     public int findFolderId(String name, MailboxReply.Status statusIfAbsent) {
         return Folders.findFolder(Folders.isPermanent(name) ? FolderCatalog.getDefaultInstance() : readCatalog(), name)
                 .orElseThrow(() -> new MailboxException(statusIfAbsent))

@@ -33,6 +33,10 @@ public final class MailboxStage implements KeyedStage<Delivery> {
 
     @Override
     public void applyItem(KeyedState state, Delivery delivery, BodyReference body) {
+        if (delivery.hasMailboxCommand()) {
+            applyUpload(state, delivery.getMailboxCommand().toBuilder(), body);
+            return;
+        }
         FolderWriter writer = new FolderWriter(
                 state, (delivery.getIsJunk() ? Folders.JUNK : Folders.INBOX).getFolderId(), NO_SUCH_FOLDER);
         writer.addMessage(StoredMessage.newBuilder()
@@ -195,11 +199,26 @@ public final class MailboxStage implements KeyedStage<Delivery> {
         writer.saveFolder();
     }
 
+    private static void applyUpload(KeyedState state, MailboxCommand.Builder command, BodyReference body) {
+        (command.hasAppend()
+                        ? command.getAppendBuilder()
+                        : command.getImportMessagesBuilder().getMessagesBuilder(0))
+                .getMessageBuilder()
+                .setBodyReference(ByteString.copyFrom(body.encoded()));
+        // A replay restores the message, but not the command that created its folder.
+        if (command.hasAppend() && command.getFolderId() > Folders.getLastFolderId(readCatalog(state))) {
+            command.setFolderId(Folders.INBOX.getFolderId());
+        }
+        buildReply(reply -> addMessages(state, command.build(), reply));
+    }
+
     private static void addMessages(KeyedState state, MailboxCommand command, MailboxReply.Builder reply) {
         try {
             FolderWriter writer = new FolderWriter(state, command.getFolderId(), MailboxReply.Status.NO_SUCH_TARGET);
             if (command.hasAppend()) {
                 reply.addNewUids(writer.appendMessage(command.getAppend()));
+            } else if (command.getImportMessages().getPreviousSourceUid() > writer.folder.getLastSourceUid()) {
+                throw new MailboxException(MailboxReply.Status.PREVIOUS_MESSAGE_MISSING);
             } else {
                 writer.importMessages(command.getImportMessages(), reply);
             }
@@ -245,6 +264,7 @@ public final class MailboxStage implements KeyedStage<Delivery> {
         List<StoredMessage> copies = messages.stream()
                 .map(message -> message.toBuilder()
                         .clearUid()
+                        .clearAppendId()
                         .setKeywordMask(
                                 target.defineKeywords(Keywords.listKeywords(source.folder, message.getKeywordMask())))
                         .build())

@@ -1,20 +1,19 @@
 package io.stageflow.mail.maildir;
 
-import com.google.protobuf.ByteString;
 import io.stageflow.core.graph.Admission;
 import io.stageflow.core.graph.Body;
-import io.stageflow.core.graph.BodyReference;
 import io.stageflow.core.graph.GraphRuntime;
-import io.stageflow.core.graph.Source;
+import io.stageflow.core.graph.SourceSession;
 import io.stageflow.core.graph.Upload;
 import io.stageflow.mail.mailbox.Folders;
+import io.stageflow.mail.mailbox.Keywords;
 import io.stageflow.mail.mailbox.MailboxClient;
 import io.stageflow.mail.mailbox.MailboxException;
+import io.stageflow.mail.mailbox.MessageUploads;
 import io.stageflow.mail.proto.Envelope;
+import io.stageflow.mail.proto.FolderState;
 import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.mail.proto.MailboxReply;
-import io.stageflow.mail.proto.StateQuery;
-import io.stageflow.mail.proto.StoredMessage;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -34,10 +33,10 @@ import java.util.stream.Stream;
 /** One call of an import. It uses only the lower half of the node's admission window, so inbound mail comes first. */
 public final class MaildirImporter {
     private static final double MAX_LOAD = 0.5;
-    private static final int BATCH_SIZE = 64;
+    private static final int MAX_PENDING_COMMIT_COUNT = 128;
     private static final Duration ADMISSION_RETRY_DELAY = Duration.ofMillis(20);
 
-    private final Source<Envelope> source;
+    private final SourceSession<Envelope> session;
     private final MailboxClient client;
     private final java.util.function.BooleanSupplier mayContinue;
     private final List<String> warnings = new ArrayList<>();
@@ -47,7 +46,7 @@ public final class MaildirImporter {
     /** Creates an importer that stops between messages once {@code mayContinue} returns false. */
     public MaildirImporter(
             GraphRuntime<Envelope> runtime, String mailbox, java.util.function.BooleanSupplier mayContinue) {
-        this.source = runtime.getSource();
+        this.session = runtime.getSource().openSession();
         this.client = new MailboxClient(runtime.getKeyedClient(), mailbox);
         this.mayContinue = mayContinue;
     }
@@ -60,7 +59,11 @@ public final class MaildirImporter {
                 }
             } catch (MailboxException rejection) {
                 throw new IOException(
-                        "directory=" + folder.directory() + " was rejected with " + rejection.getMessage(), rejection);
+                        "directory=" + folder.directory() + " was rejected with " + rejection.getMessage()
+                                + (rejection.getStatus() == MailboxReply.Status.PREVIOUS_MESSAGE_MISSING
+                                        ? "; a folder has at most " + Keywords.MAX_COUNT + " keywords"
+                                        : ""),
+                        rejection);
             }
         }
         MaildirFolder.readSubscriptions(root)
@@ -82,9 +85,7 @@ public final class MaildirImporter {
             client.executeCommand(MailboxCommand.newBuilder().setCreateFolder(folder.name()));
         }
         int folderId = client.findFolderId(folder.name(), MailboxReply.Status.NO_SUCH_TARGET);
-        var state = client.runQuery(
-                        StateQuery.newBuilder().setFolderId(folderId).setState(true))
-                .getState();
+        FolderState state = client.readState(folderId).getState();
         if (state.getSourceUidValidity() != 0 && state.getSourceUidValidity() != listing.uidValidity()) {
             throw new IOException(
                     "The import of directory=%s cannot resume: its uidValidity=%d differs from the imported uidValidity=%d. It is another Maildir, or it had no dovecot-uidlist and has changed. Move its files to a folder with a new name to import them all."
@@ -99,17 +100,15 @@ public final class MaildirImporter {
         if (listing.unlistedFileCount() > 0) {
             unlistedFileCounts.put(folder.name(), listing.unlistedFileCount());
         }
-        MailboxReply reply;
         ArrayDeque<Map.Entry<Long, Path>> remainingFiles =
                 new ArrayDeque<>(listing.files().tailMap(lastSourceUid, false).entrySet());
-        do {
-            MailboxCommand.Import.Builder batch = uploadBatch(remainingFiles, keywords)
-                    .setSourceUidValidity(listing.uidValidity())
-                    .setLastSourceUid(remainingFiles.isEmpty() ? listing.lastUid() : 0);
-            reply = client.executeCommand(
-                    MailboxCommand.newBuilder().setFolderId(folderId).setImportMessages(batch));
-            messageCount += reply.getNewUidsCount();
-        } while (!remainingFiles.isEmpty() && mayContinue.getAsBoolean());
+        MailboxCommand.Builder command = MailboxCommand.newBuilder().setFolderId(folderId);
+        command.getImportMessagesBuilder()
+                .setSourceUidValidity(listing.uidValidity())
+                .setPreviousSourceUid(lastSourceUid);
+        uploadFiles(command, remainingFiles, keywords);
+        command.getImportMessagesBuilder().setLastSourceUid(remainingFiles.isEmpty() ? listing.lastUid() : 0);
+        MailboxReply reply = client.executeCommand(command);
         if (reply.getNewUidValidity() != listing.uidValidity()) {
             warnings.add("folder=%s could not keep UIDVALIDITY %d and has %d. Clients will download it again."
                     .formatted(folder.name(), listing.uidValidity(), reply.getNewUidValidity()));
@@ -117,38 +116,48 @@ public final class MaildirImporter {
         return remainingFiles.isEmpty();
     }
 
-    /** Uploads the next files concurrently, so that they share the message log's group commits. */
-    private MailboxCommand.Import.Builder uploadBatch(
-            ArrayDeque<Map.Entry<Long, Path>> files, Map<Integer, String> keywords)
+    /**
+     * Uploads files concurrently, so that they share group commits, and advances the previous UID of {@code command}.
+     */
+    private void uploadFiles(
+            MailboxCommand.Builder command, ArrayDeque<Map.Entry<Long, Path>> files, Map<Integer, String> keywords)
             throws IOException, InterruptedException {
-        MailboxCommand.Import.Builder batch = MailboxCommand.Import.newBuilder();
-        List<CompletableFuture<BodyReference>> bodies = new ArrayList<>();
-        while (!files.isEmpty() && bodies.size() < BATCH_SIZE && mayContinue.getAsBoolean()) {
+        MailboxCommand.Import.Builder action = command.getImportMessagesBuilder();
+        ArrayDeque<CompletableFuture<Void>> commits = new ArrayDeque<>();
+        while (!files.isEmpty() && mayContinue.getAsBoolean()) {
             Path file = files.element().getValue();
-            StoredMessage.Builder message = StoredMessage.newBuilder()
-                    .setReceivedEpochSeconds(
-                            Files.getLastModifiedTime(file).toInstant().getEpochSecond());
-            if (!(source.openSession().admitRequest(Files.size(file), MAX_LOAD)
+            if (!(session.admitRequest(Files.size(file), MAX_LOAD)
                     instanceof Admission.Admitted<Envelope>(Upload<Envelope> upload))) {
-                Thread.sleep(ADMISSION_RETRY_DELAY);
+                if (commits.isEmpty()) {
+                    Thread.sleep(ADMISSION_RETRY_DELAY);
+                } else {
+                    MessageUploads.awaitCompletion(commits.remove());
+                }
                 continue;
             }
+            long uid = files.remove().getKey();
             try {
-                message.setUid(files.remove().getKey()).setSizeBytes(uploadFile(file, upload));
+                action.addMessagesBuilder()
+                        .setFlags(MaildirFolder.parseFlags(file, keywords))
+                        .getMessageBuilder()
+                        .setUid(uid)
+                        .setReceivedEpochSeconds(
+                                Files.getLastModifiedTime(file).toInstant().getEpochSecond())
+                        .setSizeBytes(uploadFile(file, upload));
             } catch (IOException | RuntimeException failure) {
                 upload.abort();
                 throw failure;
             }
-            bodies.add(upload.storeBody(client.mailbox()));
-            batch.addMessagesBuilder().setMessage(message).setFlags(MaildirFolder.parseFlags(file, keywords));
+            commits.add(MessageUploads.commitMessage(upload, client.mailbox(), command));
+            action.clearMessages().setPreviousSourceUid(uid);
+            messageCount++;
+            if (commits.size() == MAX_PENDING_COMMIT_COUNT) {
+                MessageUploads.awaitCompletion(commits.remove());
+            }
         }
-        for (int index = 0; index < bodies.size(); index++) {
-            batch.getMessagesBuilder(index)
-                    .getMessageBuilder()
-                    .setBodyReference(
-                            ByteString.copyFrom(bodies.get(index).join().encoded()));
+        for (CompletableFuture<Void> commit : commits) {
+            MessageUploads.awaitCompletion(commit);
         }
-        return batch;
     }
 
     /** Returns the uploaded size. A file whose first line ends with a bare LF gets CRLF line breaks. */
@@ -176,7 +185,7 @@ public final class MaildirImporter {
                     previous = value;
                 }
                 sizeBytes += converted.position();
-                upload.writeBody(converted.flip()).join();
+                MessageUploads.awaitCompletion(upload.writeBody(converted.flip()));
             }
         }
         return sizeBytes;

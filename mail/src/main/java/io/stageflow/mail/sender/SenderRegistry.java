@@ -60,10 +60,11 @@ public final class SenderRegistry {
 
     /** Subscribes to the verdicts of the score stage and starts gossip. */
     public void attachRuntime(GraphRuntime<Envelope> runtime) {
-        runtime.<Envelope, Delivery>addOutputListener(
-                MailGraph.SCORE_STAGE,
-                (envelope, delivery) -> recordVerdict(
-                        IpRange.fromBytes(envelope.getClientAddress().toByteArray()), delivery.getIsJunk()));
+        runtime.<Envelope, Delivery>addOutputListener(MailGraph.SCORE_STAGE, (envelope, delivery) -> {
+            if (!envelope.hasMailboxCommand()) {
+                recordVerdict(IpRange.fromBytes(envelope.getClientAddress().toByteArray()), delivery.getIsJunk());
+            }
+        });
         runtime.shareState(this::createGossip, this::mergeGossip);
     }
 

@@ -248,4 +248,31 @@ class ImapServerTest {
             assertThat(inbox.search(new jakarta.mail.search.BodyTerm("inner"))).hasSize(1);
         }
     }
+
+    @Test
+    void appendCompletesWithoutItsSessionAndIsNeverRefusedOnceStored() throws Exception {
+        var source = fixture.runtime.getSource();
+        source.holdCommits();
+        ImapFixture.Client appender = fixture.selectInbox();
+        appender.sendLine("tag APPEND Junk {1+}\na");
+        awaitHeldCommit();
+        source.failCommits();
+        assertThat(appender.readUntil("* BYE")).doesNotContain("tag NO");
+
+        fixture.selectInbox().runCommand("APPEND Junk (\\Seen) {1+}\nb");
+        assertThat(fixture.runtime
+                        .listRequests()
+                        .getLast()
+                        .input()
+                        .getMailboxCommand()
+                        .hasAppend())
+                .as("the stored record holds the command, so a takeover applies it")
+                .isTrue();
+    }
+
+    private void awaitHeldCommit() throws InterruptedException {
+        while (fixture.runtime.getSource().getHeldCommitCount() == 0) {
+            Thread.sleep(5);
+        }
+    }
 }

@@ -26,7 +26,9 @@ final class QueueCommand implements Callable<Integer> {
             System.out.printf(
                     "%d undelivered messages listed.%n", listing.requests().size());
             if (!listing.silentNodeIds().isEmpty()) {
-                System.out.printf("Nodes %s did not answer; their messages are not listed.%n", listing.silentNodeIds());
+                System.out.printf(
+                        "Nodes %s did not answer; their messages are listed once a partner has taken them over.%n",
+                        listing.silentNodeIds());
             }
         });
         return listing.silentNodeIds().isEmpty() ? 0 : 1;

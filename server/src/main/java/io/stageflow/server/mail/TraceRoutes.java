@@ -192,16 +192,19 @@ final class TraceRoutes {
         return null;
     }
 
-    private static MessageTrace.Receipt describeReceipt(byte[] encodedEnvelope) {
+    private static MessageTrace.@Nullable Receipt describeReceipt(byte[] encodedEnvelope) {
         try {
             Envelope envelope = Envelope.parseFrom(encodedEnvelope);
-            return new MessageTrace.Receipt(
-                    Instant.ofEpochMilli(envelope.getReceivedEpochMillis()).toString(),
-                    NetUtil.bytesToIpAddress(envelope.getClientAddress().toByteArray()),
-                    envelope.getHeloName(),
-                    envelope.getReversePath(),
-                    List.copyOf(envelope.getRecipientsList()),
-                    envelope.getBodySizeBytes());
+            return envelope.hasMailboxCommand()
+                    ? null
+                    : new MessageTrace.Receipt(
+                            Instant.ofEpochMilli(envelope.getReceivedEpochMillis())
+                                    .toString(),
+                            NetUtil.bytesToIpAddress(envelope.getClientAddress().toByteArray()),
+                            envelope.getHeloName(),
+                            envelope.getReversePath(),
+                            List.copyOf(envelope.getRecipientsList()),
+                            envelope.getBodySizeBytes());
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }

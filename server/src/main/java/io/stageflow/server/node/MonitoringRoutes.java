@@ -13,8 +13,10 @@ import io.stageflow.server.admin.NodeOperations;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -134,6 +136,7 @@ public final class MonitoringRoutes {
     }
 
     private QueueListing collectQueue() {
+        Set<String> listedIds = new HashSet<>();
         var results = operations.runOnAllNodes("queue", "", UndeliveredRequest[].class, NODE_TIMEOUT);
         return new QueueListing(
                 results.stream()
@@ -141,6 +144,7 @@ public final class MonitoringRoutes {
                         .flatMap(Stream::of)
                         .sorted(Comparator.comparingDouble(UndeliveredRequest::ageSeconds)
                                 .reversed())
+                        .filter(request -> listedIds.add(request.id()))
                         .limit(MAX_LISTED_REQUEST_COUNT)
                         .toList(),
                 results.stream()

@@ -3,13 +3,16 @@ package io.stageflow.simulation.execution;
 import static io.stageflow.simulation.execution.LoadFixture.computePercentile;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stageflow.cluster.execution.UndeliveredRequest;
 import io.stageflow.cluster.log.StreamId;
 import io.stageflow.simulation.SimulatedProcess;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,6 +36,24 @@ class TakeoverTest {
         assertThat(computePercentile(period.deliveryMillis, 1)).isLessThan(3000);
         assertThat(computePercentile(period.acknowledgmentMillis, 0.999)).isLessThan(250);
         assertThat(period.getAdmittedShare(_ -> true)).isEqualTo(1);
+    }
+
+    @Test
+    void partnersListUndeliveredRequestsOfStoppedWriter() {
+        LoadFixture fixture =
+                new LoadFixture(5, false, (environment, _) -> SimulatedProcess.consumeCpu(environment, 20_000_000));
+        fixture.runLoad(300, 1);
+        fixture.cluster.getMachine(4).kill();
+        Supplier<Stream<UndeliveredRequest>> listing = () -> IntStream.range(0, 4)
+                .mapToObj(fixture.cluster::getNode)
+                .flatMap(node ->
+                        node.listUndeliveredRequests(request -> request.id().startsWith("4-"), 1).stream());
+
+        fixture.simulation.runUntil(
+                () -> listing.get().anyMatch(request -> !request.keys().isEmpty()), Duration.ofSeconds(3));
+        fixture.simulation.advanceTime(Duration.ofSeconds(5));
+
+        assertThat(listing.get()).isEmpty();
     }
 
     @Test

@@ -1,0 +1,41 @@
+package io.stageflow.mail.mailbox;
+
+import io.stageflow.core.graph.Upload;
+import io.stageflow.mail.proto.Envelope;
+import io.stageflow.mail.proto.MailboxCommand;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+
+/**
+ * Sends appended and imported messages through the graph like inbound mail. A takeover therefore completes them, and no
+ * failure leaves a body that the mailbox does not know (I5).
+ */
+public final class MessageUploads {
+    private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+    private MessageUploads() {}
+
+    /** Completes when {@code command}, which has one message, is applied. After a failure it may still be applied. */
+    public static CompletableFuture<Void> commitMessage(
+            Upload<Envelope> upload, String mailbox, MailboxCommand.Builder command) {
+        CompletableFuture<Void> applied = new CompletableFuture<>();
+        return upload.commit(
+                        List.of(mailbox),
+                        Envelope.newBuilder().setMailboxCommand(command).build(),
+                        () -> applied.complete(null))
+                .thenCompose(_ -> applied)
+                .orTimeout(TIMEOUT.toSeconds(), java.util.concurrent.TimeUnit.SECONDS);
+    }
+
+    /** Waits for a write or a commit of an upload. */
+    public static void awaitCompletion(CompletableFuture<Void> future) throws IOException {
+        try {
+            future.join();
+        } catch (CompletionException failure) {
+            throw new IOException("[UNAVAILABLE] A server that must store the message did not answer", failure);
+        }
+    }
+}
