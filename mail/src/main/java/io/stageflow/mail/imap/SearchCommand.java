@@ -5,11 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
+import io.stageflow.mail.mailbox.FlagIndex;
 import io.stageflow.mail.mailbox.Keywords;
-import io.stageflow.mail.mailbox.MailboxClient;
-import io.stageflow.mail.mailbox.MailboxStage;
 import io.stageflow.mail.mailbox.SystemFlag;
-import io.stageflow.mail.proto.SequenceBlock;
 import io.stageflow.mail.proto.StoredMessage;
 import io.stageflow.mail.search.MailSearch;
 import io.stageflow.mail.search.TextCondition;
@@ -17,14 +15,10 @@ import io.stageflow.mail.search.TextCondition.HeaderText;
 import io.stageflow.mail.search.TextCondition.SentDate;
 import java.io.IOException;
 import java.nio.charset.Charset;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.LongPredicate;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /**
  * SEARCH. Each key filters a set of UIDs, cheapest key first, so a key reads only the messages that are still eligible.
@@ -35,13 +29,14 @@ final class SearchCommand {
     /** What evaluating a key reads, in ascending order of cost. */
     private enum Cost {
         NOTHING,
+        SUMMARIES,
         INDEX,
         RECORDS
     }
 
     private record Key(Cost cost, java.util.function.UnaryOperator<SequenceSet> filter) {}
 
-    private final MailSearch search;
+    private final SearchFilters filters;
     private final SelectedFolder folder;
     private final CommandReader reader;
 
@@ -50,7 +45,7 @@ final class SearchCommand {
     private int keyCount;
 
     SearchCommand(MailSearch search, SelectedFolder folder, CommandReader reader) {
-        this.search = search;
+        this.filters = new SearchFilters(search, folder);
         this.folder = folder;
         this.reader = reader;
     }
@@ -115,27 +110,29 @@ final class SearchCommand {
             case "RECENT" -> matchUids(folder.recentUids);
             case "OLD" -> negateKey(readArguments("RECENT"));
             case "NEW" -> createConjunction(List.of(readArguments("RECENT"), readArguments("UNSEEN")));
-            case "SEEN", "ANSWERED", "FLAGGED", "DELETED", "DRAFT" -> matchRecords(SystemFlag.valueOf(name)::isSetOn);
+            case "SEEN", "ANSWERED", "FLAGGED", "DELETED", "DRAFT" ->
+                matchFlag(FlagIndex.getFlagNumber(SystemFlag.valueOf(name)), SystemFlag.valueOf(name)::isSetOn);
             case "UNSEEN", "UNANSWERED", "UNFLAGGED", "UNDELETED", "UNDRAFT", "UNKEYWORD" ->
                 negateKey(readArguments(name.substring(2)));
             case "KEYWORD" -> {
                 long mask = Keywords.findMask(folder.state, reader.readString());
-                yield matchRecords(message -> (message.getKeywordMask() & mask) != 0);
+                yield mask == 0
+                        ? new Key(Cost.SUMMARIES, _ -> new SequenceSet())
+                        : matchFlag(
+                                Long.numberOfTrailingZeros(mask), message -> (message.getKeywordMask() & mask) != 0);
             }
             case "LARGER", "SMALLER" -> {
                 long sizeBytes = reader.readNumber();
-                yield matchRecords(message -> name.equals("LARGER")
-                        ? message.getSizeBytes() > sizeBytes
-                        : message.getSizeBytes() < sizeBytes);
+                yield new Key(
+                        Cost.RECORDS,
+                        uids -> name.equals("LARGER")
+                                ? filters.filterBySize(uids, sizeBytes + 1, Long.MAX_VALUE)
+                                : filters.filterBySize(uids, 0, sizeBytes));
             }
             case "BEFORE", "ON", "SINCE" -> {
                 SentDate days = readDays(name);
-                yield matchRecords(message -> {
-                    long day = Math.floorDiv(
-                            message.getReceivedEpochSeconds(),
-                            Duration.ofDays(1).toSeconds());
-                    return day >= days.startEpochDay() && day < days.endEpochDay();
-                });
+                yield new Key(
+                        Cost.SUMMARIES, uids -> filters.filterByDay(uids, days.startEpochDay(), days.endEpochDay()));
             }
             case "SENTBEFORE", "SENTON", "SENTSINCE" -> matchText(readDays(name));
             case "FROM", "TO", "CC", "BCC", "SUBJECT" -> matchText(new HeaderText(name, reader.readText(charset)));
@@ -180,89 +177,11 @@ final class SearchCommand {
         return new Key(Cost.NOTHING, uids -> SequenceSets.computeIntersection(uids, expectedUids));
     }
 
-    private Key matchRecords(Predicate<StoredMessage> predicate) {
-        return new Key(Cost.RECORDS, uids -> {
-            SequenceSet matches = new SequenceSet();
-            readMessages(uids).filter(predicate).forEach(message -> matches.add(message.getUid()));
-            return matches;
-        });
+    private Key matchFlag(int flagNumber, Predicate<StoredMessage> hasFlag) {
+        return new Key(Cost.SUMMARIES, uids -> filters.filterByFlag(uids, flagNumber, hasFlag));
     }
 
     private Key matchText(TextCondition condition) {
-        return new Key(Cost.INDEX, uids -> {
-            long[] hits = search.findMatches(
-                            folder.client.mailbox(),
-                            List.of(condition),
-                            folder.state.getLastSequence(),
-                            createCandidateSource(uids))
-                    .getFirst();
-            return hits.length == 0 ? new SequenceSet() : filterBySequence(uids, new HitCursor(hits));
-        });
-    }
-
-    private MailSearch.CandidateSource createCandidateSource(SequenceSet uids) {
-        return new MailSearch.CandidateSource() {
-            @Override
-            public java.util.Iterator<MailSearch.Candidate> listCandidates(SequenceSet sequences) {
-                return readMessages(filterBySequence(uids, sequences::contains))
-                        .map(MailboxStage::createSearchCandidate)
-                        .iterator();
-            }
-
-            @Override
-            public void onMissingBody(MailSearch.Candidate candidate) {
-                sequencesWithoutBody.add(candidate.sequence());
-            }
-        };
-    }
-
-    private Stream<StoredMessage> readMessages(SequenceSet uids) {
-        return MailboxClient.splitBatches(uids)
-                .flatMap(batch -> folder.client.readMessages(folder.folderId, batch).getMessagesList().stream());
-    }
-
-    /** Returns the {@code uids} whose output sequence satisfies {@code predicate}. */
-    private SequenceSet filterBySequence(SequenceSet uids, LongPredicate predicate) {
-        SequenceSet matches = new SequenceSet();
-        folder.getSequenceBlocks().forEach(block -> addMatches(MailboxClient.decodeBlock(block), predicate, matches));
-        return SequenceSets.computeIntersection(matches, uids);
-    }
-
-    private static void addMatches(SequenceBlock block, LongPredicate predicate, SequenceSet matches) {
-        long sequence = 0;
-        long uid = block.getFirstUid();
-        long runStart = uid;
-        for (int index = 0; index < block.getSequenceDeltasCount(); index++, uid++) {
-            sequence += block.getSequenceDeltas(index);
-            if (!predicate.test(sequence)) {
-                if (runStart < uid) {
-                    matches.addRange(runStart, uid);
-                }
-                runStart = uid + 1;
-            }
-        }
-        matches.addRange(runStart, uid);
-    }
-
-    /** Tests membership in a sorted array, in constant time while the tested values ascend through it. */
-    private static final class HitCursor implements LongPredicate {
-        private final long[] hits;
-        private int position;
-
-        HitCursor(long[] hits) {
-            this.hits = hits;
-        }
-
-        @Override
-        public boolean test(long sequence) {
-            if ((position < hits.length && hits[position] < sequence)
-                    || (position > 0 && hits[position - 1] >= sequence)) {
-                int index = Arrays.binarySearch(hits, sequence);
-                position = index >= 0 ? index : -index - 1;
-            }
-            boolean isHit = position < hits.length && hits[position] == sequence;
-            position += isHit ? 1 : 0;
-            return isHit;
-        }
+        return new Key(Cost.INDEX, uids -> filters.filterByText(uids, condition));
     }
 }

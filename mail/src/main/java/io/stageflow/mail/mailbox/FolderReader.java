@@ -9,6 +9,7 @@ import io.stageflow.mail.proto.FolderChange;
 import io.stageflow.mail.proto.FolderState;
 import io.stageflow.mail.proto.MailboxReply;
 import io.stageflow.mail.proto.SequenceBlock;
+import io.stageflow.mail.proto.StateQuery;
 import io.stageflow.mail.proto.StoredMessage;
 import java.util.ArrayList;
 import java.util.List;
@@ -119,6 +120,10 @@ class FolderReader {
         }
     }
 
+    final void readFlagBitmaps(StateQuery.FlagRange range, MailboxReply.Builder reply) {
+        FlagIndex.readBitmaps(reader, folderId, range, reply);
+    }
+
     final void readDeletedUids(long startUid, MailboxReply.Builder reply) {
         MailboxLayout.DELETED.scanEntries(
                 reader,
@@ -155,8 +160,17 @@ class FolderReader {
         for (StoredMessage message : readMessages(SequenceSets.createRange(firstUid, folder.getLastUid() + 1))) {
             block.setSequenceDeltas((int) (message.getUid() - firstUid), message.getSequence() - previousSequence);
             previousSequence = message.getSequence();
+            extendBounds(block.getSizeBytesBuilder(), message.getSizeBytes());
+            extendBounds(block.getReceivedEpochDaysBuilder(), MailboxStage.getReceivedEpochDay(message));
         }
         return block.build();
+    }
+
+    private static void extendBounds(SequenceBlock.Bounds.Builder bounds, long value) {
+        if (!bounds.hasMin()) {
+            bounds.setMin(value).setMax(value);
+        }
+        bounds.setMin(Math.min(bounds.getMin(), value)).setMax(Math.max(bounds.getMax(), value));
     }
 
     private void readChangeEntries(MailboxLayout kind, long start, MailboxReply.Builder reply) {

@@ -18,12 +18,17 @@ final class FolderWriter extends FolderReader {
     private static final int EXPUNGED_BLOCK_SIZE = 4096;
 
     private final KeyedState state;
+    private final FlagIndex flagIndex;
     private final SequenceSet flaggedUids = new SequenceSet();
     private final SequenceSet expungedUids = new SequenceSet();
 
     FolderWriter(KeyedState state, int folderId, MailboxReply.Status statusIfAbsent) {
         super(state, folderId, statusIfAbsent);
         this.state = state;
+        flagIndex = new FlagIndex(state, folderId);
+        if (folder.getMessageCount() == 0) {
+            folder.setHasFlagIndex(true);
+        }
     }
 
     /** Returns the mask of {@code keywords}. It writes nothing, so a command calls it before its first change. */
@@ -152,6 +157,7 @@ final class FolderWriter extends FolderReader {
     }
 
     void saveFolder() {
+        flagIndex.saveBitmaps();
         if (!flaggedUids.isEmpty() || !expungedUids.isEmpty()) {
             saveChange();
         }
@@ -209,6 +215,7 @@ final class FolderWriter extends FolderReader {
         if (SystemFlag.DELETED.isSetOn(message)) {
             state.put(MailboxLayout.DELETED.createKey(folderId, uid), new byte[0]);
         }
+        flagIndex.assignBits(uid, message, true);
         updateTotals(message, 1);
     }
 
@@ -216,6 +223,7 @@ final class FolderWriter extends FolderReader {
         if (SystemFlag.DELETED.isSetOn(message)) {
             state.delete(MailboxLayout.DELETED.createKey(folderId, message.getUid()));
         }
+        flagIndex.assignBits(message.getUid(), message, false);
         updateTotals(message, -1);
     }
 

@@ -16,6 +16,8 @@ enum MailboxLayout {
     MESSAGE('M'),
     /** Empty, by the UID of a message with the Deleted flag. */
     DELETED('D'),
+    /** A bitmap of the {@link FlagIndex}. */
+    FLAG_BITMAP('B'),
     /** A FolderChange with all expunged UIDs of a block, by block number. */
     EXPUNGED('X'),
     /** A recent FolderChange, by change number. */

@@ -20,6 +20,7 @@ import io.stageflow.mail.proto.StoredMessage;
 import io.stageflow.mail.search.IndexOutputs;
 import io.stageflow.mail.search.MailSearch;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongBinaryOperator;
@@ -77,6 +78,11 @@ public final class MailboxStage implements KeyedStage<Delivery> {
         return new BodyReference(message.getBodyReference().toByteArray());
     }
 
+    public static long getReceivedEpochDay(StoredMessage message) {
+        return Math.floorDiv(
+                message.getReceivedEpochSeconds(), Duration.ofDays(1).toSeconds());
+    }
+
     public static MailSearch.Candidate createSearchCandidate(StoredMessage message) {
         return new MailSearch.Candidate(
                 message.getSequence(),
@@ -119,6 +125,7 @@ public final class MailboxStage implements KeyedStage<Delivery> {
                 reply.addAllMessages(reader.readMessages(
                         SequenceSet.fromDeltas(query.getMessages().getDeltasList())));
             case SEQUENCES_FROM_UID -> reader.readSequenceBlocks(query.getSequencesFromUid(), reply);
+            case FLAG_BITMAPS -> reader.readFlagBitmaps(query.getFlagBitmaps(), reply);
             case DELETED_FROM_UID -> reader.readDeletedUids(query.getDeletedFromUid(), reply);
             default -> throw new MailboxException(MailboxReply.Status.UNSUPPORTED);
         }

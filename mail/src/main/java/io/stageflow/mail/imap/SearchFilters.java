@@ -1,0 +1,135 @@
+package io.stageflow.mail.imap;
+
+import com.google.protobuf.ByteString;
+import io.stageflow.core.util.SequenceSet;
+import io.stageflow.core.util.SequenceSets;
+import io.stageflow.mail.mailbox.FlagIndex;
+import io.stageflow.mail.mailbox.MailboxClient;
+import io.stageflow.mail.mailbox.MailboxStage;
+import io.stageflow.mail.proto.SequenceBlock;
+import io.stageflow.mail.proto.StoredMessage;
+import io.stageflow.mail.search.MailSearch;
+import io.stageflow.mail.search.TextCondition;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+
+/** Evaluates single search keys on a set of UIDs, with as few reads of message records as possible. */
+record SearchFilters(MailSearch search, SelectedFolder folder) {
+    SequenceSet filterByFlag(SequenceSet uids, int flagNumber, Predicate<StoredMessage> hasFlag) {
+        return folder.state.getHasFlagIndex()
+                ? SequenceSets.computeIntersection(
+                        uids, FlagIndex.readFlaggedUids(folder.client, folder.folderId, flagNumber))
+                : filterByRecord(uids, hasFlag);
+    }
+
+    SequenceSet filterBySize(SequenceSet uids, long startBytes, long endBytes) {
+        return filterByRange(uids, startBytes, endBytes, SequenceBlock::getSizeBytes, StoredMessage::getSizeBytes);
+    }
+
+    SequenceSet filterByDay(SequenceSet uids, long startEpochDay, long endEpochDay) {
+        return filterByRange(
+                uids,
+                startEpochDay,
+                endEpochDay,
+                SequenceBlock::getReceivedEpochDays,
+                MailboxStage::getReceivedEpochDay);
+    }
+
+    SequenceSet filterByText(SequenceSet uids, TextCondition condition) {
+        long[] hits = search.findMatches(
+                        folder.client.mailbox(),
+                        List.of(condition),
+                        folder.state.getLastSequence(),
+                        sequences -> readMessages(filterBySequence(uids, sequences::contains))
+                                .map(MailboxStage::createSearchCandidate)
+                                .iterator())
+                .getFirst();
+        return hits.length == 0 ? new SequenceSet() : filterBySequence(uids, new HitCursor(hits));
+    }
+
+    /** Reads the records of only those blocks that have values both inside and outside {@code [start, end)}. */
+    private SequenceSet filterByRange(
+            SequenceSet uids,
+            long start,
+            long end,
+            Function<SequenceBlock, SequenceBlock.Bounds> getBounds,
+            ToLongFunction<StoredMessage> getValue) {
+        SequenceSet excludedUids = new SequenceSet();
+        SequenceSet undecidedUids = new SequenceSet();
+        for (ByteString encodedBlock : folder.getSequenceBlocks()) {
+            SequenceBlock block = MailboxClient.decodeBlock(encodedBlock);
+            SequenceBlock.Bounds bounds = getBounds.apply(block);
+            long endUid = block.getFirstUid() + block.getSequenceDeltasCount();
+            if (bounds.hasMin() && (bounds.getMax() < start || bounds.getMin() >= end)) {
+                excludedUids.addRange(block.getFirstUid(), endUid);
+            } else if (!bounds.hasMin() || bounds.getMin() < start || bounds.getMax() >= end) {
+                undecidedUids.addRange(block.getFirstUid(), endUid);
+            }
+        }
+        SequenceSet mismatches = filterByRecord(
+                SequenceSets.computeIntersection(uids, undecidedUids),
+                message -> getValue.applyAsLong(message) < start || getValue.applyAsLong(message) >= end);
+        return SequenceSets.computeDifference(SequenceSets.computeDifference(uids, excludedUids), mismatches);
+    }
+
+    private SequenceSet filterByRecord(SequenceSet uids, Predicate<StoredMessage> predicate) {
+        SequenceSet matches = new SequenceSet();
+        readMessages(uids).filter(predicate).forEach(message -> matches.add(message.getUid()));
+        return matches;
+    }
+
+    private Stream<StoredMessage> readMessages(SequenceSet uids) {
+        return MailboxClient.splitBatches(uids)
+                .flatMap(batch -> folder.client.readMessages(folder.folderId, batch).getMessagesList().stream());
+    }
+
+    /** Returns the {@code uids} whose output sequence satisfies {@code predicate}. */
+    private SequenceSet filterBySequence(SequenceSet uids, LongPredicate predicate) {
+        SequenceSet matches = new SequenceSet();
+        folder.getSequenceBlocks().forEach(block -> addMatches(MailboxClient.decodeBlock(block), predicate, matches));
+        return SequenceSets.computeIntersection(matches, uids);
+    }
+
+    private static void addMatches(SequenceBlock block, LongPredicate predicate, SequenceSet matches) {
+        long sequence = 0;
+        long uid = block.getFirstUid();
+        long runStart = uid;
+        for (int index = 0; index < block.getSequenceDeltasCount(); index++, uid++) {
+            sequence += block.getSequenceDeltas(index);
+            if (!predicate.test(sequence)) {
+                if (runStart < uid) {
+                    matches.addRange(runStart, uid);
+                }
+                runStart = uid + 1;
+            }
+        }
+        matches.addRange(runStart, uid);
+    }
+
+    /** Tests membership in a sorted array, in constant time while the tested values ascend through it. */
+    private static final class HitCursor implements LongPredicate {
+        private final long[] hits;
+        private int position;
+
+        HitCursor(long[] hits) {
+            this.hits = hits;
+        }
+
+        @Override
+        public boolean test(long sequence) {
+            if ((position < hits.length && hits[position] < sequence)
+                    || (position > 0 && hits[position - 1] >= sequence)) {
+                int index = Arrays.binarySearch(hits, sequence);
+                position = index >= 0 ? index : -index - 1;
+            }
+            boolean isHit = position < hits.length && hits[position] == sequence;
+            position += isHit ? 1 : 0;
+            return isHit;
+        }
+    }
+}

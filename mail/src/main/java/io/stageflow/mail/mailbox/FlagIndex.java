@@ -1,0 +1,107 @@
+package io.stageflow.mail.mailbox;
+
+import com.google.protobuf.ByteString;
+import io.stageflow.core.graph.KeyedState;
+import io.stageflow.core.graph.KeyedView;
+import io.stageflow.core.util.SequenceSet;
+import io.stageflow.mail.proto.MailboxReply;
+import io.stageflow.mail.proto.StateQuery;
+import io.stageflow.mail.proto.StoredMessage;
+import io.stageflow.mail.proto.UidBitmap;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Bitmaps of the UIDs that have a flag, during one call of the stage. A message without flags costs no write. Flags are
+ * numbered: a keyword by its index in the folder, and the system flags after those.
+ */
+public final class FlagIndex {
+    private static final int BITMAP_UID_COUNT = 4096;
+    private static final int MAX_BITMAPS_PER_REPLY = 256;
+
+    /** An entry's number is the flag number followed by this many bits of the bitmap's first UID. */
+    private static final int UID_BIT_COUNT = 48;
+
+    private final KeyedState state;
+    private final int folderId;
+    private final Map<Long, BitSet> changedBitmaps = new TreeMap<>();
+
+    FlagIndex(KeyedState state, int folderId) {
+        this.state = state;
+        this.folderId = folderId;
+    }
+
+    public static int getFlagNumber(SystemFlag flag) {
+        return Keywords.MAX_COUNT + Integer.numberOfTrailingZeros(flag.mask);
+    }
+
+    /** Returns the UIDs that have the flag, in a folder whose state has {@code has_flag_index}. */
+    public static SequenceSet readFlaggedUids(MailboxClient client, int folderId, int flagNumber) {
+        SequenceSet uids = new SequenceSet();
+        StateQuery.Builder query = StateQuery.newBuilder().setFolderId(folderId);
+        StateQuery.FlagRange.Builder range = query.getFlagBitmapsBuilder().setFlagNumber(flagNumber);
+        List<UidBitmap> bitmaps;
+        do {
+            bitmaps = client.runQuery(query).getFlagBitmapsList();
+            for (UidBitmap bitmap : bitmaps) {
+                addUids(bitmap, uids);
+                range.setFirstUid(bitmap.getFirstUid() + BITMAP_UID_COUNT);
+            }
+        } while (bitmaps.size() == MAX_BITMAPS_PER_REPLY);
+        return uids;
+    }
+
+    static void readBitmaps(KeyedView state, int folderId, StateQuery.FlagRange range, MailboxReply.Builder reply) {
+        long start = (long) range.getFlagNumber() << UID_BIT_COUNT;
+        MailboxLayout.FLAG_BITMAP.scanEntries(
+                state, folderId, start + range.getFirstUid(), start + (1L << UID_BIT_COUNT), (entryKey, value) -> {
+                    reply.addFlagBitmapsBuilder()
+                            .setFirstUid(MailboxLayout.getNumber(entryKey) - start)
+                            .setBits(ByteString.copyFrom(value));
+                    return reply.getFlagBitmapsCount() < MAX_BITMAPS_PER_REPLY;
+                });
+    }
+
+    /** Sets or clears the bit of {@code uid} for each flag of {@code message}. */
+    void assignBits(long uid, StoredMessage message, boolean value) {
+        assignBits(uid, 0, message.getKeywordMask(), value);
+        assignBits(uid, Keywords.MAX_COUNT, message.getFlagMask(), value);
+    }
+
+    private void assignBits(long uid, long firstFlagNumber, long mask, boolean value) {
+        int offset = (int) (uid % BITMAP_UID_COUNT);
+        for (long remainingMask = mask; remainingMask != 0; remainingMask &= remainingMask - 1) {
+            long flagNumber = firstFlagNumber + Long.numberOfTrailingZeros(remainingMask);
+            changedBitmaps
+                    .computeIfAbsent((flagNumber << UID_BIT_COUNT) + uid - offset, this::readBitmap)
+                    .set(offset, value);
+        }
+    }
+
+    void saveBitmaps() {
+        changedBitmaps.forEach((number, bitmap) -> {
+            byte[] entryKey = MailboxLayout.FLAG_BITMAP.createKey(folderId, number);
+            if (bitmap.isEmpty()) {
+                state.delete(entryKey);
+            } else {
+                state.put(entryKey, bitmap.toByteArray());
+            }
+        });
+    }
+
+    private BitSet readBitmap(long number) {
+        byte[] value = state.get(MailboxLayout.FLAG_BITMAP.createKey(folderId, number));
+        return value == null ? new BitSet() : BitSet.valueOf(value);
+    }
+
+    private static void addUids(UidBitmap bitmap, SequenceSet uids) {
+        BitSet bits = BitSet.valueOf(bitmap.getBits().asReadOnlyByteBuffer());
+        for (int start = bits.nextSetBit(0); start >= 0; ) {
+            int end = bits.nextClearBit(start);
+            uids.addRange(bitmap.getFirstUid() + start, bitmap.getFirstUid() + end);
+            start = bits.nextSetBit(end);
+        }
+    }
+}
