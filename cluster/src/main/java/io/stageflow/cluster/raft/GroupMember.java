@@ -18,6 +18,7 @@ import io.microraft.statemachine.StateMachine;
 import io.microraft.transport.Transport;
 import io.stageflow.cluster.raft.MicroRaftCodec.EntryContent;
 import io.stageflow.cluster.raft.proto.GroupMessage;
+import io.stageflow.cluster.raft.proto.LossSuspicion;
 import io.stageflow.cluster.raft.proto.RaftEntry;
 import io.stageflow.cluster.raft.proto.TermStart;
 import java.io.UncheckedIOException;
@@ -158,8 +159,8 @@ final class GroupMember {
             // MicroRaft ignores the term of a refusal, so the only member with a complete log could campaign in vain.
             node.toFollower(message.getTerm());
         }
-        if (message.getVote().getSuspectsLoss()) {
-            restriction.setSuspectsLoss(true);
+        if (message.hasVote()) {
+            restriction.raiseLossSuspicion(message.getVote().getLossSuspicion());
         }
         Leadership leader = getLeadership();
         if (!message.hasAppendResult() && !message.hasIsFollowing()) {
@@ -193,7 +194,7 @@ final class GroupMember {
             }
         }
         if (getLeaderId() != null && state.getApplied().getTerm() == log.getCurrentTerm()) {
-            restriction.setSuspectsLoss(false);
+            restriction.clearLossSuspicion();
         }
         releaseMemory();
     }
@@ -273,7 +274,7 @@ final class GroupMember {
 
     private void sendWhenDurable(int targetId, GroupMessage.Builder message) {
         if (message.hasVote()) {
-            message.getVoteBuilder().setSuspectsLoss(restriction.suspectsLoss());
+            message.getVoteBuilder().setLossSuspicion(restriction.getLossSuspicion());
             if (message.getVote().getIsGranted()) {
                 ticksUntilElection = Math.max(ticksUntilElection, drawElectionTimeoutTicks());
             }
@@ -335,7 +336,7 @@ final class GroupMember {
         @Override
         public Object getNewTermOperation() {
             return new EntryContent(RaftEntry.newBuilder()
-                    .setTermStart(TermStart.newBuilder().setFollowsPossibleLoss(restriction.suspectsLoss()))
+                    .setTermStart(TermStart.newBuilder().setFollowsPossibleLoss(restriction.getLossSuspicion() != LossSuspicion.NO_LOSS).setHasLostMajority(restriction.getLossSuspicion() == LossSuspicion.EVIDENT_LOSS))
                     .build());
         }
 

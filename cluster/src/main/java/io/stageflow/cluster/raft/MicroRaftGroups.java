@@ -87,7 +87,8 @@ public final class MicroRaftGroups implements RaftGroups {
     /** Replays the write-ahead log into the state machines, which blocks, and starts the replicas. */
     public void start() {
         try {
-            wal.open(() -> {
+            context.highWaterMarks.loadMarks();
+wal.open(() -> {
                 replicas.values().forEach(replica -> replica.log.alignWithState());
                 updateMap(context.membership.getMap());
             });
@@ -274,6 +275,7 @@ public final class MicroRaftGroups implements RaftGroups {
             sendHeartbeatsOutsidePartners(replica);
         }
         router.onTick();
+        context.highWaterMarks.onTick();
         stateSender.onTick();
         limitLogPositions();
     }

@@ -32,6 +32,7 @@ final class RaftContext {
     final Rpc rpc;
     final Membership membership;
     final LeaderPlacement leaderPlacement;
+    final HighWaterMarks highWaterMarks;
     final SlowNodeDetector slowNodes = new SlowNodeDetector();
     /** One thread for catch-up reads, state transfers and flushes of the store, in submission order. */
     final TaskExecutor background;
@@ -48,6 +49,7 @@ final class RaftContext {
         this.membership = membership;
         this.leaderPlacement = new LeaderPlacement(membership);
         this.background = environment.createBlockingExecutor("raft-background", 1);
+        this.highWaterMarks = new HighWaterMarks(environment, background);
     }
 
     /**

@@ -4,8 +4,10 @@ import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.raft.proto.GroupMembers;
 import io.stageflow.cluster.raft.proto.LogPosition;
+import io.stageflow.cluster.raft.proto.LossSuspicion;
 import io.stageflow.cluster.raft.proto.ReplicaReport;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
@@ -87,7 +89,7 @@ final class RecoveryProbe {
     }
 
     int getHighestTerm() {
-        return reports.values().stream().mapToInt(ReplicaReport::getTerm).max().orElseThrow();
+        return reports.values().stream().mapToInt(report -> Math.max(report.getTerm(), report.getHighWaterMark().getTerm())).max().orElseThrow();
     }
 
     /**
@@ -102,12 +104,20 @@ final class RecoveryProbe {
     }
 
     private LogPosition getBestVoterPosition() {
+        return Collections.max(listVoterReports(), RECENCY_ORDER).getLast();
+    }
+
+    private List<ReplicaReport> listVoterReports() {
         List<Integer> voterIds = findBestNodeId().isEmpty() ? List.copyOf(reports.keySet()) : listPossibleVoterIds();
-        return voterIds.stream()
-                .map(this::getReport)
-                .max(RECENCY_ORDER)
-                .orElseThrow()
-                .getLast();
+        return voterIds.stream().map(this::getReport).toList();
+    }
+
+    /** Whether an entry that was once durable is now in no log, and two voters may have acknowledged and lost it. */
+    private boolean hasMissingEntry() {
+        LogPosition bestPosition = getBestPosition();
+        List<ReplicaReport> voterReports = listVoterReports();
+        return voterReports.stream().filter(report -> !report.getIsLogComplete()).count() > 1
+                && voterReports.stream().anyMatch(report -> GroupLog.RECENCY_ORDER.compare(report.getHighWaterMark(), bestPosition) > 0);
     }
 
     /**
@@ -137,14 +147,16 @@ final class RecoveryProbe {
                 && findBestNodeId().equals(Optional.of(context.nodeId));
     }
 
-    /** Whether an entry may have been committed by two members that can no longer report it. */
-    boolean suspectsLoss() {
+    /** Returns whether an entry may have been committed by two members that can no longer report it. */
+    LossSuspicion getLossSuspicion() {
         List<Integer> voterIds = listPossibleVoterIds();
         long emptyVoterCount = voterIds.stream()
                 .filter(voterId -> getReport(voterId).getLast().getIndex() == 0)
                 .count();
-        return voterIds.stream().anyMatch(context::isGone)
-                || (emptyVoterCount > 1 && getBestReport().getApplied().getIndex() > 0);
+        if (hasMissingEntry() || (emptyVoterCount > 1 && getBestReport().getApplied().getIndex() > 0)) {
+            return LossSuspicion.EVIDENT_LOSS;
+        }
+        return voterIds.stream().anyMatch(context::isGone) ? LossSuspicion.POSSIBLE_LOSS : LossSuspicion.NO_LOSS;
     }
 
     /**

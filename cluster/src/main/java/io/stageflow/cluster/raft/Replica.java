@@ -5,6 +5,7 @@ import io.stageflow.cluster.raft.proto.AppliedState;
 import io.stageflow.cluster.raft.proto.GroupMembers;
 import io.stageflow.cluster.raft.proto.GroupMessage;
 import io.stageflow.cluster.raft.proto.LogPosition;
+import io.stageflow.cluster.raft.proto.LossSuspicion;
 import io.stageflow.cluster.raft.proto.RaftEntry;
 import io.stageflow.cluster.raft.proto.ReplicaReport;
 import io.stageflow.cluster.raft.proto.TermStart;
@@ -35,7 +36,8 @@ final class Replica {
     private @Nullable StateReceiver receiver;
     private boolean isRestarting;
     private boolean isRemoved;
-    private int leaderlessTicks;
+    private boolean isRaisingMark;
+private int leaderlessTicks;
 
     Replica(RaftContext context, int groupId, WriteAheadLog wal, GroupStateMachine stateMachine) {
         this.context = context;
@@ -114,6 +116,8 @@ final class Replica {
                 .setLast(log.getLastPosition())
                 .setApplied(state.getApplied())
                 .addAllVoterIds(listLatestVoterIds())
+.setHighWaterMark(context.highWaterMarks.getMark(groupId))
+.setIsLogComplete(restriction.allowsVoteFor(log.getLastPosition()) && restriction.getLossSuspicion() != LossSuspicion.EVIDENT_LOSS)
                 .build();
     }
 
@@ -152,6 +156,7 @@ final class Replica {
                 member.onTick(isLogFailing);
             }
             if (!isRestarting) {
+raiseHighWaterMark();
                 advanceProbe();
                 advanceStateTransfer();
             }
@@ -160,7 +165,18 @@ final class Replica {
         }
     }
 
-    private void advanceProbe() {
+    private void raiseHighWaterMark() {
+        if (!isRaisingMark) {
+            isRaisingMark = true;
+            LogPosition lastPosition = log.getLastPosition();
+            log.runWhenDurable(() -> {
+                isRaisingMark = false;
+                context.highWaterMarks.raiseMark(groupId, lastPosition);
+            });
+        }
+    }
+
+private void advanceProbe() {
         if (getLeaderId() != null) {
             leaderlessTicks = 0;
             probe = null;
@@ -187,12 +203,15 @@ final class Replica {
             LOGGER.info("Deleting the replica of groupId={}, which has moved to other nodes", groupId);
             isRestarting = true;
             restriction = VoteRestriction.forbidAll();
-            context.runInBackground(state::deleteAll, () -> isRemoved = true, this::stopAfterStorageFailure);
+            context.highWaterMarks.removeMark(groupId);
+context.runInBackground(state::deleteAll, () -> isRemoved = true, this::stopAfterStorageFailure);
             return;
         }
         restriction =
-                new VoteRestriction(outcome.getBestPosition(), restriction.suspectsLoss() || outcome.suspectsLoss());
-        log.raiseTerm(outcome.getHighestTerm());
+                new VoteRestriction(outcome.getBestPosition(), restriction.getLossSuspicion());
+restriction.raiseLossSuspicion(outcome.getLossSuspicion());
+        context.highWaterMarks.raiseMark(groupId, outcome.getBestPosition());
+log.raiseTerm(outcome.getHighestTerm());
         if (!state.getApplied().hasMembers()) {
             state.replaceApplied(state.getApplied().toBuilder()
                     .setMembers(outcome.getInitialMembers())
@@ -219,7 +238,7 @@ final class Replica {
                 .setMembers(GroupMembers.newBuilder().addVoterIds(context.nodeId))
                 .build());
         log.listUnappliedEntries().forEach(state::applyEntry);
-        restriction.setSuspectsLoss(false);
+        restriction.clearLossSuspicion();
     }
 
     private void advanceStateTransfer() {

@@ -1,6 +1,9 @@
 package io.stageflow.cluster.raft;
 
 import io.stageflow.cluster.raft.proto.LogPosition;
+import io.stageflow.cluster.raft.proto.LossSuspicion;
+import java.util.Collections;
+import java.util.List;
 
 /**
  * What a replica learned from its last {@link RecoveryProbe} about entries that it may have acknowledged and forgotten
@@ -8,15 +11,15 @@ import io.stageflow.cluster.raft.proto.LogPosition;
  */
 final class VoteRestriction {
     private final LogPosition bestReportedPosition;
-    private boolean suspectsLoss;
+    private LossSuspicion lossSuspicion;
 
-    VoteRestriction(LogPosition bestReportedPosition, boolean suspectsLoss) {
+    VoteRestriction(LogPosition bestReportedPosition, LossSuspicion lossSuspicion) {
         this.bestReportedPosition = bestReportedPosition;
-        this.suspectsLoss = suspectsLoss;
+        this.lossSuspicion = lossSuspicion;
     }
 
     static VoteRestriction forbidAll() {
-        return new VoteRestriction(GroupLog.createPosition(Integer.MAX_VALUE, 0), false);
+        return new VoteRestriction(GroupLog.createPosition(Integer.MAX_VALUE, 0), LossSuspicion.NO_LOSS);
     }
 
     /** Whether the replica may vote for a log, its own included, that ends at {@code lastPosition}. */
@@ -24,12 +27,16 @@ final class VoteRestriction {
         return GroupLog.RECENCY_ORDER.compare(lastPosition, bestReportedPosition) >= 0;
     }
 
-    /** Whether the next leader must tell the state machine that committed entries may be lost. */
-    boolean suspectsLoss() {
-        return suspectsLoss;
+    /** Returns what the next leader must tell the state machine. */
+    LossSuspicion getLossSuspicion() {
+        return lossSuspicion;
     }
 
-    void setSuspectsLoss(boolean suspectsLoss) {
-        this.suspectsLoss = suspectsLoss;
+    void raiseLossSuspicion(LossSuspicion suspicion) {
+        lossSuspicion = Collections.max(List.of(lossSuspicion, suspicion));
+    }
+
+    void clearLossSuspicion() {
+        lossSuspicion = LossSuspicion.NO_LOSS;
     }
 }

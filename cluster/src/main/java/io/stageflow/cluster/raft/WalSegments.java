@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -25,7 +26,7 @@ final class WalSegments {
     private static final int MAX_SEGMENT_COUNT = 256;
     private static final int MAGIC = 0x53465257;
     private static final int FORMAT_VERSION = 1;
-    private static final String DIRECTORY = "raft";
+    static final String DIRECTORY = "raft";
     private static final String SUFFIX = ".wal";
     private static final Logger LOGGER = LoggerFactory.getLogger(WalSegments.class);
 
@@ -156,7 +157,26 @@ final class WalSegments {
         return entries;
     }
 
-    private static @Nullable WalRecord readRecord(DiskFile file, long position) throws IOException {
+    /**
+     * Verifies about {@code maxSizeBytes} of the durable records in {@code [position, endPosition)}, which lie in one
+     * segment. Returns the position after the last verified record, or nothing if a record is damaged.
+     */
+    OptionalLong verifyRecords(long position, long endPosition, int maxSizeBytes) throws IOException {
+        try (DiskFile file = disk.openFile(getPath(getSegmentId(position)))) {
+            ByteBuffer content = readBytes(file, getOffset(position), (int) Math.min(maxSizeBytes, endPosition - position));
+            long nextPosition = position;
+            while (findPayload(content, nextPosition) != null) {
+                nextPosition = position + content.position();
+            }
+            if (nextPosition > position) {
+                return OptionalLong.of(nextPosition);
+            }
+            WalRecord largeRecord = readRecord(file, position);
+            return largeRecord == null ? OptionalLong.empty() : OptionalLong.of(position + getStoredSizeBytes(largeRecord));
+        }
+    }
+
+private static @Nullable WalRecord readRecord(DiskFile file, long position) throws IOException {
         ByteBuffer header = readBytes(file, getOffset(position), Integer.BYTES);
         int sizeBytes = header.remaining() < Integer.BYTES ? 0 : Math.clamp(header.getInt(), 0, MAX_RECORD_SIZE_BYTES);
         return decodeRecord(readBytes(file, getOffset(position), RECORD_HEADER_SIZE_BYTES + sizeBytes), position);
@@ -185,6 +205,11 @@ final class WalSegments {
     }
 
     private static @Nullable WalRecord decodeRecord(ByteBuffer content, long position) throws IOException {
+        ByteBuffer payload = findPayload(content, position);
+        return payload == null ? null : WalRecord.parseFrom(payload);
+    }
+
+    private static @Nullable ByteBuffer findPayload(ByteBuffer content, long position) {
         if (content.remaining() < RECORD_HEADER_SIZE_BYTES) {
             return null;
         }
@@ -195,7 +220,7 @@ final class WalSegments {
         }
         ByteBuffer payload = content.slice(content.position(), sizeBytes);
         content.position(content.position() + sizeBytes);
-        return computeChecksum(payload.duplicate(), position) == checksum ? WalRecord.parseFrom(payload) : null;
+        return computeChecksum(payload.duplicate(), position) == checksum ? payload : null;
     }
 
     /** The checksum covers {@code position}, so a record is valid only where it was written. */

@@ -12,7 +12,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,6 +27,9 @@ final class WriteAheadLog {
     private static final long MAX_SEGMENT_SIZE_BYTES = 16 << 20;
     private static final int RETAINED_SEGMENT_COUNT = 16;
     private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+    private static final Duration FLUSH_RETRY_DELAY = Duration.ofSeconds(10);
+private static final Duration SCRUB_INTERVAL = Duration.ofMillis(500);
+    private static final int SCRUB_STEP_BYTES = 512 << 10;
     private static final Logger LOGGER = LoggerFactory.getLogger(WriteAheadLog.class);
 
     /** The groups whose records the log holds. */
@@ -58,7 +63,10 @@ final class WriteAheadLog {
     private @Nullable Batch inFlight;
     private boolean isWriteScheduled;
     private boolean isFailing;
-    private long syncCount;
+    private boolean needsNewSegment;
+    private long scrubPosition;
+    private long damagedSegmentCount;
+private long syncCount;
     private long writtenBytes;
 
     WriteAheadLog(NodeEnvironment environment, TaskExecutor background, Owner owner) {
@@ -73,7 +81,8 @@ final class WriteAheadLog {
         Metrics metrics = environment.getMetrics();
         metrics.registerCounter("raft_wal_syncs", "Completed fsyncs of the Raft log", () -> (double) syncCount);
         metrics.registerCounter("raft_wal_written_bytes", "Bytes written to the Raft log", () -> (double) writtenBytes);
-        metrics.registerGauge("raft_wal_failing", "1 while writes to the Raft log fail", () -> isFailing ? 1 : 0);
+        metrics.registerCounter("raft_wal_damaged_segments", "Segments of the Raft log that scrubbing found damaged and replaced", () -> (double) damagedSegmentCount);
+metrics.registerGauge("raft_wal_failing", "1 while writes to the Raft log fail", () -> isFailing ? 1 : 0);
     }
 
     /** Passes the stored records to the owner, calls {@code onReplayed} and starts a new segment. Blocks. */
@@ -81,6 +90,7 @@ final class WriteAheadLog {
         int segmentId = segments.replayRecords(owner);
         onReplayed.run();
         startSegment(segmentId);
+        scheduleScrub();
     }
 
     /** Queues {@code record} and returns its position. */
@@ -122,21 +132,56 @@ final class WriteAheadLog {
         return background.submit(Priority.CATCH_UP, () -> segments.readEntries(positions, maxSizeBytes));
     }
 
+    private void scheduleScrub() {
+        environment.getEventLoop().schedule(SCRUB_INTERVAL.toNanos(), this::scrubRecords);
+    }
+
+    /** Verifies the next part of the current segment, cyclically. The flushed store covers the earlier segments. */
+    private void scrubRecords() {
+        long endPosition = (inFlight == null ? pending : inFlight).position;
+        int segmentId = WalSegments.getSegmentId(endPosition);
+        long firstPosition = WalSegments.getFirstPosition(segmentId);
+        long startPosition = scrubPosition > firstPosition && scrubPosition < endPosition ? scrubPosition : firstPosition;
+        if (startPosition == endPosition) {
+            scheduleScrub();
+            return;
+        }
+        Consumer<OptionalLong> onVerified = nextPosition -> {
+            // A pass that reaches endPosition ends, or under load it would follow the writer and never start again.
+            scrubPosition = nextPosition.orElse(endPosition) < endPosition ? nextPosition.getAsLong() : firstPosition;
+            if (nextPosition.isEmpty() && segmentId == WalSegments.getSegmentId(pending.position) && !needsNewSegment) {
+                LOGGER.warn("Replacing the damaged Raft log segmentId={} with a checkpoint", segmentId);
+                damagedSegmentCount++;
+                needsNewSegment = true;
+                scheduleWrite();
+            }
+            scheduleScrub();
+        };
+        Futures.handleResult(
+                environment,
+                background.submit(Priority.CATCH_UP, () -> segments.verifyRecords(startPosition, endPosition, SCRUB_STEP_BYTES)),
+                onVerified,
+                _ -> onVerified.accept(OptionalLong.empty()));
+    }
+
     private void scheduleWrite() {
-        if (!isWriteScheduled && inFlight == null && pending.sizeBytes > 0) {
+        if (!isWriteScheduled && inFlight == null && (pending.sizeBytes > 0 || needsNewSegment)) {
             isWriteScheduled = true;
             environment.getEventLoop().execute(this::startWrite);
         }
     }
 
     private void startWrite() {
-        isWriteScheduled = false;
+        if (pending.sizeBytes == 0) {
+            startSegment(WalSegments.getSegmentId(pending.position) + 1);
+        }
+isWriteScheduled = false;
         Batch batch = pending;
         inFlight = batch;
         long endPosition = batch.position + batch.sizeBytes;
         // A checkpoint that fills a segment by itself must not cause another checkpoint.
         boolean isCheckpoint = WalSegments.getOffset(batch.position) == WalSegments.SEGMENT_HEADER_SIZE_BYTES;
-        if (isCheckpoint || WalSegments.getOffset(endPosition) < segmentSizeBytes) {
+        if (isCheckpoint || (!needsNewSegment && WalSegments.getOffset(endPosition) < segmentSizeBytes)) {
             pending = new Batch(endPosition);
         } else {
             startSegment(WalSegments.getSegmentId(endPosition) + 1);
@@ -169,6 +214,7 @@ final class WriteAheadLog {
     }
 
     private void startSegment(int segmentId) {
+        needsNewSegment = false;
         pending = new Batch(WalSegments.getFirstPosition(segmentId));
         owner.appendCheckpoint();
         pending.waiters.add(() -> deleteOldSegments(segmentId));
@@ -183,9 +229,11 @@ final class WriteAheadLog {
                 environment,
                 deletion,
                 owner::onSegmentsDeleted,
-                failure -> LOGGER.warn(
-                        "Cannot delete Raft log segments before segmentId={}: {}",
-                        checkpointSegmentId,
-                        failure.toString()));
+                failure -> {
+                    if (checkpointSegmentId == WalSegments.getSegmentId(pending.position)) {
+                        LOGGER.warn("Cannot delete Raft log segments before segmentId={}: {}", checkpointSegmentId, failure.toString());
+                        environment.getEventLoop().schedule(FLUSH_RETRY_DELAY.toNanos(), () -> deleteOldSegments(checkpointSegmentId));
+                    }
+                });
     }
 }
