@@ -24,7 +24,14 @@ final class GroupState {
     private static final int DESCRIPTOR_TAG = 2;
     private static final byte[] EMPTY_RESULT = new byte[0];
 
-    private final int groupId;
+    /** Receives each entry's writes, with entry keys. */
+    interface ChangeListener {
+        void onEntryApplied(long index, List<KeyValueStore.Mutation> mutations);
+    }
+
+    final List<ChangeListener> changeListeners = new ArrayList<>();
+
+private final int groupId;
     private final KeyValueStore store;
     private final GroupStateMachine stateMachine;
     private AppliedState applied;
@@ -88,6 +95,7 @@ final class GroupState {
                     groupId, transaction, entry.getTermStart().getHasLostMajority());
         }
         writeBatch(transaction.listMutations(reader::addPrefix), next.build());
+changeListeners.forEach(listener -> listener.onEntryApplied(entry.getIndex(), transaction.listMutations(key -> key)));
         return result;
     }
 
@@ -109,7 +117,8 @@ final class GroupState {
     /** Stores the entries of {@code chunk} in the unused {@code generation}. Thread-safe. */
     void writeChunk(int generation, StateChunk chunk) {
         PrefixedReader target = createReader(store, generation);
-        store.write(IntStream.range(0, chunk.getKeysCount())
+        store.write(chunk.getDeletedKeysList().stream().map(key -> new KeyValueStore.Mutation(target.addPrefix(key.toByteArray()), null)).toList());
+store.write(IntStream.range(0, chunk.getKeysCount())
                 .mapToObj(index -> new KeyValueStore.Mutation(
                         target.addPrefix(chunk.getKeys(index).toByteArray()),
                         chunk.getValues(index).toByteArray()))

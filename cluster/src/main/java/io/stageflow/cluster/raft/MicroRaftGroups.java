@@ -246,7 +246,7 @@ wal.open(() -> {
 
     private CompletableFuture<Packet<StateChunk>> readState(int receiverId, StateChunkRequest request) {
         Replica replica = replicas.get(request.getGroupId());
-        if (replica != null && replica.state.getApplied().hasMembers()) {
+        if (replica != null && replica.canSendState()) {
             return stateSender.readChunk(receiverId, request, replica.state).thenApply(Packet::of);
         }
         throw new UnavailableException("groupId=" + request.getGroupId() + " has no complete replica here");

@@ -67,7 +67,12 @@ private int leaderlessTicks;
         return isRemoved;
     }
 
-    /** Whether the state includes all that the other members had when this replica probed them. */
+    /** Whether the state is complete, and is not being replaced or deleted. */
+    boolean canSendState() {
+        return state.getApplied().hasMembers() && !isRestarting;
+    }
+
+/** Whether the state includes all that the other members had when this replica probed them. */
     boolean isCaughtUp() {
         return restriction.allowsVoteFor(state.getPosition());
     }

@@ -78,9 +78,7 @@ final class StateReceiver {
     }
 
     private void storeChunk(StateChunk chunk, long startNanos) {
-        if (sourceApplied != null && !sourceApplied.equals(chunk.getApplied())) {
-            abortTransfer(new UnavailableException("the source closed its snapshot"));
-        } else if (!isCancelled) {
+        if (!isCancelled) {
             sourceApplied = chunk.getApplied();
             context.runInBackground(
                     () -> state.writeChunk(generation, chunk),
@@ -89,13 +87,14 @@ final class StateReceiver {
         }
     }
 
-    /** Pauses for as long as the last chunk took, so the rate falls when either node or the network is busy. */
+    /** Pauses for as long as the last chunk took, so the rate falls when either node or the network is busy. There is no pause while the group changes faster than the copy advances. */
     private void continueAfter(StateChunk chunk, long startNanos) {
         isComplete = !chunk.hasNextKey();
         if (!isComplete) {
-            request.setStartKey(chunk.getNextKey());
+            request.setStartKey(chunk.getNextKey()).setPreviousIndex(chunk.getApplied().getIndex());
             EventLoop eventLoop = context.environment.getEventLoop();
-            eventLoop.schedule(eventLoop.getNanoTime() - startNanos, () -> requestChunk(1));
+            boolean isMostlyChanges = chunk.getSerializedSize() > 2 * StateSender.CHUNK_SIZE_BYTES;
+eventLoop.schedule(isMostlyChanges ? 0 : eventLoop.getNanoTime() - startNanos, () -> requestChunk(1));
         }
     }
 

@@ -2,33 +2,76 @@ package io.stageflow.cluster.raft;
 
 import com.google.protobuf.UnsafeByteOperations;
 import io.stageflow.cluster.io.KeyValueStore;
-import io.stageflow.cluster.raft.proto.AppliedState;
 import io.stageflow.cluster.raft.proto.StateChunk;
 import io.stageflow.cluster.raft.proto.StateChunkRequest;
+import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.Priority;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
-/** Serves the chunks of state transfers from snapshots of the key-value store. Owned by the event loop. */
+/**
+ * Serves the chunks of state transfers. Each chunk holds the next key range of the current state, and the changes to the
+ * earlier ranges since the previous chunk. A finished copy is therefore current, however long it took, and needs no old
+ * log entries. Owned by the event loop.
+ */
 final class StateSender {
-    private static final int CHUNK_SIZE_BYTES = 128 << 10;
+    static final int CHUNK_SIZE_BYTES = 128 << 10;
+    private static final int MAX_CHANGES_SIZE_BYTES = 7 * CHUNK_SIZE_BYTES;
+    private static final int CHANGE_OVERHEAD_BYTES = 16;
     private static final int IDLE_TIMEOUT_TICKS = 300;
 
     private record Receiver(int nodeId, int groupId) {}
 
-    private static final class Session {
-        final long transferId;
-        final AppliedState applied;
-        final KeyValueStore.Snapshot snapshot;
+    /**
+     * The last chunk that a receiver requested, and the changes since then.
+     */
+    private static final class Session implements GroupState.ChangeListener {
+        final StateChunkRequest request;
+        final CompletableFuture<StateChunk> chunk;
+        final GroupState state;
+        final long chunkIndex;
+        final NavigableMap<byte[], KeyValueStore.Mutation> changes = new TreeMap<>(Arrays::compareUnsigned);
+        /**
+         * The last entry that {@code changes} includes. It falls behind the state when {@code changes} overflows.
+         */
+        long changesIndex;
+        long changesSizeBytes;
         int idleTicks;
 
-        Session(long transferId, AppliedState applied, KeyValueStore.Snapshot snapshot) {
-            this.transferId = transferId;
-            this.applied = applied;
-            this.snapshot = snapshot;
+        Session(StateChunkRequest request, CompletableFuture<StateChunk> chunk, GroupState state) {
+            this.request = request;
+            this.chunk = chunk;
+            this.state = state;
+            this.chunkIndex = state.getIndex();
+            this.changesIndex = chunkIndex;
+        }
+
+        @Override
+        public void onEntryApplied(long index, List<KeyValueStore.Mutation> mutations) {
+            if (index != changesIndex + 1) {
+                return;
+            }
+            for (KeyValueStore.Mutation mutation : mutations) {
+                KeyValueStore.Mutation replaced = changes.put(mutation.key(), mutation);
+                changesSizeBytes += getSizeBytes(mutation) - (replaced == null ? 0 : getSizeBytes(replaced));
+            }
+            if (changesSizeBytes <= MAX_CHANGES_SIZE_BYTES) {
+                changesIndex = index;
+            } else {
+                changes.clear();
+            }
+        }
+
+        private static int getSizeBytes(KeyValueStore.Mutation mutation) {
+            return CHANGE_OVERHEAD_BYTES + mutation.key().length + (mutation.value() == null ? 0 : mutation.value().length);
         }
     }
 
@@ -38,43 +81,41 @@ final class StateSender {
 
     StateSender(RaftContext context) {
         this.context = context;
-        context.environment
-                .getMetrics()
-                .registerCounter(
-                        "raft_state_sent_bytes",
-                        "Bytes of full state transfers to other replicas",
-                        sentBytes::doubleValue);
+        context.environment.getMetrics().registerCounter("raft_state_sent_bytes", "Bytes of full state transfers to other replicas", sentBytes::doubleValue);
     }
 
     CompletableFuture<StateChunk> readChunk(int receiverId, StateChunkRequest request, GroupState state) {
         Receiver receiver = new Receiver(receiverId, request.getGroupId());
-        Session session = sessions.get(receiver);
-        if (session == null || session.transferId != request.getTransferId()) {
-            closeSession(receiver);
-            session = new Session(
-                    request.getTransferId(),
-                    state.getApplied(),
-                    context.environment.getKeyValueStore().openSnapshot());
-            sessions.put(receiver, session);
+        Session previous = sessions.get(receiver);
+        if (previous != null && previous.request.equals(request)) {
+            return previous.chunk;
         }
-        session.idleTicks = 0;
-        AppliedState applied = session.applied;
-        PrefixedReader reader = state.createReader(session.snapshot, applied.getGeneration());
-        return context.background.submit(
-                Priority.CATCH_UP,
-                () -> scanChunk(reader, applied, request.getStartKey().toByteArray()));
+        byte[] startKey = request.getStartKey().toByteArray();
+        StateChunk.Builder chunk = StateChunk.newBuilder().setApplied(state.getApplied());
+        if (request.hasPreviousIndex()) {
+            if (previous == null || previous.chunkIndex != request.getPreviousIndex() || previous.changesIndex != state.getIndex()) {
+                throw new UnavailableException("the changes since index=" + request.getPreviousIndex() + " are not retained");
+            }
+            previous.changes.headMap(startKey).values().forEach(change -> addEntry(chunk, change.key(), change.value()));
+        }
+        KeyValueStore.Snapshot snapshot = context.environment.getKeyValueStore().openSnapshot();
+        PrefixedReader reader = state.createReader(snapshot, state.getApplied().getGeneration());
+        Session session = new Session(request, context.background.submit(Priority.CATCH_UP, () -> {
+            try (snapshot) {
+                return scanChunk(reader, chunk, startKey);
+            }
+        }), state);
+        closeSession(receiver);
+        sessions.put(receiver, session);
+        state.changeListeners.add(session);
+        return session.chunk;
     }
 
     void onTick() {
-        sessions.entrySet().stream()
-                .filter(entry -> ++entry.getValue().idleTicks > IDLE_TIMEOUT_TICKS)
-                .map(Map.Entry::getKey)
-                .toList()
-                .forEach(this::closeSession);
+        sessions.entrySet().stream().filter(entry -> ++entry.getValue().idleTicks > IDLE_TIMEOUT_TICKS).map(Map.Entry::getKey).toList().forEach(this::closeSession);
     }
 
-    private StateChunk scanChunk(PrefixedReader reader, AppliedState applied, byte[] startKey) {
-        StateChunk.Builder chunk = StateChunk.newBuilder().setApplied(applied);
+    private StateChunk scanChunk(PrefixedReader reader, StateChunk.Builder chunk, byte[] startKey) {
         AtomicInteger sizeBytes = new AtomicInteger();
         reader.scanFrom(startKey, (key, value) -> {
             if (sizeBytes.get() >= CHUNK_SIZE_BYTES) {
@@ -82,18 +123,26 @@ final class StateSender {
                 return false;
             }
             sizeBytes.addAndGet(key.length + value.length);
-            chunk.addKeys(UnsafeByteOperations.unsafeWrap(key)).addValues(UnsafeByteOperations.unsafeWrap(value));
+            addEntry(chunk, key, value);
             return true;
         });
-        sentBytes.add(sizeBytes.get());
-        return chunk.build();
+        StateChunk result = chunk.build();
+        sentBytes.add(result.getSerializedSize());
+        return result;
     }
 
-    /** Closes the snapshot on the background thread, after any scan that still reads it. */
+    private static void addEntry(StateChunk.Builder chunk, byte[] key, byte @Nullable [] value) {
+        if (value == null) {
+            chunk.addDeletedKeys(UnsafeByteOperations.unsafeWrap(key));
+        } else {
+            chunk.addKeys(UnsafeByteOperations.unsafeWrap(key)).addValues(UnsafeByteOperations.unsafeWrap(value));
+        }
+    }
+
     private void closeSession(Receiver receiver) {
         Session session = sessions.remove(receiver);
         if (session != null) {
-            context.runInBackground(session.snapshot::close, () -> {}, _ -> {});
+            session.state.changeListeners.remove(session);
         }
     }
 }

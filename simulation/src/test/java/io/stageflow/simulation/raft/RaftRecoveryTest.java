@@ -1,11 +1,10 @@
 package io.stageflow.simulation.raft;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import io.stageflow.simulation.SimulatedDisk;
 import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
 
 class RaftRecoveryTest {
     private static final long MEMORY_BUDGET_BYTES = 1 << 20;
@@ -45,6 +44,21 @@ class RaftRecoveryTest {
     }
 
     @Test
+    void stateTransferThatOutlastsTheLogCompletesUnderLoad() {
+        cluster.startLoad(Duration.ofMillis(10), 10_000);
+        advanceSeconds(20);
+        // The log retains about 2 s of this load, and the copy of group 0 takes about 10 s.
+        cluster.nodes.getNetwork().setNodeDelay(1, Duration.ofMillis(30));
+        cluster.nodes.getMachine(1).wipeStorage();
+        cluster.nodes.startNodes();
+        advanceSeconds(30);
+        double sentBytes = cluster.sumMetric(STATE_SENT_BYTES);
+        advanceSeconds(5);
+        assertThat(cluster.sumMetric(STATE_SENT_BYTES)).isPositive().isEqualTo(sentBytes);
+        cluster.verifyReplicas();
+    }
+
+@Test
     void wipedMemberWaitsForTheOnlyOtherCopy() {
         cluster.nodes.getNetwork().setNodeIsolated(2, true);
         advanceSeconds(5);

@@ -42,7 +42,14 @@ final class SequenceStateMachine implements GroupStateMachine {
         if (sequence == 0) {
             sequence = decodeNumber(state.get(LAST_SEQUENCE_KEY)) + 1;
             state.put(LAST_SEQUENCE_KEY, encodeNumber(sequence, Long.BYTES));
-            state.put(Arrays.copyOf(operation, Long.BYTES), encodeNumber(sequence, operation.length));
+            // The toggled entries precede all operations, so a state transfer must forward their deletion.
+            byte[] toggledKey = new byte[1 + (int) (sequence % 7)];
+            if (state.get(toggledKey) == null) {
+                state.put(toggledKey, toggledKey);
+            } else {
+                state.delete(toggledKey);
+            }
+state.put(Arrays.copyOf(operation, Long.BYTES), encodeNumber(sequence, operation.length));
         }
         return encodeNumber(sequence, Long.BYTES);
     }
