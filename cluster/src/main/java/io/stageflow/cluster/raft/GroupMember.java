@@ -18,6 +18,7 @@ import io.microraft.statemachine.StateMachine;
 import io.microraft.transport.Transport;
 import io.stageflow.cluster.raft.MicroRaftCodec.EntryContent;
 import io.stageflow.cluster.raft.proto.GroupMessage;
+import io.stageflow.cluster.raft.proto.LogPosition;
 import io.stageflow.cluster.raft.proto.LossSuspicion;
 import io.stageflow.cluster.raft.proto.RaftEntry;
 import io.stageflow.cluster.raft.proto.TermStart;
@@ -145,9 +146,9 @@ final class GroupMember {
     void handleMessage(int senderId, GroupMessage message) {
         boolean isAllowed = isRunning
                 && switch (message.getContentCase()) {
-                    case PRE_VOTE_REQUEST -> restriction.allowsVoteFor(message.getPreVoteRequest());
+                    case PRE_VOTE_REQUEST -> canVoteFor(senderId, message.getPreVoteRequest());
                     case VOTE_REQUEST ->
-                        restriction.allowsVoteFor(message.getVoteRequest().getLast());
+                        canVoteFor(senderId, message.getVoteRequest().getLast());
                     case PRE_VOTE, ELECTION_TRIGGER -> canCampaign();
                     case APPEND, APPEND_RESULT, VOTE, IS_FOLLOWING -> true;
                     case CONTENT_NOT_SET -> false;
@@ -224,7 +225,13 @@ final class GroupMember {
         });
     }
 
-    private boolean canCampaign() {
+    /** The initial members are in no log entry, so a first leader must be one of those that this member started with. */
+    private boolean canVoteFor(int candidateId, LogPosition lastPosition) {
+        return restriction.allowsVoteFor(lastPosition)
+                && (lastPosition.getIndex() > 0 || state.getApplied().getMembers().getVoterIdsList().contains(candidateId));
+    }
+
+private boolean canCampaign() {
         return node.state().isVotingMember(node.getLocalEndpoint()) && restriction.allowsVoteFor(log.getLastPosition());
     }
 

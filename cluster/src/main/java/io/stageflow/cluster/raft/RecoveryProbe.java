@@ -58,6 +58,12 @@ final class RecoveryProbe {
         List<Integer> awaitedNodeIds = listAwaitedNodeIds();
         if (tickCount++ % RETRY_INTERVAL_TICKS == 0) {
             awaitedNodeIds.forEach(this::requestReport);
+            // A node may have crashed before it stored or spread the map epoch that it reported.
+            reports.forEach((nodeId, report) -> {
+                if (report.getMapEpoch() > mapEpoch) {
+                    requestReport(nodeId);
+                }
+            });
             List<Integer> copyset = context.getCopysetNodeIds(groupId);
             if (!copyset.containsAll(awaitedNodeIds)) {
                 // A newer report may show that the awaited node no longer votes.
