@@ -9,27 +9,30 @@ import org.jspecify.annotations.Nullable;
  * A small file that is replaced atomically: the CRC32C of the payload (4 bytes), then the payload. Every method blocks.
  */
 public record ChecksummedFile(Disk disk, String directory, String name) {
-    /**
-     * Returns the payload, or null if the file is missing or damaged.
-     */
+    /** Returns the payload, or null if the file is missing or damaged. */
     public @Nullable ByteBuffer readPayload() throws IOException {
         if (!disk.listFiles(directory).contains(name)) {
             return null;
         }
         try (DiskFile file = disk.openFile(getPath())) {
             ByteBuffer bytes = ByteBuffer.allocate(Math.toIntExact(file.getSizeBytes()));
-            return file.read(0, bytes) > Integer.BYTES && bytes.flip().getInt() == computeChecksum(bytes.slice()) ? bytes : null;
+            return file.read(0, bytes) > Integer.BYTES && bytes.flip().getInt() == computeChecksum(bytes.slice())
+                    ? bytes
+                    : null;
         }
     }
 
-    /**
-     * Replaces the file, and returns when the new one is durable.
-     */
+    /** Replaces the file, and returns when the new one is durable. */
     public void writePayload(byte[] payload) throws IOException {
         String temporaryPath = getPath() + ".new";
         try (DiskFile file = disk.openFile(temporaryPath)) {
             file.truncate(0);
-            file.write(0, ByteBuffer.allocate(Integer.BYTES + payload.length).putInt(computeChecksum(ByteBuffer.wrap(payload))).put(payload).flip());
+            file.write(
+                    0,
+                    ByteBuffer.allocate(Integer.BYTES + payload.length)
+                            .putInt(computeChecksum(ByteBuffer.wrap(payload)))
+                            .put(payload)
+                            .flip());
             file.sync();
         }
         disk.renameFile(temporaryPath, getPath());

@@ -225,13 +225,16 @@ final class GroupMember {
         });
     }
 
-    /** The initial members are in no log entry, so a first leader must be one of those that this member started with. */
+    /**
+     * The initial members are in no log entry, so a first leader must be one of those that this member started with.
+     */
     private boolean canVoteFor(int candidateId, LogPosition lastPosition) {
         return restriction.allowsVoteFor(lastPosition)
-                && (lastPosition.getIndex() > 0 || state.getApplied().getMembers().getVoterIdsList().contains(candidateId));
+                && (lastPosition.getIndex() > 0
+                        || state.getApplied().getMembers().getVoterIdsList().contains(candidateId));
     }
 
-private boolean canCampaign() {
+    private boolean canCampaign() {
         return node.state().isVotingMember(node.getLocalEndpoint()) && restriction.allowsVoteFor(log.getLastPosition());
     }
 
@@ -343,7 +346,9 @@ private boolean canCampaign() {
         @Override
         public Object getNewTermOperation() {
             return new EntryContent(RaftEntry.newBuilder()
-                    .setTermStart(TermStart.newBuilder().setFollowsPossibleLoss(restriction.getLossSuspicion() != LossSuspicion.NO_LOSS).setHasLostMajority(restriction.getLossSuspicion() == LossSuspicion.EVIDENT_LOSS))
+                    .setTermStart(TermStart.newBuilder()
+                            .setFollowsPossibleLoss(restriction.getLossSuspicion() != LossSuspicion.NO_LOSS)
+                            .setHasLostMajority(restriction.getLossSuspicion() == LossSuspicion.EVIDENT_LOSS))
                     .build());
         }
 

@@ -31,7 +31,7 @@ final class GroupState {
 
     final List<ChangeListener> changeListeners = new ArrayList<>();
 
-private final int groupId;
+    private final int groupId;
     private final KeyValueStore store;
     private final GroupStateMachine stateMachine;
     private AppliedState applied;
@@ -95,7 +95,8 @@ private final int groupId;
                     groupId, transaction, entry.getTermStart().getHasLostMajority());
         }
         writeBatch(transaction.listMutations(reader::addPrefix), next.build());
-changeListeners.forEach(listener -> listener.onEntryApplied(entry.getIndex(), transaction.listMutations(key -> key)));
+        changeListeners.forEach(
+                listener -> listener.onEntryApplied(entry.getIndex(), transaction.listMutations(key -> key)));
         return result;
     }
 
@@ -117,8 +118,10 @@ changeListeners.forEach(listener -> listener.onEntryApplied(entry.getIndex(), tr
     /** Stores the entries of {@code chunk} in the unused {@code generation}. Thread-safe. */
     void writeChunk(int generation, StateChunk chunk) {
         PrefixedReader target = createReader(store, generation);
-        store.write(chunk.getDeletedKeysList().stream().map(key -> new KeyValueStore.Mutation(target.addPrefix(key.toByteArray()), null)).toList());
-store.write(IntStream.range(0, chunk.getKeysCount())
+        store.write(chunk.getDeletedKeysList().stream()
+                .map(key -> new KeyValueStore.Mutation(target.addPrefix(key.toByteArray()), null))
+                .toList());
+        store.write(IntStream.range(0, chunk.getKeysCount())
                 .mapToObj(index -> new KeyValueStore.Mutation(
                         target.addPrefix(chunk.getKeys(index).toByteArray()),
                         chunk.getValues(index).toByteArray()))

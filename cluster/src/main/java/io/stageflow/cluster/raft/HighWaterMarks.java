@@ -14,15 +14,15 @@ import java.util.TreeMap;
 
 /**
  * For each group, the most recent log position that this node knows to have been durable on a member. The marks are
- * stored apart from the write-ahead log, in which a damaged tail looks like a torn write. A log that ends before its mark
- * has provably lost entries. Owned by the event loop.
+ * stored apart from the write-ahead log, in which a damaged tail looks like a torn write. A log that ends before its
+ * mark has provably lost entries. Owned by the event loop.
  */
 final class HighWaterMarks {
     private static final int FORMAT_VERSION = 1;
     private static final int STORE_INTERVAL_TICKS = 10;
 
     private final NodeEnvironment environment;
-private final TaskExecutor background;
+    private final TaskExecutor background;
     private final ChecksummedFile file;
     private final Map<Integer, LogPosition> marks = new TreeMap<>();
     private boolean isChanged;
@@ -35,15 +35,14 @@ private final TaskExecutor background;
         this.file = new ChecksummedFile(environment.getDisk(), WalSegments.DIRECTORY, "high-water-marks");
     }
 
-    /**
-     * Blocks. A damaged file counts as empty.
-     */
+    /** Blocks. A damaged file counts as empty. */
     void loadMarks() throws IOException {
         ByteBuffer payload = file.readPayload();
         if (payload != null) {
             HighWaterMarkFile content = HighWaterMarkFile.parseFrom(payload);
             if (content.getFormatVersion() != FORMAT_VERSION) {
-                throw new IOException("%s has formatVersion=%d, expected %d".formatted(file.name(), content.getFormatVersion(), FORMAT_VERSION));
+                throw new IOException("%s has formatVersion=%d, expected %d"
+                        .formatted(file.name(), content.getFormatVersion(), FORMAT_VERSION));
             }
             marks.putAll(content.getMarksMap());
         }
@@ -72,7 +71,10 @@ private final TaskExecutor background;
         ticksUntilStore = STORE_INTERVAL_TICKS;
         isChanged = false;
         isStoring = true;
-        HighWaterMarkFile content = HighWaterMarkFile.newBuilder().setFormatVersion(FORMAT_VERSION).putAllMarks(marks).build();
+        HighWaterMarkFile content = HighWaterMarkFile.newBuilder()
+                .setFormatVersion(FORMAT_VERSION)
+                .putAllMarks(marks)
+                .build();
         Futures.handleResult(
                 environment,
                 background.submit(Priority.CATCH_UP, () -> {

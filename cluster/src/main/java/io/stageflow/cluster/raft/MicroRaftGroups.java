@@ -88,7 +88,7 @@ public final class MicroRaftGroups implements RaftGroups {
     public void start() {
         try {
             context.highWaterMarks.loadMarks();
-wal.open(() -> {
+            wal.open(() -> {
                 replicas.values().forEach(replica -> replica.log.alignWithState());
                 updateMap(context.membership.getMap());
             });

@@ -95,7 +95,11 @@ final class RecoveryProbe {
     }
 
     int getHighestTerm() {
-        return reports.values().stream().mapToInt(report -> Math.max(report.getTerm(), report.getHighWaterMark().getTerm())).max().orElseThrow();
+        return reports.values().stream()
+                .mapToInt(report ->
+                        Math.max(report.getTerm(), report.getHighWaterMark().getTerm()))
+                .max()
+                .orElseThrow();
     }
 
     /**
@@ -122,8 +126,13 @@ final class RecoveryProbe {
     private boolean hasMissingEntry() {
         LogPosition bestPosition = getBestPosition();
         List<ReplicaReport> voterReports = listVoterReports();
-        return voterReports.stream().filter(report -> !report.getIsLogComplete()).count() > 1
-                && voterReports.stream().anyMatch(report -> GroupLog.RECENCY_ORDER.compare(report.getHighWaterMark(), bestPosition) > 0);
+        return voterReports.stream()
+                                .filter(report -> !report.getIsLogComplete())
+                                .count()
+                        > 1
+                && voterReports.stream()
+                        .anyMatch(
+                                report -> GroupLog.RECENCY_ORDER.compare(report.getHighWaterMark(), bestPosition) > 0);
     }
 
     /**
@@ -159,7 +168,8 @@ final class RecoveryProbe {
         long emptyVoterCount = voterIds.stream()
                 .filter(voterId -> getReport(voterId).getLast().getIndex() == 0)
                 .count();
-        if (hasMissingEntry() || (emptyVoterCount > 1 && getBestReport().getApplied().getIndex() > 0)) {
+        if (hasMissingEntry()
+                || (emptyVoterCount > 1 && getBestReport().getApplied().getIndex() > 0)) {
             return LossSuspicion.EVIDENT_LOSS;
         }
         return voterIds.stream().anyMatch(context::isGone) ? LossSuspicion.POSSIBLE_LOSS : LossSuspicion.NO_LOSS;

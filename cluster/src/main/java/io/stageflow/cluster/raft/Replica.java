@@ -37,7 +37,7 @@ final class Replica {
     private boolean isRestarting;
     private boolean isRemoved;
     private boolean isRaisingMark;
-private int leaderlessTicks;
+    private int leaderlessTicks;
 
     Replica(RaftContext context, int groupId, WriteAheadLog wal, GroupStateMachine stateMachine) {
         this.context = context;
@@ -72,7 +72,7 @@ private int leaderlessTicks;
         return state.getApplied().hasMembers() && !isRestarting;
     }
 
-/** Whether the state includes all that the other members had when this replica probed them. */
+    /** Whether the state includes all that the other members had when this replica probed them. */
     boolean isCaughtUp() {
         return restriction.allowsVoteFor(state.getPosition());
     }
@@ -121,8 +121,9 @@ private int leaderlessTicks;
                 .setLast(log.getLastPosition())
                 .setApplied(state.getApplied())
                 .addAllVoterIds(listLatestVoterIds())
-.setHighWaterMark(context.highWaterMarks.getMark(groupId))
-.setIsLogComplete(restriction.allowsVoteFor(log.getLastPosition()) && restriction.getLossSuspicion() != LossSuspicion.EVIDENT_LOSS)
+                .setHighWaterMark(context.highWaterMarks.getMark(groupId))
+                .setIsLogComplete(restriction.allowsVoteFor(log.getLastPosition())
+                        && restriction.getLossSuspicion() != LossSuspicion.EVIDENT_LOSS)
                 .build();
     }
 
@@ -161,7 +162,7 @@ private int leaderlessTicks;
                 member.onTick(isLogFailing);
             }
             if (!isRestarting) {
-raiseHighWaterMark();
+                raiseHighWaterMark();
                 advanceProbe();
                 advanceStateTransfer();
             }
@@ -181,7 +182,7 @@ raiseHighWaterMark();
         }
     }
 
-private void advanceProbe() {
+    private void advanceProbe() {
         if (getLeaderId() != null) {
             leaderlessTicks = 0;
             probe = null;
@@ -209,14 +210,13 @@ private void advanceProbe() {
             isRestarting = true;
             restriction = VoteRestriction.forbidAll();
             context.highWaterMarks.removeMark(groupId);
-context.runInBackground(state::deleteAll, () -> isRemoved = true, this::stopAfterStorageFailure);
+            context.runInBackground(state::deleteAll, () -> isRemoved = true, this::stopAfterStorageFailure);
             return;
         }
-        restriction =
-                new VoteRestriction(outcome.getBestPosition(), restriction.getLossSuspicion());
-restriction.raiseLossSuspicion(outcome.getLossSuspicion());
+        restriction = new VoteRestriction(outcome.getBestPosition(), restriction.getLossSuspicion());
+        restriction.raiseLossSuspicion(outcome.getLossSuspicion());
         context.highWaterMarks.raiseMark(groupId, outcome.getBestPosition());
-log.raiseTerm(outcome.getHighestTerm());
+        log.raiseTerm(outcome.getHighestTerm());
         if (!state.getApplied().hasMembers()) {
             state.replaceApplied(state.getApplied().toBuilder()
                     .setMembers(outcome.getInitialMembers())

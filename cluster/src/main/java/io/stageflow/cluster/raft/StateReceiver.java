@@ -5,7 +5,6 @@ import io.stageflow.cluster.raft.proto.AppliedState;
 import io.stageflow.cluster.raft.proto.StateChunk;
 import io.stageflow.cluster.raft.proto.StateChunkRequest;
 import io.stageflow.cluster.rpc.Packet;
-import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.EventLoop;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -87,14 +86,18 @@ final class StateReceiver {
         }
     }
 
-    /** Pauses for as long as the last chunk took, so the rate falls when either node or the network is busy. There is no pause while the group changes faster than the copy advances. */
+    /**
+     * Pauses for as long as the last chunk took, so the rate falls when either node or the network is busy. There is no
+     * pause while the group changes faster than the copy advances.
+     */
     private void continueAfter(StateChunk chunk, long startNanos) {
         isComplete = !chunk.hasNextKey();
         if (!isComplete) {
-            request.setStartKey(chunk.getNextKey()).setPreviousIndex(chunk.getApplied().getIndex());
+            request.setStartKey(chunk.getNextKey())
+                    .setPreviousIndex(chunk.getApplied().getIndex());
             EventLoop eventLoop = context.environment.getEventLoop();
             boolean isMostlyChanges = chunk.getSerializedSize() > 2 * StateSender.CHUNK_SIZE_BYTES;
-eventLoop.schedule(isMostlyChanges ? 0 : eventLoop.getNanoTime() - startNanos, () -> requestChunk(1));
+            eventLoop.schedule(isMostlyChanges ? 0 : eventLoop.getNanoTime() - startNanos, () -> requestChunk(1));
         }
     }
 

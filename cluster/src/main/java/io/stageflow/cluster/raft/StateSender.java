@@ -18,9 +18,9 @@ import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves the chunks of state transfers. Each chunk holds the next key range of the current state, and the changes to the
- * earlier ranges since the previous chunk. A finished copy is therefore current, however long it took, and needs no old
- * log entries. Owned by the event loop.
+ * Serves the chunks of state transfers. Each chunk holds the next key range of the current state, and the changes to
+ * the earlier ranges since the previous chunk. A finished copy is therefore current, however long it took, and needs no
+ * old log entries. Owned by the event loop.
  */
 final class StateSender {
     static final int CHUNK_SIZE_BYTES = 128 << 10;
@@ -30,19 +30,16 @@ final class StateSender {
 
     private record Receiver(int nodeId, int groupId) {}
 
-    /**
-     * The last chunk that a receiver requested, and the changes since then.
-     */
+    /** The last chunk that a receiver requested, and the changes since then. */
     private static final class Session implements GroupState.ChangeListener {
         final StateChunkRequest request;
         final CompletableFuture<StateChunk> chunk;
         final GroupState state;
         final long chunkIndex;
         final NavigableMap<byte[], KeyValueStore.Mutation> changes = new TreeMap<>(Arrays::compareUnsigned);
-        /**
-         * The last entry that {@code changes} includes. It falls behind the state when {@code changes} overflows.
-         */
+        /** The last entry that {@code changes} includes. It falls behind the state when {@code changes} overflows. */
         long changesIndex;
+
         long changesSizeBytes;
         int idleTicks;
 
@@ -71,7 +68,9 @@ final class StateSender {
         }
 
         private static int getSizeBytes(KeyValueStore.Mutation mutation) {
-            return CHANGE_OVERHEAD_BYTES + mutation.key().length + (mutation.value() == null ? 0 : mutation.value().length);
+            return CHANGE_OVERHEAD_BYTES
+                    + mutation.key().length
+                    + (mutation.value() == null ? 0 : mutation.value().length);
         }
     }
 
@@ -81,7 +80,12 @@ final class StateSender {
 
     StateSender(RaftContext context) {
         this.context = context;
-        context.environment.getMetrics().registerCounter("raft_state_sent_bytes", "Bytes of full state transfers to other replicas", sentBytes::doubleValue);
+        context.environment
+                .getMetrics()
+                .registerCounter(
+                        "raft_state_sent_bytes",
+                        "Bytes of full state transfers to other replicas",
+                        sentBytes::doubleValue);
     }
 
     CompletableFuture<StateChunk> readChunk(int receiverId, StateChunkRequest request, GroupState state) {
@@ -93,18 +97,27 @@ final class StateSender {
         byte[] startKey = request.getStartKey().toByteArray();
         StateChunk.Builder chunk = StateChunk.newBuilder().setApplied(state.getApplied());
         if (request.hasPreviousIndex()) {
-            if (previous == null || previous.chunkIndex != request.getPreviousIndex() || previous.changesIndex != state.getIndex()) {
-                throw new UnavailableException("the changes since index=" + request.getPreviousIndex() + " are not retained");
+            if (previous == null
+                    || previous.chunkIndex != request.getPreviousIndex()
+                    || previous.changesIndex != state.getIndex()) {
+                throw new UnavailableException(
+                        "the changes since index=" + request.getPreviousIndex() + " are not retained");
             }
-            previous.changes.headMap(startKey).values().forEach(change -> addEntry(chunk, change.key(), change.value()));
+            previous.changes
+                    .headMap(startKey)
+                    .values()
+                    .forEach(change -> addEntry(chunk, change.key(), change.value()));
         }
         KeyValueStore.Snapshot snapshot = context.environment.getKeyValueStore().openSnapshot();
         PrefixedReader reader = state.createReader(snapshot, state.getApplied().getGeneration());
-        Session session = new Session(request, context.background.submit(Priority.CATCH_UP, () -> {
-            try (snapshot) {
-                return scanChunk(reader, chunk, startKey);
-            }
-        }), state);
+        Session session = new Session(
+                request,
+                context.background.submit(Priority.CATCH_UP, () -> {
+                    try (snapshot) {
+                        return scanChunk(reader, chunk, startKey);
+                    }
+                }),
+                state);
         closeSession(receiver);
         sessions.put(receiver, session);
         state.changeListeners.add(session);
@@ -112,7 +125,11 @@ final class StateSender {
     }
 
     void onTick() {
-        sessions.entrySet().stream().filter(entry -> ++entry.getValue().idleTicks > IDLE_TIMEOUT_TICKS).map(Map.Entry::getKey).toList().forEach(this::closeSession);
+        sessions.entrySet().stream()
+                .filter(entry -> ++entry.getValue().idleTicks > IDLE_TIMEOUT_TICKS)
+                .map(Map.Entry::getKey)
+                .toList()
+                .forEach(this::closeSession);
     }
 
     private StateChunk scanChunk(PrefixedReader reader, StateChunk.Builder chunk, byte[] startKey) {

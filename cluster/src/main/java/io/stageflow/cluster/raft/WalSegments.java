@@ -163,7 +163,8 @@ final class WalSegments {
      */
     OptionalLong verifyRecords(long position, long endPosition, int maxSizeBytes) throws IOException {
         try (DiskFile file = disk.openFile(getPath(getSegmentId(position)))) {
-            ByteBuffer content = readBytes(file, getOffset(position), (int) Math.min(maxSizeBytes, endPosition - position));
+            ByteBuffer content =
+                    readBytes(file, getOffset(position), (int) Math.min(maxSizeBytes, endPosition - position));
             long nextPosition = position;
             while (findPayload(content, nextPosition) != null) {
                 nextPosition = position + content.position();
@@ -172,11 +173,13 @@ final class WalSegments {
                 return OptionalLong.of(nextPosition);
             }
             WalRecord largeRecord = readRecord(file, position);
-            return largeRecord == null ? OptionalLong.empty() : OptionalLong.of(position + getStoredSizeBytes(largeRecord));
+            return largeRecord == null
+                    ? OptionalLong.empty()
+                    : OptionalLong.of(position + getStoredSizeBytes(largeRecord));
         }
     }
 
-private static @Nullable WalRecord readRecord(DiskFile file, long position) throws IOException {
+    private static @Nullable WalRecord readRecord(DiskFile file, long position) throws IOException {
         ByteBuffer header = readBytes(file, getOffset(position), Integer.BYTES);
         int sizeBytes = header.remaining() < Integer.BYTES ? 0 : Math.clamp(header.getInt(), 0, MAX_RECORD_SIZE_BYTES);
         return decodeRecord(readBytes(file, getOffset(position), RECORD_HEADER_SIZE_BYTES + sizeBytes), position);

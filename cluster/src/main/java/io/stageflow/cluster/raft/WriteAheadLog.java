@@ -28,7 +28,7 @@ final class WriteAheadLog {
     private static final int RETAINED_SEGMENT_COUNT = 16;
     private static final Duration RETRY_DELAY = Duration.ofMillis(500);
     private static final Duration FLUSH_RETRY_DELAY = Duration.ofSeconds(10);
-private static final Duration SCRUB_INTERVAL = Duration.ofMillis(500);
+    private static final Duration SCRUB_INTERVAL = Duration.ofMillis(500);
     private static final int SCRUB_STEP_BYTES = 512 << 10;
     private static final Logger LOGGER = LoggerFactory.getLogger(WriteAheadLog.class);
 
@@ -66,7 +66,7 @@ private static final Duration SCRUB_INTERVAL = Duration.ofMillis(500);
     private boolean needsNewSegment;
     private long scrubPosition;
     private long damagedSegmentCount;
-private long syncCount;
+    private long syncCount;
     private long writtenBytes;
 
     WriteAheadLog(NodeEnvironment environment, TaskExecutor background, Owner owner) {
@@ -81,8 +81,10 @@ private long syncCount;
         Metrics metrics = environment.getMetrics();
         metrics.registerCounter("raft_wal_syncs", "Completed fsyncs of the Raft log", () -> (double) syncCount);
         metrics.registerCounter("raft_wal_written_bytes", "Bytes written to the Raft log", () -> (double) writtenBytes);
-        metrics.registerCounter("raft_wal_damaged_segments", "Segments of the Raft log that scrubbing found damaged and replaced", () -> (double) damagedSegmentCount);
-metrics.registerGauge("raft_wal_failing", "1 while writes to the Raft log fail", () -> isFailing ? 1 : 0);
+        metrics.registerCounter(
+                "raft_wal_damaged_segments", "Segments of the Raft log that scrubbing found damaged and replaced", () ->
+                        (double) damagedSegmentCount);
+        metrics.registerGauge("raft_wal_failing", "1 while writes to the Raft log fail", () -> isFailing ? 1 : 0);
     }
 
     /** Passes the stored records to the owner, calls {@code onReplayed} and starts a new segment. Blocks. */
@@ -141,7 +143,8 @@ metrics.registerGauge("raft_wal_failing", "1 while writes to the Raft log fail",
         long endPosition = (inFlight == null ? pending : inFlight).position;
         int segmentId = WalSegments.getSegmentId(endPosition);
         long firstPosition = WalSegments.getFirstPosition(segmentId);
-        long startPosition = scrubPosition > firstPosition && scrubPosition < endPosition ? scrubPosition : firstPosition;
+        long startPosition =
+                scrubPosition > firstPosition && scrubPosition < endPosition ? scrubPosition : firstPosition;
         if (startPosition == endPosition) {
             scheduleScrub();
             return;
@@ -159,7 +162,8 @@ metrics.registerGauge("raft_wal_failing", "1 while writes to the Raft log fail",
         };
         Futures.handleResult(
                 environment,
-                background.submit(Priority.CATCH_UP, () -> segments.verifyRecords(startPosition, endPosition, SCRUB_STEP_BYTES)),
+                background.submit(
+                        Priority.CATCH_UP, () -> segments.verifyRecords(startPosition, endPosition, SCRUB_STEP_BYTES)),
                 onVerified,
                 _ -> onVerified.accept(OptionalLong.empty()));
     }
@@ -175,7 +179,7 @@ metrics.registerGauge("raft_wal_failing", "1 while writes to the Raft log fail",
         if (pending.sizeBytes == 0) {
             startSegment(WalSegments.getSegmentId(pending.position) + 1);
         }
-isWriteScheduled = false;
+        isWriteScheduled = false;
         Batch batch = pending;
         inFlight = batch;
         long endPosition = batch.position + batch.sizeBytes;
@@ -225,15 +229,16 @@ isWriteScheduled = false;
             environment.getKeyValueStore().flush();
             return segments.deleteOldSegments(checkpointSegmentId, RETAINED_SEGMENT_COUNT * segmentSizeBytes);
         });
-        Futures.handleResult(
-                environment,
-                deletion,
-                owner::onSegmentsDeleted,
-                failure -> {
-                    if (checkpointSegmentId == WalSegments.getSegmentId(pending.position)) {
-                        LOGGER.warn("Cannot delete Raft log segments before segmentId={}: {}", checkpointSegmentId, failure.toString());
-                        environment.getEventLoop().schedule(FLUSH_RETRY_DELAY.toNanos(), () -> deleteOldSegments(checkpointSegmentId));
-                    }
-                });
+        Futures.handleResult(environment, deletion, owner::onSegmentsDeleted, failure -> {
+            if (checkpointSegmentId == WalSegments.getSegmentId(pending.position)) {
+                LOGGER.warn(
+                        "Cannot delete Raft log segments before segmentId={}: {}",
+                        checkpointSegmentId,
+                        failure.toString());
+                environment
+                        .getEventLoop()
+                        .schedule(FLUSH_RETRY_DELAY.toNanos(), () -> deleteOldSegments(checkpointSegmentId));
+            }
+        });
     }
 }

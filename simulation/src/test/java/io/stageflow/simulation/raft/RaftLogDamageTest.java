@@ -1,5 +1,7 @@
 package io.stageflow.simulation.raft;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.stageflow.cluster.io.DiskFile;
 import io.stageflow.simulation.SimulatedMachine;
 import java.io.IOException;
@@ -7,11 +9,8 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
 
-/**
- * Only nodes 0 and 1 hold the last operations. Node 0's log is then damaged, and node 1's disk is rolled back.
- */
+/** Only nodes 0 and 1 hold the last operations. Node 0's log is then damaged, and node 1's disk is rolled back. */
 class RaftLogDamageTest {
     private static final String FIRST_SEGMENT_PATH = "raft/00000001.wal";
 
@@ -19,8 +18,8 @@ class RaftLogDamageTest {
     private final SimulatedMachine<RaftCluster.Node> damagedMachine = cluster.nodes.getMachine(0);
     private final SimulatedMachine.StorageImage oldImage;
     private final DiskFile segment;
-private final long sharedSizeBytes;
-private final long finalSizeBytes;
+    private final long sharedSizeBytes;
+    private final long finalSizeBytes;
 
     RaftLogDamageTest() throws IOException {
         cluster.waitUntilHealthy();
@@ -28,7 +27,7 @@ private final long finalSizeBytes;
         cluster.nodes.getNetwork().setNodeIsolated(2, true);
         advanceSeconds(3);
         segment = damagedMachine.getDisk().openFile(FIRST_SEGMENT_PATH);
-sharedSizeBytes = segment.getSizeBytes();
+        sharedSizeBytes = segment.getSizeBytes();
         cluster.startLoad(Duration.ofMillis(20), 1_000);
         advanceSeconds(2);
         cluster.stopLoad();

@@ -1,10 +1,11 @@
 package io.stageflow.simulation.raft;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.stageflow.simulation.SimulatedDisk;
 import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class RaftRecoveryTest {
     private static final long MEMORY_BUDGET_BYTES = 1 << 20;
@@ -58,7 +59,7 @@ class RaftRecoveryTest {
         cluster.verifyReplicas();
     }
 
-@Test
+    @Test
     void wipedMemberWaitsForTheOnlyOtherCopy() {
         cluster.nodes.getNetwork().setNodeIsolated(2, true);
         advanceSeconds(5);

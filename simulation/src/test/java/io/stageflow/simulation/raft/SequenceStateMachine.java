@@ -49,7 +49,7 @@ final class SequenceStateMachine implements GroupStateMachine {
             } else {
                 state.delete(toggledKey);
             }
-state.put(Arrays.copyOf(operation, Long.BYTES), encodeNumber(sequence, operation.length));
+            state.put(Arrays.copyOf(operation, Long.BYTES), encodeNumber(sequence, operation.length));
         }
         return encodeNumber(sequence, Long.BYTES);
     }
