@@ -5,8 +5,8 @@ import example.EventTotals.HashedEvent;
 import example.EventTotals.Total;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
+import io.stageflow.cluster.transport.NettyTransport;
 import io.stageflow.core.graph.Body;
-import io.stageflow.server.config.Settings;
 import io.stageflow.server.http.HttpFrontEnd;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -49,8 +49,10 @@ public final class KafkaNode {
     public static void main(String[] arguments) throws Exception {
         int nodeId = Integer.parseInt(arguments[0]);
         Path directory = Files.createDirectories(Path.of(arguments[1]));
-        List<InetSocketAddress> nodes =
-                Arrays.stream(arguments).skip(3).map(Settings::parseAddress).toList();
+        List<InetSocketAddress> nodes = Arrays.stream(arguments)
+                .skip(3)
+                .map(NettyTransport::parseAddress)
+                .toList();
         startBroker(nodeId, directory, arguments[2].equals("fsync"), nodes);
 
         Map<String, Object> client = Map.of("bootstrap.servers", formatAddress(nodes.get(nodeId), 1));

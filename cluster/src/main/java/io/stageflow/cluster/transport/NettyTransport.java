@@ -151,8 +151,8 @@ public final class NettyTransport implements Transport {
 
     /** Parses {@code host:port} without resolving the host. */
     public static InetSocketAddress parseAddress(String address) {
-        if (!address.matches(".+:\\d{1,5}")) {
-            throw new IllegalArgumentException("address=" + address + " is not of the form host:port");
+        if (!address.matches("(\\[[0-9A-Fa-f:.]+]|[\\w.-]+):[0-9]{1,5}")) {
+            throw new IllegalArgumentException("expected host:port, with an IPv6 address in brackets");
         }
         int separatorIndex = address.lastIndexOf(':');
         return InetSocketAddress.createUnresolved(

@@ -4,6 +4,7 @@ import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.BodyReader;
 import io.stageflow.core.graph.GraphRuntime;
 import io.stageflow.core.scheduler.Priority;
+import io.stageflow.core.util.SequenceSet;
 import io.stageflow.mail.mailbox.Folders;
 import io.stageflow.mail.mailbox.MailboxClient;
 import io.stageflow.mail.mailbox.MailboxStage;
@@ -11,7 +12,6 @@ import io.stageflow.mail.proto.Envelope;
 import io.stageflow.mail.proto.FolderCatalog;
 import io.stageflow.mail.proto.FolderEntry;
 import io.stageflow.mail.proto.MailboxReply;
-import io.stageflow.mail.proto.StateQuery;
 import io.stageflow.mail.proto.StoredMessage;
 import java.io.IOException;
 import java.io.InputStream;
@@ -71,9 +71,34 @@ public final class MaildirExporter {
         for (String name : List.of("cur", "new", "tmp")) {
             Files.createDirectories(folder.directory().resolve(name));
         }
-        Map<String, Path> existingFiles = folder.listFiles();
-        List<String> uidList = new ArrayList<>();
-        for (var batches = MailboxClient.splitBatches(client.readUids(folderId)).iterator(); batches.hasNext(); ) {
+        SequenceSet uids = client.readUids(folderId);
+        MailboxReply reply = client.readState(folderId);
+        Path temporaryFile = folder.directory().resolve("tmp", UidList.FILE_NAME);
+        try (java.io.Writer uidList = Files.newBufferedWriter(temporaryFile)) {
+            uidList.write(
+                    "3 V" + reply.getUidValidity() + " N" + (reply.getState().getLastUid() + 1) + "\n");
+            if (!exportMessages(folderId, folder, uids, uidList)) {
+                return false;
+            }
+        }
+        Files.move(
+                temporaryFile,
+                folder.directory().resolve(UidList.FILE_NAME),
+                java.nio.file.StandardCopyOption.REPLACE_EXISTING);
+        List<String> keywords = client.readState(folderId).getState().getKeywordsList();
+        Files.write(
+                folder.directory().resolve(MaildirFolder.KEYWORDS_FILE),
+                keywords.stream()
+                        .limit(MaildirFolder.MAX_KEYWORD_COUNT)
+                        .map(keyword -> keywords.indexOf(keyword) + " " + keyword)
+                        .toList());
+        return true;
+    }
+
+    private boolean exportMessages(int folderId, MaildirFolder folder, SequenceSet uids, java.io.Writer uidList)
+            throws IOException {
+        MessageFileIndex existingFiles = new MessageFileIndex(folder.directory());
+        for (var batches = MailboxClient.splitBatches(uids).iterator(); batches.hasNext(); ) {
             if (messageCount > 0 && !mayContinue.getAsBoolean()) {
                 return false;
             }
@@ -87,28 +112,16 @@ public final class MaildirExporter {
                 String baseName = message.getReceivedEpochSeconds() + ".V" + reply.getUidValidity() + "U"
                         + message.getUid() + ".stageflow";
                 Path file = folder.directory().resolve("cur", baseName + MaildirFolder.formatFlags(message));
-                uidList.add(message.getUid() + " :" + baseName);
-                Path existingFile = existingFiles.get(baseName);
+                uidList.write(message.getUid() + " :" + baseName + "\n");
+                Path existingFile = existingFiles.findFile(baseName);
                 if (existingFile == null) {
                     missingFiles.add(Map.entry(file, message));
-                } else {
+                } else if (!existingFile.equals(file)) {
                     Files.move(existingFile, file);
                 }
             }
             writeFiles(missingFiles, folder.directory().resolve("tmp", "message"));
         }
-        MailboxReply reply =
-                client.runQuery(StateQuery.newBuilder().setFolderId(folderId).setState(true));
-        uidList.addFirst(
-                "3 V" + reply.getUidValidity() + " N" + (reply.getState().getLastUid() + 1));
-        Files.write(folder.directory().resolve(MaildirFolder.UID_LIST_FILE), uidList);
-        List<String> keywords = reply.getState().getKeywordsList();
-        Files.write(
-                folder.directory().resolve(MaildirFolder.KEYWORDS_FILE),
-                keywords.stream()
-                        .limit(MaildirFolder.MAX_KEYWORD_COUNT)
-                        .map(keyword -> keywords.indexOf(keyword) + " " + keyword)
-                        .toList());
         return true;
     }
 

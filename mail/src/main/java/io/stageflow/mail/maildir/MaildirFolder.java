@@ -1,7 +1,6 @@
 package io.stageflow.mail.maildir;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import io.stageflow.mail.mailbox.Folders;
@@ -15,36 +14,20 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.stream.Stream;
-import java.util.zip.CRC32C;
 
 /**
  * One directory of a Maildir++ tree, with Dovecot's files {@code dovecot-uidlist} (version 3) and
  * {@code dovecot-keywords}. Symbolic links are ignored, so a user's Maildir cannot name another user's mail.
  */
 record MaildirFolder(String name, Path directory) {
-    static final String UID_LIST_FILE = "dovecot-uidlist";
     static final String KEYWORDS_FILE = "dovecot-keywords";
     static final String SUBSCRIPTIONS_FILE = "subscriptions";
     static final int MAX_KEYWORD_COUNT = 26;
-    private static final long MAX_UID = 0xffffffffL;
     /**
      * A period separates levels in directory names, so one inside a name is escaped as by Dovecot's listescape plugin.
      */
     private static final String ESCAPED_PERIOD = "\\2e";
-
-    /**
-     * The files of a folder by UID. {@code lastUid} may exceed the highest of them. {@code unlistedFileCount} counts
-     * the files without a UID, and {@code lastAbsentUid} is the highest listed UID without a file, or 0.
-     */
-    record Listing(
-            long uidValidity,
-            long lastUid,
-            NavigableMap<Long, Path> files,
-            int unlistedFileCount,
-            long lastAbsentUid) {}
 
     static MaildirFolder resolveFolder(Path root, String name) {
         return new MaildirFolder(
@@ -88,10 +71,6 @@ record MaildirFolder(String name, Path directory) {
                 .toList();
     }
 
-    static String getBaseName(String fileName) {
-        return fileName.split(":", 2)[0];
-    }
-
     static String formatFlags(StoredMessage message) {
         StringBuilder letters = new StringBuilder(":2,");
         Stream.of(SystemFlag.values())
@@ -129,74 +108,6 @@ record MaildirFolder(String name, Path directory) {
             keywords.put(Integer.valueOf(line.split(" ", 2)[0]), line.split(" ", 2)[1]);
         }
         return keywords;
-    }
-
-    /** Returns the message files by their names without flags. */
-    Map<String, Path> listFiles() throws IOException {
-        Map<String, Path> files = new TreeMap<>();
-        for (Path subdirectory : List.of(directory.resolve("new"), directory.resolve("cur"))) {
-            try (Stream<Path> children =
-                    Files.isDirectory(subdirectory, NOFOLLOW_LINKS) ? Files.list(subdirectory) : Stream.empty()) {
-                children.filter(file -> Files.isRegularFile(file, NOFOLLOW_LINKS)
-                                && !file.getFileName().toString().startsWith("."))
-                        .forEach(
-                                file -> files.put(getBaseName(file.getFileName().toString()), file));
-            }
-        }
-        return files;
-    }
-
-    /**
-     * An import resumes by UID, so under one UIDVALIDITY a UID must always name the same file. A file that is missing
-     * from the UID list therefore gets no UID.
-     */
-    Listing readListing() throws IOException {
-        // The list is read first, so that a concurrent delivery is an unlisted file and not an expunged UID.
-        List<String> lines = readLines(directory.resolve(UID_LIST_FILE));
-        Map<String, Path> unlistedFiles = listFiles();
-        // One scan can miss a file that a concurrent flag change renames.
-        unlistedFiles.putAll(listFiles());
-        if (lines.isEmpty()) {
-            return numberFiles(unlistedFiles);
-        }
-        NavigableMap<Long, Path> files = new TreeMap<>();
-        String header = lines.getFirst();
-        long lastUid = parseUid(header.replaceFirst("^3(?: .*)? N([0-9]+).*", "$1")) - 1;
-        long lastAbsentUid = 0;
-        for (String line : lines.stream().skip(1).toList()) {
-            long uid = parseUid(line.split(" ", 2)[0]);
-            lastUid = Math.max(lastUid, uid);
-            files.computeIfAbsent(uid, _ -> unlistedFiles.remove(getBaseName(line.substring(line.indexOf(':') + 1))));
-            if (!files.containsKey(uid)) {
-                lastAbsentUid = Math.max(lastAbsentUid, uid);
-            }
-        }
-        return new Listing(
-                parseUid(header.replaceFirst("^3(?: .*)? V([0-9]+).*", "$1")),
-                lastUid,
-                files,
-                unlistedFiles.size(),
-                lastAbsentUid);
-    }
-
-    /**
-     * Without a UID list, the UIDVALIDITY is a checksum of the names, so an import resumes only with the same files.
-     */
-    private static Listing numberFiles(Map<String, Path> filesByName) {
-        NavigableMap<Long, Path> files = new TreeMap<>();
-        CRC32C checksum = new CRC32C();
-        filesByName.forEach((baseName, file) -> {
-            checksum.update((baseName + "/").getBytes(UTF_8));
-            files.put(files.size() + 1L, file);
-        });
-        return new Listing(1 + (checksum.getValue() >>> 2), files.size(), files, 0, 0);
-    }
-
-    private long parseUid(String text) throws IOException {
-        if (!text.matches("[1-9][0-9]{0,9}") || Long.parseLong(text) > MAX_UID) {
-            throw new IOException("file=" + directory.resolve(UID_LIST_FILE) + " is not a valid UID list of version 3");
-        }
-        return Long.parseLong(text);
     }
 
     private static char getLetter(SystemFlag flag) {

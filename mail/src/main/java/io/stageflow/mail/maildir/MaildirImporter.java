@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -41,6 +42,7 @@ public final class MaildirImporter {
     private final java.util.function.BooleanSupplier mayContinue;
     private final List<String> warnings = new ArrayList<>();
     private final Map<String, Integer> unlistedFileCounts = new TreeMap<>();
+    private final ArrayDeque<CompletableFuture<Void>> pendingCommits = new ArrayDeque<>();
     private long messageCount;
 
     /** Creates an importer that stops between messages once {@code mayContinue} returns false. */
@@ -79,84 +81,114 @@ public final class MaildirImporter {
     }
 
     private boolean importFolder(MaildirFolder folder) throws IOException, InterruptedException {
-        MaildirFolder.Listing listing = folder.readListing();
-        Map<Integer, String> keywords = folder.readKeywords();
+        UidList uidList = new UidList(folder.directory());
         if (Folders.findFolder(client.readCatalog(), folder.name()).isEmpty()) {
             client.executeCommand(MailboxCommand.newBuilder().setCreateFolder(folder.name()));
         }
         int folderId = client.findFolderId(folder.name(), MailboxReply.Status.NO_SUCH_TARGET);
         FolderState state = client.readState(folderId).getState();
-        if (state.getSourceUidValidity() != 0 && state.getSourceUidValidity() != listing.uidValidity()) {
+        if (state.getSourceUidValidity() != 0 && state.getSourceUidValidity() != uidList.getUidValidity()) {
             throw new IOException(
                     "The import of directory=%s cannot resume: its uidValidity=%d differs from the imported uidValidity=%d. It is another Maildir, or it had no dovecot-uidlist and has changed. Move its files to a folder with a new name to import them all."
-                            .formatted(folder.directory(), listing.uidValidity(), state.getSourceUidValidity()));
+                            .formatted(folder.directory(), uidList.getUidValidity(), state.getSourceUidValidity()));
         }
-        long lastSourceUid = state.getLastSourceUid();
-        if (listing.lastAbsentUid() > lastSourceUid) {
-            warnings.add(
-                    "folder=%s: dovecot-uidlist names absent files, up to uid=%d. They count as expunged, and no later run imports them."
-                            .formatted(folder.name(), listing.lastAbsentUid()));
-        }
-        if (listing.unlistedFileCount() > 0) {
-            unlistedFileCounts.put(folder.name(), listing.unlistedFileCount());
-        }
-        ArrayDeque<Map.Entry<Long, Path>> remainingFiles =
-                new ArrayDeque<>(listing.files().tailMap(lastSourceUid, false).entrySet());
         MailboxCommand.Builder command = MailboxCommand.newBuilder().setFolderId(folderId);
         command.getImportMessagesBuilder()
-                .setSourceUidValidity(listing.uidValidity())
-                .setPreviousSourceUid(lastSourceUid);
-        uploadFiles(command, remainingFiles, keywords);
-        command.getImportMessagesBuilder().setLastSourceUid(remainingFiles.isEmpty() ? listing.lastUid() : 0);
+                .setSourceUidValidity(uidList.getUidValidity())
+                .setPreviousSourceUid(state.getLastSourceUid());
+        boolean isComplete = uploadFiles(folder, uidList, command);
+        awaitCommits(0);
+        command.getImportMessagesBuilder().setLastSourceUid(isComplete ? uidList.getLastUid() : 0);
         MailboxReply reply = client.executeCommand(command);
-        if (reply.getNewUidValidity() != listing.uidValidity()) {
+        if (reply.getNewUidValidity() != uidList.getUidValidity()) {
             warnings.add("folder=%s could not keep UIDVALIDITY %d and has %d. Clients will download it again."
-                    .formatted(folder.name(), listing.uidValidity(), reply.getNewUidValidity()));
+                    .formatted(folder.name(), uidList.getUidValidity(), reply.getNewUidValidity()));
         }
-        return remainingFiles.isEmpty();
+        return isComplete;
     }
 
-    /**
-     * Uploads files concurrently, so that they share group commits, and advances the previous UID of {@code command}.
-     */
-    private void uploadFiles(
-            MailboxCommand.Builder command, ArrayDeque<Map.Entry<Long, Path>> files, Map<Integer, String> keywords)
+    /** Uploads the files after the previous UID of {@code command}, and advances it. Returns whether none remains. */
+    private boolean uploadFiles(MaildirFolder folder, UidList uidList, MailboxCommand.Builder command)
             throws IOException, InterruptedException {
+        Map<Integer, String> keywords = folder.readKeywords();
+        // The list was read first, so a concurrent delivery is an unlisted file and not an expunged UID.
+        MessageFileIndex files = new MessageFileIndex(folder.directory());
+        MessageFileIndex rescannedFiles = null;
         MailboxCommand.Import.Builder action = command.getImportMessagesBuilder();
-        ArrayDeque<CompletableFuture<Void>> commits = new ArrayDeque<>();
-        while (!files.isEmpty() && mayContinue.getAsBoolean()) {
-            Path file = files.element().getValue();
-            if (!(session.admitRequest(Files.size(file), MAX_LOAD)
-                    instanceof Admission.Admitted<Envelope>(Upload<Envelope> upload))) {
-                if (commits.isEmpty()) {
-                    Thread.sleep(ADMISSION_RETRY_DELAY);
-                } else {
-                    MessageUploads.awaitCompletion(commits.remove());
+        long lastAbsentUid = 0;
+        try (Stream<UidList.Entry> stream = uidList.streamEntries()) {
+            Iterator<UidList.Entry> entries = stream.iterator();
+            while (entries.hasNext()) {
+                UidList.Entry entry = entries.next();
+                files.markListed(entry.baseName());
+                if (entry.uid() <= action.getPreviousSourceUid()) {
+                    continue;
                 }
-                continue;
+                Path file = files.findFile(entry.baseName());
+                if (file == null) {
+                    // A flag change renames a file, and one scan can miss it.
+                    if (rescannedFiles == null || rescannedFiles.isRenamed(entry.baseName())) {
+                        rescannedFiles = new MessageFileIndex(folder.directory());
+                    }
+                    file = rescannedFiles.findFile(entry.baseName());
+                }
+                if (file == null) {
+                    lastAbsentUid = entry.uid();
+                } else if (!commitFile(command, entry.uid(), file, keywords)) {
+                    return false;
+                }
             }
-            long uid = files.remove().getKey();
-            try {
-                action.addMessagesBuilder()
-                        .setFlags(MaildirFolder.parseFlags(file, keywords))
-                        .getMessageBuilder()
-                        .setUid(uid)
-                        .setReceivedEpochSeconds(
-                                Files.getLastModifiedTime(file).toInstant().getEpochSecond())
-                        .setSizeBytes(uploadFile(file, upload));
-            } catch (IOException | RuntimeException failure) {
-                upload.abort();
-                throw failure;
-            }
-            commits.add(MessageUploads.commitMessage(upload, client.mailbox(), command));
-            action.clearMessages().setPreviousSourceUid(uid);
-            messageCount++;
-            if (commits.size() == MAX_PENDING_COMMIT_COUNT) {
-                MessageUploads.awaitCompletion(commits.remove());
+        } finally {
+            if (lastAbsentUid > 0) {
+                warnings.add(
+                        "folder=%s: dovecot-uidlist names absent files, up to uid=%d. They count as expunged, and no later run imports them."
+                                .formatted(folder.name(), lastAbsentUid));
             }
         }
-        for (CompletableFuture<Void> commit : commits) {
-            MessageUploads.awaitCompletion(commit);
+        int unlistedFileCount = files.countUnlistedFiles();
+        if (unlistedFileCount > 0) {
+            unlistedFileCounts.put(folder.name(), unlistedFileCount);
+        }
+        return true;
+    }
+
+    /** Returns false if the call must end. Commits run concurrently, so that they share an fsync. */
+    private boolean commitFile(MailboxCommand.Builder command, long uid, Path file, Map<Integer, String> keywords)
+            throws IOException, InterruptedException {
+        while (mayContinue.getAsBoolean()) {
+            if (session.admitRequest(Files.size(file), MAX_LOAD)
+                    instanceof Admission.Admitted<Envelope>(Upload<Envelope> upload)) {
+                MailboxCommand.Import.Builder action = command.getImportMessagesBuilder();
+                try {
+                    action.addMessagesBuilder()
+                            .setFlags(MaildirFolder.parseFlags(file, keywords))
+                            .getMessageBuilder()
+                            .setUid(uid)
+                            .setReceivedEpochSeconds(
+                                    Files.getLastModifiedTime(file).toInstant().getEpochSecond())
+                            .setSizeBytes(uploadFile(file, upload));
+                } catch (IOException | RuntimeException failure) {
+                    upload.abort();
+                    throw failure;
+                }
+                pendingCommits.add(MessageUploads.commitMessage(upload, client.mailbox(), command));
+                action.clearMessages().setPreviousSourceUid(uid);
+                messageCount++;
+                awaitCommits(MAX_PENDING_COMMIT_COUNT);
+                return true;
+            }
+            if (pendingCommits.isEmpty()) {
+                Thread.sleep(ADMISSION_RETRY_DELAY);
+            } else {
+                awaitCommits(pendingCommits.size() - 1);
+            }
+        }
+        return false;
+    }
+
+    private void awaitCommits(int maxPendingCount) throws IOException {
+        while (pendingCommits.size() > maxPendingCount) {
+            MessageUploads.awaitCompletion(pendingCommits.remove());
         }
     }
 

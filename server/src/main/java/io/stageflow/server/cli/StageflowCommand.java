@@ -43,7 +43,7 @@ public final class StageflowCommand {
             if (!(exception instanceof UserError || exception instanceof IOException)) {
                 throw exception;
             }
-            System.err.println("stageflow: " + (exception instanceof UserError ? exception.getMessage() : exception));
+            System.err.println("stageflow: " + UserError.describeFailure(exception));
             return 1;
         });
         return commandLine.execute(arguments);

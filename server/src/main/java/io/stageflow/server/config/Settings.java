@@ -1,11 +1,11 @@
 package io.stageflow.server.config;
 
+import io.stageflow.cluster.transport.NettyTransport;
 import java.io.IOException;
 import java.io.StringReader;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -87,11 +87,7 @@ public final class Settings {
         } catch (UserError error) {
             throw error;
         } catch (Exception exception) {
-            throw createError(
-                    key,
-                    exception instanceof IllegalArgumentException
-                            ? String.valueOf(exception.getMessage())
-                            : exception.toString());
+            throw createError(key, UserError.describeFailure(exception));
         }
     }
 
@@ -169,17 +165,8 @@ public final class Settings {
                         + Arrays.toString(type.getEnumConstants()).toLowerCase(Locale.ROOT)));
     }
 
-    /** Parses {@code host:port} without resolving the host. */
-    public static InetSocketAddress parseAddress(String value) {
-        if (!value.matches("(\\[[0-9A-Fa-f:.]+]|[A-Za-z0-9.-]+):[0-9]{1,5}")) {
-            throw new IllegalArgumentException("expected host:port, with an IPv6 address in brackets");
-        }
-        URI uri = URI.create("tcp://" + value);
-        return InetSocketAddress.createUnresolved(uri.getHost(), uri.getPort());
-    }
-
     public static InetSocketAddress resolveAddress(String value) throws IOException {
-        InetSocketAddress address = parseAddress(value);
+        InetSocketAddress address = NettyTransport.parseAddress(value);
         return new InetSocketAddress(InetAddress.getAllByName(address.getHostString())[0], address.getPort());
     }
 

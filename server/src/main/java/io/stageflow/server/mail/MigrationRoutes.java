@@ -8,6 +8,7 @@ import io.stageflow.mail.maildir.MaildirImporter;
 import io.stageflow.mail.maildir.TransferProgress;
 import io.stageflow.mail.proto.Envelope;
 import io.stageflow.server.admin.AdminServer;
+import io.stageflow.server.config.UserError;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -54,7 +55,7 @@ public record MigrationRoutes(Path rootDirectory, GraphRuntime<Envelope> runtime
                                     ? new MaildirImporter(runtime, mailbox, mayContinue).importMailbox(maildir)
                                     : new MaildirExporter(runtime, mailbox, mayContinue).exportMailbox(maildir)));
         } catch (IOException failure) {
-            return AdminServer.Response.createError(400, failure.toString());
+            return AdminServer.Response.createError(400, UserError.describeFailure(failure));
         }
     }
 }

@@ -5,6 +5,7 @@ import io.stageflow.cluster.membership.MapCodec;
 import io.stageflow.cluster.membership.NodeInfo;
 import io.stageflow.cluster.membership.Placement;
 import io.stageflow.cluster.membership.proto.MapRecord;
+import io.stageflow.cluster.transport.NettyTransport;
 import io.stageflow.server.admin.AdminClient;
 import io.stageflow.server.config.Json;
 import io.stageflow.server.config.PrivateFiles;
@@ -77,7 +78,7 @@ public final class Bootstrap {
     /** Parses {@code nodes.ID = host:port failureDomain weight}. The defaults of the last two are the host and 1. */
     private static NodeInfo parseNode(String key, String value) throws Exception {
         String[] fields = value.split("\\s+", 3);
-        String host = Settings.parseAddress(fields[0]).getHostString().toLowerCase(Locale.ROOT);
+        String host = NettyTransport.parseAddress(fields[0]).getHostString().toLowerCase(Locale.ROOT);
         return new NodeInfo(
                 Settings.createIntegerParser(0, NodeSettings.MAX_NODE_ID).parseValue(key.substring("nodes.".length())),
                 fields[0],

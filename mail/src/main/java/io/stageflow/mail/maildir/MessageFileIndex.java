@@ -1,0 +1,126 @@
+package io.stageflow.mail.maildir;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the message files of a folder by base name, the name without flags, with 8 bytes of memory per file (I1). */
+final class MessageFileIndex {
+    /** What a file's path adds to its base name. */
+    private record Affixes(Path subdirectory, String suffix) {}
+
+    private static final long AFFIXES_MASK = (1 << 18) - 1;
+
+    private final Path directory;
+    private final List<Affixes> affixes = new ArrayList<>();
+
+    /** Sorted; the hash of a base name, with an index of {@code affixes} in the low bits. */
+    private final long[] entries;
+
+    private final BitSet listedEntries = new BitSet();
+
+    MessageFileIndex(Path directory) throws IOException {
+        this.directory = directory;
+        Map<Affixes, Integer> indexes = new LinkedHashMap<>();
+        LongStream.Builder builder = LongStream.builder();
+        visitFiles(
+                directory,
+                (baseName, file) -> builder.add(computeHash(baseName)
+                        + indexes.computeIfAbsent(
+                                new Affixes(
+                                        Objects.requireNonNull(file.getParent()),
+                                        file.getFileName().toString().substring(baseName.length())),
+                                _ -> indexes.size())));
+        if (indexes.size() > AFFIXES_MASK) {
+            throw new IOException(
+                    "directory=" + directory + " has more than " + AFFIXES_MASK + " combinations of flags");
+        }
+        affixes.addAll(indexes.keySet());
+        entries = builder.build().sorted().toArray();
+    }
+
+    static String getBaseName(String fileName) {
+        return fileName.split(":", 2)[0];
+    }
+
+    /** Passes the base name and the path of each entry of {@code new} and {@code cur} to {@code visitor}. */
+    static void visitFiles(Path directory, BiConsumer<String, Path> visitor) throws IOException {
+        for (Path subdirectory : List.of(directory.resolve("new"), directory.resolve("cur"))) {
+            if (Files.isDirectory(subdirectory, NOFOLLOW_LINKS)) {
+                try (DirectoryStream<Path> files = Files.newDirectoryStream(
+                        subdirectory, file -> !file.getFileName().toString().startsWith("."))) {
+                    files.forEach(file ->
+                            visitor.accept(getBaseName(file.getFileName().toString()), file));
+                }
+            }
+        }
+    }
+
+    /** Returns null if no regular file has {@code baseName}. */
+    @Nullable
+    Path findFile(String baseName) {
+        return streamCandidates(baseName)
+                .filter(file -> Files.isRegularFile(file, NOFOLLOW_LINKS))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Whether the file has been renamed or deleted since the scan. */
+    boolean isRenamed(String baseName) {
+        return streamCandidates(baseName).anyMatch(file -> Files.notExists(file, NOFOLLOW_LINKS));
+    }
+
+    private Stream<Path> streamCandidates(String baseName) {
+        return streamEntryIndexes(baseName)
+                .filter(_ -> !baseName.contains("/"))
+                .mapToObj(index -> affixes.get((int) (entries[index] & AFFIXES_MASK)))
+                .map(parts -> parts.subdirectory().resolve(baseName + parts.suffix()));
+    }
+
+    void markListed(String baseName) {
+        streamEntryIndexes(baseName).forEach(listedEntries::set);
+    }
+
+    /** Counts the regular files for which {@link #markListed} was not called. */
+    int countUnlistedFiles() throws IOException {
+        AtomicInteger fileCount = new AtomicInteger();
+        visitFiles(directory, (baseName, file) -> {
+            if (streamEntryIndexes(baseName).noneMatch(listedEntries::get)
+                    && Files.isRegularFile(file, NOFOLLOW_LINKS)) {
+                fileCount.incrementAndGet();
+            }
+        });
+        return fileCount.get();
+    }
+
+    private IntStream streamEntryIndexes(String baseName) {
+        long hash = computeHash(baseName);
+        // No entry equals hash - 1, so the search returns an insertion point.
+        return IntStream.range(-Arrays.binarySearch(entries, hash - 1) - 1, entries.length)
+                .takeWhile(index -> (entries[index] & ~AFFIXES_MASK) == hash);
+    }
+
+    private static long computeHash(String baseName) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(baseName.getBytes(UTF_8));
+        return ((checksum.getValue() << 31) ^ Integer.toUnsignedLong(Integer.reverse(baseName.hashCode())))
+                & ~AFFIXES_MASK;
+    }
+}
