@@ -6,6 +6,7 @@ import io.stageflow.core.graph.Body;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
 import io.stageflow.mail.mailbox.FlagIndex;
+import io.stageflow.mail.mailbox.FolderSearch;
 import io.stageflow.mail.mailbox.Keywords;
 import io.stageflow.mail.mailbox.SystemFlag;
 import io.stageflow.mail.proto.StoredMessage;
@@ -36,7 +37,7 @@ final class SearchCommand {
 
     private record Key(Cost cost, java.util.function.UnaryOperator<SequenceSet> filter) {}
 
-    private final SearchFilters filters;
+    private final FolderSearch filters;
     private final SelectedFolder folder;
     private final CommandReader reader;
 
@@ -45,7 +46,8 @@ final class SearchCommand {
     private int keyCount;
 
     SearchCommand(MailSearch search, SelectedFolder folder, CommandReader reader) {
-        this.filters = new SearchFilters(search, folder);
+        this.filters =
+                new FolderSearch(search, folder.client, folder.folderId, folder.state, folder::getSequenceBlocks);
         this.folder = folder;
         this.reader = reader;
     }

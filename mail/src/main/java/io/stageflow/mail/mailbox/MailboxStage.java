@@ -207,11 +207,7 @@ public final class MailboxStage implements KeyedStage<Delivery> {
     }
 
     private static void applyUpload(KeyedState state, MailboxCommand.Builder command, BodyReference body) {
-        (command.hasAppend()
-                        ? command.getAppendBuilder()
-                        : command.getImportMessagesBuilder().getMessagesBuilder(0))
-                .getMessageBuilder()
-                .setBodyReference(ByteString.copyFrom(body.encoded()));
+        MessageUploads.getMessage(command).setBodyReference(ByteString.copyFrom(body.encoded()));
         // A replay restores the message, but not the command that created its folder.
         if (command.hasAppend() && command.getFolderId() > Folders.getLastFolderId(readCatalog(state))) {
             command.setFolderId(Folders.INBOX.getFolderId());

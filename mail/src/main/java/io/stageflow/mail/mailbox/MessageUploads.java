@@ -3,6 +3,7 @@ package io.stageflow.mail.mailbox;
 import io.stageflow.core.graph.Upload;
 import io.stageflow.mail.proto.Envelope;
 import io.stageflow.mail.proto.MailboxCommand;
+import io.stageflow.mail.proto.StoredMessage;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -17,6 +18,13 @@ public final class MessageUploads {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
     private MessageUploads() {}
+
+    public static StoredMessage.Builder getMessage(MailboxCommand.Builder command) {
+        return (command.hasAppend()
+                        ? command.getAppendBuilder()
+                        : command.getImportMessagesBuilder().getMessagesBuilder(0))
+                .getMessageBuilder();
+    }
 
     /** Completes when {@code command}, which has one message, is applied. After a failure it may still be applied. */
     public static CompletableFuture<Void> commitMessage(

@@ -103,6 +103,9 @@ final class ClusterCommand {
                         Map.of("partition", cursor.partitionId(), "sequence", cursor.sequence()),
                         LostItemsPage.class);
                 items.addAll(page.items());
+                if (page.next() == null || page.next().partitionId() != cursor.partitionId()) {
+                    System.err.printf("Checked partition %d.%n", cursor.partitionId());
+                }
                 cursor = page.next();
             }
         }

@@ -1,5 +1,6 @@
 package io.stageflow.server.mail;
 
+import com.google.protobuf.ByteString;
 import io.netty.util.NetUtil;
 import io.stageflow.cluster.ClusterNode;
 import io.stageflow.cluster.execution.UndeliveredRequest;
@@ -10,12 +11,16 @@ import io.stageflow.core.graph.BodyReclaimedException;
 import io.stageflow.core.graph.BodyReference;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.Priority;
+import io.stageflow.core.util.SequenceSet;
 import io.stageflow.mail.MailGraph;
 import io.stageflow.mail.directory.UserDirectory;
+import io.stageflow.mail.mailbox.FolderSearch;
 import io.stageflow.mail.mailbox.Folders;
 import io.stageflow.mail.mailbox.MailboxClient;
 import io.stageflow.mail.mailbox.MailboxStage;
+import io.stageflow.mail.mailbox.MessageUploads;
 import io.stageflow.mail.proto.Envelope;
+import io.stageflow.mail.proto.FolderState;
 import io.stageflow.mail.proto.StoredMessage;
 import io.stageflow.mail.search.IndexedMailSearch;
 import io.stageflow.mail.search.TextCondition;
@@ -27,12 +32,12 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -115,24 +120,10 @@ final class TraceRoutes {
         }
         TextCondition condition = new TextCondition.HeaderText(
                 "Message-ID", messageId.startsWith("<") ? messageId : "<" + messageId + ">");
-        return accounts.stream().map(UserDirectory.Account::mailbox).flatMap(mailbox -> {
-            long[] hits = search.findMatches(
-                            mailbox,
-                            List.of(condition),
-                            streamMessages(mailbox)
-                                    .mapToLong(entry -> entry.message().getSequence())
-                                    .max()
-                                    .orElse(0),
-                            sequences -> streamMessages(mailbox)
-                                    .map(FolderMessage::message)
-                                    .filter(message -> sequences.contains(message.getSequence()))
-                                    .map(MailboxStage::createSearchCandidate)
-                                    .iterator())
-                    .getFirst();
-            return streamMessages(mailbox)
-                    .filter(entry -> Arrays.binarySearch(hits, entry.message().getSequence()) >= 0)
-                    .map(TraceRoutes::getQueueId);
-        });
+        return accounts.stream()
+                .flatMap(account ->
+                        findMessages(account.mailbox(), (folder, uids) -> folder.filterByText(uids, condition)))
+                .map(TraceRoutes::getQueueId);
     }
 
     private Optional<MessageTrace> traceMessage(MessageId queueId) {
@@ -161,15 +152,15 @@ final class TraceRoutes {
             }
             return Optional.empty();
         }
-        byte[] envelope = content.input();
+        Envelope envelope = content.input() == null ? null : parseEnvelope(content.input());
         return Optional.of(new MessageTrace(
                 queueId.toString(),
                 queueId.streamId().nodeId(),
-                envelope == null ? null : describeReceipt(envelope),
+                envelope == null || envelope.hasMailboxCommand() ? null : describeReceipt(envelope),
                 holderNodeIds,
                 waitsFor,
                 content.keys().stream()
-                        .map(mailbox -> describeMailbox(mailbox, queueId))
+                        .map(mailbox -> describeMailbox(mailbox, queueId, envelope))
                         .toList(),
                 silentNodeIds));
     }
@@ -192,29 +183,41 @@ final class TraceRoutes {
         return null;
     }
 
-    private static MessageTrace.@Nullable Receipt describeReceipt(byte[] encodedEnvelope) {
+    private static Envelope parseEnvelope(byte[] input) {
         try {
-            Envelope envelope = Envelope.parseFrom(encodedEnvelope);
-            return envelope.hasMailboxCommand()
-                    ? null
-                    : new MessageTrace.Receipt(
-                            Instant.ofEpochMilli(envelope.getReceivedEpochMillis())
-                                    .toString(),
-                            NetUtil.bytesToIpAddress(envelope.getClientAddress().toByteArray()),
-                            envelope.getHeloName(),
-                            envelope.getReversePath(),
-                            List.copyOf(envelope.getRecipientsList()),
-                            envelope.getBodySizeBytes());
+            return Envelope.parseFrom(input);
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }
     }
 
-    private MessageTrace.MailboxState describeMailbox(String mailbox, MessageId queueId) {
+    private static MessageTrace.Receipt describeReceipt(Envelope envelope) {
+        return new MessageTrace.Receipt(
+                Instant.ofEpochMilli(envelope.getReceivedEpochMillis()).toString(),
+                NetUtil.bytesToIpAddress(envelope.getClientAddress().toByteArray()),
+                envelope.getHeloName(),
+                envelope.getReversePath(),
+                List.copyOf(envelope.getRecipientsList()),
+                envelope.getBodySizeBytes());
+    }
+
+    /** Limits the records that a trace reads to those with the arrival date of {@code envelope}. */
+    private static SequenceSet filterByArrival(FolderSearch folder, SequenceSet uids, @Nullable Envelope envelope) {
+        if (envelope == null) {
+            return uids;
+        }
+        long day = envelope.hasMailboxCommand()
+                ? MailboxStage.getReceivedEpochDay(MessageUploads.getMessage(envelope.getMailboxCommand().toBuilder())
+                        .build())
+                : Duration.ofMillis(envelope.getReceivedEpochMillis()).toDays();
+        return folder.filterByDay(uids, day, day + 1);
+    }
+
+    private MessageTrace.MailboxState describeMailbox(String mailbox, MessageId queueId, @Nullable Envelope envelope) {
         try {
             return new MessageTrace.MailboxState(
                     mailbox,
-                    streamMessages(mailbox)
+                    findMessages(mailbox, (folder, uids) -> filterByArrival(folder, uids, envelope))
                             .filter(entry -> getQueueId(entry).equals(queueId))
                             .map(entry -> new MessageTrace.Copy(
                                     entry.folder(),
@@ -235,12 +238,19 @@ final class TraceRoutes {
         }
     }
 
-    private Stream<FolderMessage> streamMessages(String mailbox) {
+    private Stream<FolderMessage> findMessages(
+            String mailbox, BiFunction<FolderSearch, SequenceSet, SequenceSet> filter) {
         MailboxClient client = new MailboxClient(node.getKeyedClient(), mailbox);
-        return Folders.listFolders(client.readCatalog()).stream()
-                .flatMap(folder -> MailboxClient.splitBatches(client.readUids(folder.getFolderId()))
-                        .flatMap(batch -> client.readMessages(folder.getFolderId(), batch).getMessagesList().stream())
-                        .map(message -> new FolderMessage(folder.getName(), message)));
+        return Folders.listFolders(client.readCatalog()).stream().flatMap(entry -> {
+            int folderId = entry.getFolderId();
+            SequenceSet uids = client.readUids(folderId);
+            FolderState state = client.readState(folderId).getState();
+            List<ByteString> blocks = new ArrayList<>();
+            client.extendSequenceBlocks(folderId, blocks, state.getLastUid());
+            FolderSearch folder = new FolderSearch(search, client, folderId, state, () -> blocks);
+            return folder.readMessages(filter.apply(folder, uids))
+                    .map(message -> new FolderMessage(entry.getName(), message));
+        });
     }
 
     private static MessageId getQueueId(FolderMessage entry) {

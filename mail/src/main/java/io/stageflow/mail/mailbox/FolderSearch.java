@@ -1,11 +1,9 @@
-package io.stageflow.mail.imap;
+package io.stageflow.mail.mailbox;
 
 import com.google.protobuf.ByteString;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
-import io.stageflow.mail.mailbox.FlagIndex;
-import io.stageflow.mail.mailbox.MailboxClient;
-import io.stageflow.mail.mailbox.MailboxStage;
+import io.stageflow.mail.proto.FolderState;
 import io.stageflow.mail.proto.SequenceBlock;
 import io.stageflow.mail.proto.StoredMessage;
 import io.stageflow.mail.search.MailSearch;
@@ -15,23 +13,28 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /** Evaluates single search keys on a set of UIDs, with as few reads of message records as possible. */
-record SearchFilters(MailSearch search, SelectedFolder folder) {
-    SequenceSet filterByFlag(SequenceSet uids, int flagNumber, Predicate<StoredMessage> hasFlag) {
-        return folder.state.getHasFlagIndex()
-                ? SequenceSets.computeIntersection(
-                        uids, FlagIndex.readFlaggedUids(folder.client, folder.folderId, flagNumber))
+public record FolderSearch(
+        MailSearch search,
+        MailboxClient client,
+        int folderId,
+        FolderState state,
+        Supplier<List<ByteString>> sequenceBlocks) {
+    public SequenceSet filterByFlag(SequenceSet uids, int flagNumber, Predicate<StoredMessage> hasFlag) {
+        return state.getHasFlagIndex()
+                ? SequenceSets.computeIntersection(uids, FlagIndex.readFlaggedUids(client, folderId, flagNumber))
                 : filterByRecord(uids, hasFlag);
     }
 
-    SequenceSet filterBySize(SequenceSet uids, long startBytes, long endBytes) {
+    public SequenceSet filterBySize(SequenceSet uids, long startBytes, long endBytes) {
         return filterByRange(uids, startBytes, endBytes, SequenceBlock::getSizeBytes, StoredMessage::getSizeBytes);
     }
 
-    SequenceSet filterByDay(SequenceSet uids, long startEpochDay, long endEpochDay) {
+    public SequenceSet filterByDay(SequenceSet uids, long startEpochDay, long endEpochDay) {
         return filterByRange(
                 uids,
                 startEpochDay,
@@ -40,11 +43,11 @@ record SearchFilters(MailSearch search, SelectedFolder folder) {
                 MailboxStage::getReceivedEpochDay);
     }
 
-    SequenceSet filterByText(SequenceSet uids, TextCondition condition) {
+    public SequenceSet filterByText(SequenceSet uids, TextCondition condition) {
         long[] hits = search.findMatches(
-                        folder.client.mailbox(),
+                        client.mailbox(),
                         List.of(condition),
-                        folder.state.getLastSequence(),
+                        state.getLastSequence(),
                         sequences -> readMessages(filterBySequence(uids, sequences::contains))
                                 .map(MailboxStage::createSearchCandidate)
                                 .iterator())
@@ -61,7 +64,7 @@ record SearchFilters(MailSearch search, SelectedFolder folder) {
             ToLongFunction<StoredMessage> getValue) {
         SequenceSet excludedUids = new SequenceSet();
         SequenceSet undecidedUids = new SequenceSet();
-        for (ByteString encodedBlock : folder.getSequenceBlocks()) {
+        for (ByteString encodedBlock : sequenceBlocks.get()) {
             SequenceBlock block = MailboxClient.decodeBlock(encodedBlock);
             SequenceBlock.Bounds bounds = getBounds.apply(block);
             long endUid = block.getFirstUid() + block.getSequenceDeltasCount();
@@ -83,15 +86,15 @@ record SearchFilters(MailSearch search, SelectedFolder folder) {
         return matches;
     }
 
-    private Stream<StoredMessage> readMessages(SequenceSet uids) {
+    public Stream<StoredMessage> readMessages(SequenceSet uids) {
         return MailboxClient.splitBatches(uids)
-                .flatMap(batch -> folder.client.readMessages(folder.folderId, batch).getMessagesList().stream());
+                .flatMap(batch -> client.readMessages(folderId, batch).getMessagesList().stream());
     }
 
     /** Returns the {@code uids} whose output sequence satisfies {@code predicate}. */
     private SequenceSet filterBySequence(SequenceSet uids, LongPredicate predicate) {
         SequenceSet matches = new SequenceSet();
-        folder.getSequenceBlocks().forEach(block -> addMatches(MailboxClient.decodeBlock(block), predicate, matches));
+        sequenceBlocks.get().forEach(block -> addMatches(MailboxClient.decodeBlock(block), predicate, matches));
         return SequenceSets.computeIntersection(matches, uids);
     }
 
