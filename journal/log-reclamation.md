@@ -42,3 +42,17 @@ batches of both current members instead, and drops those that both have.
 The power-loss test first cut the power 1, 4, 9, 16, 25 and 36 disk operations after compaction began. The last three
 timed out without any power loss, because the node was idle by then. The test now sends other requests until the fault
 occurs, and also covers every count from 1 to 16.
+
+## A release that nobody completed
+
+Seed 40140 of 100,000 left a released body on disk. Member A had been rolled back and lacked one of three releases when
+the last arrived, and confirmed it. Only member B marked the record dead, and B was rolled back next. Repair then gave
+both all three keys, but only the arrival of a release compares them with the record. A member that has not finished its
+repair now asks for a retry unless the record is dead. Comparing during repair was the alternative; it reads one record per
+repaired release.
+
+## Holding the disk reserve
+
+The reserve was only a threshold of free space. When another process filled all disks for 15 s, accepted mail waited 17 s
+because the Raft logs were not writable. A file now holds part of it, and is freed in two halves, since a process that is
+still writing takes the first. Preallocating the Raft segments would not have covered RocksDB's flush.

@@ -20,3 +20,11 @@ then indexes. An append syncs after every 4 MiB, so nothing earlier can be affec
 `FailedSyncTest` fails without the rewrite. The directory sync closes a second gap that reading the code showed: a process
 killed before the first directory sync of a new segment left a file that the next process indexed and a power loss could
 drop. Reading with O_DIRECT would also work, but needs a second kind of file in `Disk` and in its simulation.
+
+## A fence at a slot move
+
+A running node closed a transaction without a reply 30 ms after a slot move. A move gives the writer a new stream, and
+sealing the old one fails its appends in flight. The writer waited 750 ms before it sealed, but only if its takeover was
+not already triggered, and other holders did not wait at all once triggered. In that run partitions were stalled, which
+triggers them, so this is the likely cause. Every holder now fences 1.5 s after it first sees the stream superseded, and
+delivers without a fence until then. An append that takes longer still fails.

@@ -35,8 +35,7 @@ The alternatives were rejected by counterexample, not by measurement.
 
 ## Cost
 
-One point read per Raft operation and per query, for the marker. One silent node anywhere delays a replay until it
-returns, is replaced or is declared lost. The replay rate has not been measured.
+One point read per Raft operation and per query, for the marker. The replay rate has not been measured.
 
 ## A wrong guess in the test
 
@@ -67,3 +66,10 @@ which a survivor's disk was also rolled back.
 
 The search index is keyed by output sequences, which an unnoticed loss can reassign, so it keeps a generation that every
 replay raises.
+
+## Silent nodes
+
+A replay first needed every node, and in a cluster of 300 some node is usually silent. An acknowledged record is on two
+members of a copyset, so two repaired members list them all. A silent writer cannot name its settled sequence, but the
+replay needs that only to pass gaps: without it, it stops at a missing predecessor, as a takeover does. A silent node is
+still awaited if it shares a copyset with a lost or restarting node, or if its own stream has lost a pair.

@@ -38,6 +38,7 @@ public final class SimulatedDisk implements Disk {
     private final NavigableMap<String, FileContent> durableFiles = new TreeMap<>();
     private final List<DirectoryChange> directoryChanges = new ArrayList<>();
     private long capacityBytes = DEFAULT_CAPACITY_BYTES;
+    private long reservedBytes;
     private double slowdown = 1;
     private double syncFailureProbability;
     private long syncCount;
@@ -103,8 +104,18 @@ public final class SimulatedDisk implements Disk {
         return Math.max(0, capacityBytes - getUsedBytes());
     }
 
+    @Override
+    public long getReservedBytes() {
+        return reservedBytes;
+    }
+
+    @Override
+    public void setReservedBytes(long sizeBytes) {
+        reservedBytes = Math.min(sizeBytes, reservedBytes + getFreeBytes());
+    }
+
     public long getUsedBytes() {
-        long usedBytes = 0;
+        long usedBytes = reservedBytes;
         for (FileContent content : files.values()) {
             usedBytes += content.getSizeBytes();
         }

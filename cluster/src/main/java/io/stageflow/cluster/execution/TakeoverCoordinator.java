@@ -34,6 +34,9 @@ final class TakeoverCoordinator<I> {
     /** A writer gets this long to reach a partition before others deliver for it. */
     private static final long STALLED_WRITER_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
 
+    /** A writer that moves to a new stream gets this long to complete its appends, which a fence would fail. */
+    private static final long FENCE_DELAY_NANOS = Duration.ofMillis(1500).toNanos();
+
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
 
     /** The takeover of one stream and its schedule. */
@@ -42,6 +45,8 @@ final class TakeoverCoordinator<I> {
         long triggeredNanos;
         long nextPassNanos;
         long retryDelayNanos;
+        long fenceNanos;
+        boolean isSuperseded;
         boolean isTriggered;
         boolean isRunning;
 
@@ -105,11 +110,14 @@ final class TakeoverCoordinator<I> {
         List<Integer> stalledPartitionIds = stalledPartitionIdsByWriter.getOrDefault(writerNodeId, List.of());
         boolean isAbandoned = stream.isSuperseded() || membership.isSuspected(writerNodeId);
         long nowNanos = environment.getEventLoop().getNanoTime();
+        if (!watch.isSuperseded) {
+            watch.fenceNanos = nowNanos + FENCE_DELAY_NANOS;
+        }
+        watch.isSuperseded = stream.isSuperseded();
         if (!watch.isTriggered) {
             watch.triggeredNanos = nowNanos;
-            // A writer that moves to a new stream lets the appends of the previous one complete before it fences them.
             boolean isWriting = writerNodeId == environment.getNodeId() && !stream.isSuperseded();
-            watch.nextPassNanos = nowNanos + (isWriting ? RANK_DELAY_NANOS / 2 : 0);
+            watch.nextPassNanos = isWriting ? watch.fenceNanos : nowNanos;
             watch.retryDelayNanos = MIN_RETRY_DELAY_NANOS;
         }
         watch.isTriggered = isAbandoned || !stalledPartitionIds.isEmpty();
@@ -122,7 +130,7 @@ final class TakeoverCoordinator<I> {
         }
         watch.isRunning = true;
         CompletableFuture<?> pass;
-        if (stream.isSuperseded()) {
+        if (stream.isSuperseded() && nowNanos - watch.fenceNanos >= 0) {
             pass = sealStream(stream.streamId(), watch);
         } else if (isAbandoned) {
             pass = takeOverStream(stream.streamId(), watch);

@@ -23,4 +23,9 @@ public interface Disk {
     void syncDirectory(String directory) throws IOException;
 
     long getFreeBytes() throws IOException;
+
+    long getReservedBytes() throws IOException;
+
+    /** Occupies {@code sizeBytes} of the disk, so that nothing else can, until a smaller value frees them. */
+    void setReservedBytes(long sizeBytes) throws IOException;
 }

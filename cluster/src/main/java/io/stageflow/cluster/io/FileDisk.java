@@ -12,11 +12,15 @@ import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 
 /** The production {@link Disk}: files below one directory, readable by their owner only. */
 public final class FileDisk implements Disk {
+    private static final String RESERVE_FILE = "reserve";
+    private static final int RESERVE_BLOCK_SIZE_BYTES = 128 << 10;
+
     private final Path root;
 
     private final LongAdder syncCount = new LongAdder();
@@ -78,6 +82,23 @@ public final class FileDisk implements Disk {
     @Override
     public long getFreeBytes() {
         return root.toFile().getUsableSpace();
+    }
+
+    @Override
+    public long getReservedBytes() {
+        return root.resolve(RESERVE_FILE).toFile().length();
+    }
+
+    @Override
+    public void setReservedBytes(long sizeBytes) throws IOException {
+        try (DiskFile file = openFile(RESERVE_FILE)) {
+            byte[] block = new byte[RESERVE_BLOCK_SIZE_BYTES];
+            for (long offset = file.getSizeBytes(); offset < sizeBytes; offset += block.length) {
+                new SplittableRandom(offset).nextBytes(block); // Zeros occupy nothing on a compressing file system.
+                file.write(offset, ByteBuffer.wrap(block));
+            }
+            file.truncate(sizeBytes);
+        }
     }
 
     private static FileAttribute<?> createPermissions(String permissions) {

@@ -14,6 +14,7 @@ import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.Priority;
 import io.stageflow.core.util.SequenceSet;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -27,14 +28,14 @@ import java.util.function.Predicate;
 /**
  * Finds the stored records of all streams, finished or not, for the replay of a partition. Owned by the event loop.
  *
- * <p>Every operation fails unless all nodes that it needs answer, because any of them may hold the only copy of a
- * record.
+ * <p>Every operation fails unless each pair answers: with both members, or with one that has finished its repair.
  */
 public final class LogInventory {
     /** A stream with stored records, and a cursor over them. */
     public static final class StoredStream {
         private final StreamId streamId;
         private final long mapEpoch;
+        private final List<Integer> silentNodeIds;
         private final List<Integer> holderNodeIds = new ArrayList<>();
         private final SequenceSet finished = new SequenceSet();
 
@@ -47,7 +48,8 @@ public final class LogInventory {
         /** Whether a missing record may have been acknowledged, so that its successors must be delivered. */
         private boolean allowsGaps;
 
-        private StoredStream(StreamId streamId, long mapEpoch) {
+        private StoredStream(StreamId streamId, long mapEpoch, List<Integer> silentNodeIds) {
+            this.silentNodeIds = silentNodeIds;
             this.mapEpoch = mapEpoch;
             this.streamId = streamId;
         }
@@ -81,9 +83,23 @@ public final class LogInventory {
     /** Lists the streams in ascending order. No append below a stream's {@code endSequence} is still in progress. */
     public CompletableFuture<List<StoredStream>> listStreams() {
         long mapEpoch = context.getMap().epoch();
+        List<Integer> nodeIds = listDataNodeIds(List.of());
+        return context.rpc()
+                .callAll(
+                        nodeIds,
+                        LogMethods.INVENTORY,
+                        InventoryRequest.getDefaultInstance(),
+                        LogMethods.TIMEOUT,
+                        responses -> nodeIds.stream()
+                                .allMatch(nodeId -> responses.containsKey(nodeId)
+                                        || context.membership().isSuspected(nodeId)))
+                .thenCompose(responses -> listStreamsWithout(listDataNodeIds(responses.keySet()), mapEpoch));
+    }
+
+    private CompletableFuture<List<StoredStream>> listStreamsWithout(List<Integer> silentNodeIds, long mapEpoch) {
         // The second round settles every stream that the first one found.
-        return requestInventories()
-                .thenCompose(found -> requestInventories().thenApply(settled -> {
+        return requestInventories(silentNodeIds)
+                .thenCompose(found -> requestInventories(silentNodeIds).thenApply(settled -> {
                     found.values().forEach(inventory -> checkMapEpoch(mapEpoch, inventory.getMapEpoch()));
                     Map<StreamId, StoredStream> streams = new TreeMap<>();
                     found.forEach((nodeId, inventory) -> inventory
@@ -91,11 +107,15 @@ public final class LogInventory {
                             .forEach(state -> {
                                 StoredStream stream = streams.computeIfAbsent(
                                         new StreamId(state.getNodeId(), state.getEpoch()),
-                                        streamId -> new StoredStream(streamId, mapEpoch));
+                                        streamId -> new StoredStream(streamId, mapEpoch, silentNodeIds));
                                 stream.holderNodeIds.add(nodeId);
                                 stream.finished.addAll(SequenceSet.fromDeltas(state.getCheckpointDeltasList()));
                                 stream.deliverable.addAll(stream.finished);
                                 stream.allowsGaps |= state.getHasLostPair();
+                                if (stream.allowsGaps && silentNodeIds.contains(state.getNodeId())) {
+                                    // Only the writer can tell a lost record from one that it is still appending.
+                                    throw new UnavailableException("awaiting nodes " + List.of(state.getNodeId()));
+                                }
                                 InventoryResponse writer =
                                         settled.getOrDefault(state.getNodeId(), InventoryResponse.getDefaultInstance());
                                 if (writer.getSettledEpoch() == state.getEpoch()) {
@@ -105,12 +125,13 @@ public final class LogInventory {
                             }));
                     return streams;
                 }))
-                .thenCompose(streams -> addLateHolders(streams, mapEpoch));
+                .thenCompose(streams -> addLateHolders(streams, mapEpoch, silentNodeIds));
     }
 
     /** A settled record may be the first of its stream on a node, and have arrived after the first round. */
-    private CompletableFuture<List<StoredStream>> addLateHolders(Map<StreamId, StoredStream> streams, long mapEpoch) {
-        return requestInventories().thenApply(inventories -> {
+    private CompletableFuture<List<StoredStream>> addLateHolders(
+            Map<StreamId, StoredStream> streams, long mapEpoch, List<Integer> silentNodeIds) {
+        return requestInventories(silentNodeIds).thenApply(inventories -> {
             inventories.forEach((nodeId, inventory) -> {
                 checkMapEpoch(mapEpoch, inventory.getMapEpoch());
                 for (StreamState state : inventory.getStoredStreamsList()) {
@@ -139,6 +160,9 @@ public final class LogInventory {
                         .setNodeId(stream.streamId.nodeId())
                         .setEpoch(stream.streamId.epoch()))
                 .setPartitionId(partitionId)
+                .addAllRepairedCopysetIds(listCopysetsOf(stream.silentNodeIds).stream()
+                        .map(Copyset::copysetId)
+                        .toList())
                 .setStartSequence(startSequence)
                 .setEndSequence(endSequence)
                 .build();
@@ -209,11 +233,45 @@ public final class LogInventory {
         }
     }
 
-    private CompletableFuture<Map<Integer, InventoryResponse>> requestInventories() {
-        List<Integer> nodeIds = context.getMap().nodes().keySet().stream()
-                .filter(nodeId -> context.getMap().holdsData(nodeId) && !context.isLost(nodeId))
+    private List<Integer> listDataNodeIds(Collection<Integer> excludedNodeIds) {
+        return context.getMap().nodes().keySet().stream()
+                .filter(nodeId -> context.getMap().holdsData(nodeId)
+                        && !context.isLost(nodeId)
+                        && !excludedNodeIds.contains(nodeId))
                 .toList();
-        return callEveryNode(nodeIds, LogMethods.INVENTORY, InventoryRequest.getDefaultInstance());
+    }
+
+    /** Returns the copysets of which one of {@code nodeIds} is a member or the source of a move. */
+    private List<Copyset> listCopysetsOf(List<Integer> nodeIds) {
+        return context.getMap().copysets().stream()
+                .filter(copyset -> {
+                    Copyset.Move move = copyset.move();
+                    return copyset.nodeIds().stream().anyMatch(nodeIds::contains)
+                            || (move != null && nodeIds.contains(move.sourceNodeId()));
+                })
+                .toList();
+    }
+
+    private CompletableFuture<Map<Integer, InventoryResponse>> requestInventories(List<Integer> silentNodeIds) {
+        return callEveryNode(
+                        listDataNodeIds(silentNodeIds), LogMethods.INVENTORY, InventoryRequest.getDefaultInstance())
+                .thenApply(inventories -> {
+                    Predicate<Copyset> hasTwoRepairedMembers = copyset -> copyset.nodeIds().stream()
+                                    .filter(nodeId -> inventories
+                                            .getOrDefault(nodeId, InventoryResponse.getDefaultInstance())
+                                            .getRepairedCopysetIdsList()
+                                            .contains(copyset.copysetId()))
+                                    .count()
+                            >= 2;
+                    List<Integer> awaitedNodeIds = silentNodeIds.stream()
+                            .filter(nodeId ->
+                                    !listCopysetsOf(List.of(nodeId)).stream().allMatch(hasTwoRepairedMembers))
+                            .toList();
+                    if (!awaitedNodeIds.isEmpty()) {
+                        throw new UnavailableException("awaiting nodes " + awaitedNodeIds);
+                    }
+                    return inventories;
+                });
     }
 
     private <Q extends MessageLite, R extends MessageLite> CompletableFuture<Map<Integer, R>> callEveryNode(

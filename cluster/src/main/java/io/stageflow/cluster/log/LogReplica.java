@@ -44,12 +44,7 @@ final class LogReplica {
     void registerHandlers() {
         Rpc rpc = context.rpc();
         rpc.registerHandler(
-                LogMethods.WINDOW,
-                (_, request) -> context.store()
-                        .queryIndex(Priority.CATCH_UP, index -> listWindow(index, request.message()))
-                        .thenCompose(window ->
-                                addUnrelatedSequences(window, request.message().getPartitionId()))
-                        .thenApply(Packet::of));
+                LogMethods.WINDOW, (_, request) -> readWindow(request.message()).thenApply(Packet::of));
         rpc.registerHandler(
                 LogMethods.APPEND,
                 (_, request) ->
@@ -158,6 +153,18 @@ final class LogReplica {
             }
             return response.build();
         }));
+    }
+
+    private CompletableFuture<WindowResponse> readWindow(WindowRequest request) {
+        context.getMap()
+                .listCopysets(context.getNodeId())
+                .forEach(copyset -> checkRequirement(MemberRequirement.newBuilder()
+                        .setCopysetId(copyset.copysetId())
+                        .setIsRepaired(request.getRepairedCopysetIdsList().contains(copyset.copysetId()))
+                        .build()));
+        return context.store()
+                .queryIndex(Priority.CATCH_UP, index -> listWindow(index, request))
+                .thenCompose(window -> addUnrelatedSequences(window, request.getPartitionId()));
     }
 
     /**

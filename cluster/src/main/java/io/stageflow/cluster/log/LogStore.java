@@ -59,6 +59,7 @@ final class LogStore {
     private final NodeEnvironment environment;
     private final SegmentFiles segments;
     private final LogIndex index;
+    private final DiskReserve reserve;
     private final TaskExecutor writeExecutor;
     private final TaskExecutor readExecutor;
     private final ArrayDeque<PendingEntry> pendingEntries = new ArrayDeque<>();
@@ -73,13 +74,14 @@ final class LogStore {
     private long writtenBytesAtFlush;
     private long syncCount;
     private boolean isCommitting;
-    private boolean hasFreeSpace = true;
+    private long freeBytes = Long.MAX_VALUE;
     private int remainingFailureChecks;
 
     LogStore(NodeEnvironment environment) {
         this.environment = environment;
         segments = new SegmentFiles(environment.getDisk());
         index = new LogIndex(environment.getKeyValueStore());
+        reserve = new DiskReserve(environment.getDisk(), environment.getMemoryBudgetBytes());
         writeExecutor = environment.createBlockingExecutor("log-write", 1);
         readExecutor = environment.createBlockingExecutor("log-read", READ_THREAD_COUNT);
         environment.getMetrics().registerCounter("log_written_bytes", "Record bytes that this node stored", () ->
@@ -114,7 +116,11 @@ final class LogStore {
 
     /** Whether new bodies must go elsewhere, because the disk has reached its reserve or a write has just failed. */
     boolean isFull() {
-        return !hasFreeSpace || remainingFailureChecks > 0;
+        return !reserve.allowsNewBodies(freeBytes) || remainingFailureChecks > 0;
+    }
+
+    boolean isDiskExhausted() {
+        return !reserve.allowsDeferredWrites(freeBytes);
     }
 
     /** Completes when the batch and all earlier entries are durable and indexed. */
@@ -303,7 +309,6 @@ final class LogStore {
         return endPosition;
     }
 
-    /** The reserve lets the partitions and the index store what has been accepted, which the memory budget bounds. */
     private void checkFreeSpace() {
         remainingFailureChecks = Math.max(0, remainingFailureChecks - 1);
         if (writtenBytes - writtenBytesAtFlush >= INDEX_FLUSH_INTERVAL_BYTES) {
@@ -317,12 +322,10 @@ final class LogStore {
                     _ -> {},
                     failure -> LOGGER.warn("Cannot flush the log index: {}", failure.toString()));
         }
-        readExecutor
-                .submit(Priority.ACCEPTED, environment.getDisk()::getFreeBytes)
-                .whenComplete((freeBytes, failure) -> {
-                    hasFreeSpace = failure == null && freeBytes > environment.getMemoryBudgetBytes();
-                    environment.getEventLoop().schedule(SPACE_CHECK_INTERVAL.toNanos(), this::checkFreeSpace);
-                });
+        readExecutor.submit(Priority.ACCEPTED, reserve::adjustReserve).whenComplete((measuredBytes, failure) -> {
+            freeBytes = failure == null ? measuredBytes : 0;
+            environment.getEventLoop().schedule(SPACE_CHECK_INTERVAL.toNanos(), this::checkFreeSpace);
+        });
     }
 
     /** Reads records, keeping the last segment open. */

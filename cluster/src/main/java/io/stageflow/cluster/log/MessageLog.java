@@ -52,6 +52,11 @@ public interface MessageLog extends BodyReader {
      */
     void markFinished(MessageId messageId);
 
+    /** Whether the local disk has space only for the delivery of accepted requests, so that other writes must wait. */
+    default boolean isDiskExhausted() {
+        return false;
+    }
+
     /** Whether this node knows that the record is finished, through its own work or through a takeover. */
     boolean isFinished(MessageId messageId);
 

@@ -82,11 +82,12 @@ final class ReleaseReceiver {
                     .thenCompose(_ -> findBatch(location))
                     .thenCompose(updated -> updated.isEmpty()
                             ? CompletableFuture.completedFuture(false)
-                            : releaseIfUnreferenced(location, updated.get()));
+                            : releaseIfUnreferenced(location, updated.get(), isRepaired));
         });
     }
 
-    private CompletableFuture<Boolean> releaseIfUnreferenced(RecordLocation location, BatchHeader batch) {
+    private CompletableFuture<Boolean> releaseIfUnreferenced(
+            RecordLocation location, BatchHeader batch, boolean isRepaired) {
         int recordIndex = location.getIndexIn(batch);
         if (Releases.isDead(batch, recordIndex)) {
             return CompletableFuture.completedFuture(true);
@@ -98,9 +99,10 @@ final class ReleaseReceiver {
                 return CompletableFuture.completedFuture(false);
             }
             RecordContent content = RecordCodec.decodeRecord(records.getFirst());
+            // Until repair ends, this node may lack the releases of the other keys, and no later release would decide.
             return releasedKeys.containsAll(content.keys())
                     ? releaseRecord(location, content.chunks())
-                    : CompletableFuture.completedFuture(true);
+                    : CompletableFuture.completedFuture(isRepaired);
         });
     }
 

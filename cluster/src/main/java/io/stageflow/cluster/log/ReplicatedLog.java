@@ -129,6 +129,11 @@ public final class ReplicatedLog implements MessageLog {
     }
 
     @Override
+    public boolean isDiskExhausted() {
+        return context.store().isDiskExhausted();
+    }
+
+    @Override
     public void setSourceLoad(double sourceLoad) {
         this.sourceLoad = sourceLoad;
     }
@@ -212,11 +217,13 @@ public final class ReplicatedLog implements MessageLog {
         CompletableFuture<MessageId> settled = writer == null
                 ? CompletableFuture.completedFuture(new MessageId(new StreamId(context.getNodeId(), 0), 0))
                 : writer.awaitSettled();
+        List<Integer> repairedCopysetIds = List.copyOf(self.repairedCopysetIds);
         return settled.thenCombine(
                 context.store().queryIndex(Priority.CATCH_UP, LogIndex::listStoredStreams), (last, streamIds) -> {
                     InventoryResponse.Builder response = InventoryResponse.newBuilder()
                             .setSettledEpoch(last.streamId().epoch())
                             .setSettledSequence(last.sequence())
+                            .addAllRepairedCopysetIds(repairedCopysetIds)
                             .setMapEpoch(context.getMap().epoch())
                             .setIsDurable(last.streamId().equals(getCurrentStream()));
                     for (StreamId streamId : streamIds) {

@@ -18,6 +18,42 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplayTest {
+    @Test
+    void replaysWithoutASilentNodeWhosePeersAreRepaired() {
+        LogCluster cluster = new LogCluster(1, 16);
+        ClusterMap map = cluster.initialMap;
+        List<Integer> memberIds = cluster.listMemberIds("a");
+        int lostId = memberIds.getLast();
+        int silentId = map.nodes().keySet().stream()
+                .filter(nodeId -> nodeId != lostId && !map.listPartners(lostId).contains(nodeId))
+                .findFirst()
+                .orElseThrow();
+        cluster.clientNodeId = memberIds.getFirst();
+        memberIds.forEach(nodeId -> cluster.machines.getMachine(nodeId).kill());
+        List<Integer> expectedIds = cluster.sendRequests(silentId, List.of("a"), 10, 100);
+
+        memberIds
+                .subList(0, 2)
+                .forEach(nodeId -> cluster.machines.getMachine(nodeId).start());
+        cluster.waitUntil(() -> map.listCopysets(silentId).stream()
+                .allMatch(copyset -> copyset.nodeIds().stream()
+                        .allMatch(nodeId ->
+                                cluster.machines.getNode(nodeId).getLog().isRepaired(nodeId, copyset.copysetId()))));
+        cluster.machines.getMachine(silentId).pause();
+        cluster.declareLost(lostId);
+
+        ReferenceStage.Listing firstAnswer = cluster.queryKey("a");
+        assertThat(firstAnswer.replayCount()).isPositive();
+        assertThat(firstAnswer.elements().stream().map(Element::requestId).toList())
+                .isEqualTo(expectedIds);
+        assertThat(cluster.machines
+                        .getNode(cluster.clientNodeId)
+                        .getMembership()
+                        .getMap()
+                        .holdsData(silentId))
+                .isTrue();
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
     void keepsTheLossGenerationIfBothSurvivorsAreCurrent(long seed) {
