@@ -76,7 +76,7 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
                 groups,
                 new LocalPartitionOutputs(groups),
                 log,
-                executor.getSource()::getLoad,
+                executor::getOfferedLoad,
                 graph.deferredVertices());
         administration = new ClusterAdministration(environment, rpc, membership, groups, this::isCopysetComplete);
     }

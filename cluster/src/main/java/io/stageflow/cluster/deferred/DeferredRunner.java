@@ -74,7 +74,7 @@ public final class DeferredRunner {
 
     /**
      * Returns the backlog of the partitions that this node leads, divided by its cap. Under sustained overload it
-     * settles between 0.5 and 1; above 1 the stages cannot keep up at any share, and intake must slow.
+     * settles at 1; above 1 the stages cannot keep up at any share, and intake must slow.
      */
     public double getBacklogPressure() {
         double pressure = 0;

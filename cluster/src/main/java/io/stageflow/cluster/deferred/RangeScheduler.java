@@ -193,17 +193,19 @@ final class RangeScheduler {
     }
 
     private void assignRanges() {
-        Urgency urgency = context.environment().isEnabled(Mechanism.DEFERRAL) ? deferral.getUrgency() : Urgency.CAPPED;
+
         SequenceSet backlog = findRecentBacklog();
         for (Range range = findNextRange(backlog); range != null; range = findNextRange(backlog)) {
             // A short range at the end of the sequence waits up to a second for more outputs.
             if (range.start() > history.getNewestSequence() && range.start() + RANGE_LENGTH > lastSequence + 1) {
                 break;
             }
-            if (!deferral.hasBudget() || !assignRange(range, urgency, selectHolders(range))) {
+            Urgency urgency =
+                    context.environment().isEnabled(Mechanism.DEFERRAL) ? deferral.getUrgency() : Urgency.CAPPED;
+            if (!deferral.canStartRange() || !assignRange(range, urgency, selectHolders(range))) {
                 return;
             }
-            deferral.consumeBudget(range.end() - range.start());
+            deferral.chargeBudget(deferral.getUrgency(), range.end() - range.start());
         }
         if (!deferral.isOverloaded()
                 && assignments.stream()
@@ -317,7 +319,10 @@ final class RangeScheduler {
         }
         processor.recordProcessLatency(Math.max(0, latencyNanos - storeNanos));
         deferral.recordCost(response.getOutputCount(), response.getCostNanos());
-        assignments.remove(assignment);
+        if (assignments.remove(assignment)) {
+            deferral.chargeBudget(
+                    assignment.urgency, assignment.range.start() + response.getOutputCount() - assignment.range.end());
+        }
         if (isReady()) {
             assignRanges();
         }

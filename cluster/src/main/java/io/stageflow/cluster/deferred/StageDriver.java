@@ -132,7 +132,7 @@ final class StageDriver implements DeferredClient {
         }
         long nowNanos = context.getNanoTime();
         long recentCount = 0;
-        long recentAgeNanos = 0;
+        long newOutputCount = 0;
         backlogAgeNanos = 0;
         for (int partitionId : partitionIds) {
             long lastSequence = context.outputs().getLastSequence(partitionId);
@@ -144,16 +144,16 @@ final class StageDriver implements DeferredClient {
             RangeScheduler scheduler = schedulers.computeIfAbsent(
                     partitionId,
                     _ -> new RangeScheduler(context, partitionId, holderOrders.get(partitionId), history, deferral));
+            // A new leader inherits the backlog, which is not intake.
+            newOutputCount += scheduler.getLastSequence() == 0 ? 0 : lastSequence - scheduler.getLastSequence();
             scheduler.setLastSequence(lastSequence);
             if (scheduler.isReady()) {
-                SequenceSet recentBacklog = scheduler.findRecentBacklog();
-                recentCount += SequenceSets.countSequences(recentBacklog);
-                recentAgeNanos = Math.max(recentAgeNanos, scheduler.getAgeNanos(recentBacklog));
+                recentCount += SequenceSets.countSequences(scheduler.findRecentBacklog());
                 backlogAgeNanos = Math.max(backlogAgeNanos, scheduler.getAgeNanos(scheduler.findUncovered()));
             }
         }
         double load = environment.isEnabled(Mechanism.DEFERRAL) ? sourceLoad.getAsDouble() : 0;
-        deferral.updateState(TICK_INTERVAL.toNanos(), load, recentCount, recentAgeNanos);
+        deferral.updateState(TICK_INTERVAL.toNanos(), load, recentCount, newOutputCount);
         // The oldest backlog has the first claim on the budget.
         schedulers.values().stream()
                 .map(scheduler -> Map.entry(-scheduler.getAgeNanos(scheduler.findRecentBacklog()), scheduler))

@@ -33,6 +33,9 @@ final class DurableSource<I> implements Source<I> {
 
     private static final int MIN_PARTITION_QUEUE_LIMIT = 512;
 
+    /** A refusal marks the node as overloaded for this many update intervals. */
+    private static final int REFUSAL_INTERVAL_COUNT = 10;
+
     private final ExecutionContext<I> context;
     private final AdmissionWindow window;
     private final BodyMemory memory;
@@ -41,6 +44,7 @@ final class DurableSource<I> implements Source<I> {
     private final boolean isPartitionRefusalEnabled;
     private final Map<OverloadReason, LongAdder> refusalCounts = new EnumMap<>(OverloadReason.class);
     private volatile @Nullable OverloadReason closedReason = OverloadReason.NOT_READY;
+    private final AtomicInteger remainingRefusalIntervals = new AtomicInteger();
 
     DurableSource(ExecutionContext<I> context) {
         this.context = context;
@@ -74,6 +78,7 @@ final class DurableSource<I> implements Source<I> {
             context.router()
                     .updateBehindPartitions(
                             Math.max(MIN_PARTITION_QUEUE_LIMIT, MAX_PARTITION_WINDOW_COUNT * window.getSize()));
+            remainingRefusalIntervals.updateAndGet(count -> Math.max(0, count - 1));
             context.log().setSourceLoad(window.getLoad());
             context.router().setSourceLoad(window.getLoad());
             closedReason =
@@ -85,6 +90,18 @@ final class DurableSource<I> implements Source<I> {
     @Nullable
     OverloadReason getClosedReason() {
         return closedReason;
+    }
+
+    /**
+     * Returns the load, and at least 1 while clients are refused: refusals at connect can keep the window half empty.
+     */
+    double getOfferedLoad() {
+        return Math.max(getLoad(), remainingRefusalIntervals.get() > 0 ? 1 : 0);
+    }
+
+    @Override
+    public void reportRefusal() {
+        remainingRefusalIntervals.setRelease(REFUSAL_INTERVAL_COUNT);
     }
 
     Stream<UndeliveredRequest> streamUndeliveredRequests() {

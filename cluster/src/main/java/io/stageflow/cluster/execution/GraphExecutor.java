@@ -82,6 +82,11 @@ public final class GraphExecutor<I> {
         return source;
     }
 
+    /** Returns the source's load, and at least 1 while a front end refuses clients. */
+    public double getOfferedLoad() {
+        return source.getOfferedLoad();
+    }
+
     /** Returns why the node admits nothing whatever its load, or null. Thread-safe. */
     public @Nullable OverloadReason getClosedReason() {
         return source.getClosedReason();

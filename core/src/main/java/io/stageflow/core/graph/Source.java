@@ -16,6 +16,11 @@ public interface Source<I> {
      */
     int getWindowSize();
 
+    /**
+     * Reports that a front end refused a client because of load, which defers the deferred stages. Does not allocate.
+     */
+    default void reportRefusal() {}
+
     /** Returns why new requests for {@code key} are refused now, or null if they are admitted. */
     @Nullable
     OverloadReason checkKey(String key);

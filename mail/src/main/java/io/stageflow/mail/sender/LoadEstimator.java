@@ -28,6 +28,10 @@ public final class LoadEstimator {
         this.eventLoopDelayNanos = eventLoopDelayNanos;
     }
 
+    void reportRefusal() {
+        source.reportRefusal();
+    }
+
     double getSourceLoad() {
         return source.getLoad();
     }

@@ -72,8 +72,11 @@ public final class SenderAdmission {
         if (senderClass == SenderClass.UNKNOWN && !isOverShare && unknownCredit >= 1) {
             maxLoad = UNKNOWN_SHARE_CONNECT_LOAD;
         }
-        if (connectionCount >= getConnectionLimit(senderClass, isOverShare, nowNanos)
-                || load.estimateLoad(nowNanos, connectionCount) >= maxLoad) {
+        boolean isOverloaded = load.estimateLoad(nowNanos, connectionCount) >= maxLoad;
+        if (isOverloaded && senderClass != SenderClass.BLOCKED) {
+            load.reportRefusal();
+        }
+        if (isOverloaded || connectionCount >= getConnectionLimit(senderClass, isOverShare, nowNanos)) {
             registry.countAttempt(senderKey, false);
             return senderClass == SenderClass.BLOCKED ? Refusal.BLOCKED : Refusal.BUSY;
         }

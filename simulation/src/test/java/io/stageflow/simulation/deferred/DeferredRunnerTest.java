@@ -80,7 +80,7 @@ class DeferredRunnerTest {
             fixture.emitOutputs(500, 2);
             assertThat(Arrays.stream(fixture.processedCounts).sum() - processedCount)
                     .isBetween(850L, 1150L);
-            assertThat(fixture.cluster.getNode(0).getBacklogPressure()).isBetween(0.7, 0.8);
+            assertThat(fixture.cluster.getNode(0).getBacklogPressure()).isBetween(0.9, 1.05);
         }
         fixture.sourceLoad = 0;
         fixture.awaitTwoCopies(Duration.ofSeconds(20));
