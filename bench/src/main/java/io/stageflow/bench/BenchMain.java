@@ -22,7 +22,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** The entry point of {@code stageflow bench} and {@code stageflow demo}. */
+/** The entry point of {@code stageflow bench}. */
 @Command(
         name = "stageflow bench",
         mixinStandardHelpOptions = true,
@@ -56,6 +56,9 @@ public final class BenchMain implements Callable<Integer> {
 
     @Option(names = "--corpus", paramLabel = "PATH", description = "A directory or mbox file of real mail.")
     private @Nullable Path corpusPath;
+
+    @Option(names = "--spam-share", paramLabel = "SHARE", description = "The share of spam in the inbound mix.")
+    private double spamShare = 0.5;
 
     @CommandLine.Mixin
     private final LoadOptions loadOptions = new LoadOptions();
@@ -173,11 +176,14 @@ public final class BenchMain implements Callable<Integer> {
     }
 
     private MessageMix createMix() throws IOException {
+        if (!(spamShare >= 0 && spamShare <= 1)) {
+            throw new IOException("--spam-share=" + spamShare + " is not between 0 and 1");
+        }
         if (mixName == MixName.CORPUS && corpusPath == null) {
             throw new IOException("--mix corpus needs --corpus PATH, a directory or mbox file of real mail");
         }
         return corpusPath == null || mixName == MixName.INBOUND
-                ? new InboundMix(loadOptions.getSeed())
+                ? new InboundMix(loadOptions.getSeed(), spamShare, 1)
                 : CorpusMix.readCorpus(corpusPath);
     }
 

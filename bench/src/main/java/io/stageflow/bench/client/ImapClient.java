@@ -29,7 +29,7 @@ public final class ImapClient implements Closeable {
 
     /** {@code timeout} applies to connecting and to each read. */
     public void connect(InetSocketAddress target, Duration timeout) throws IOException {
-        socket.connect(target, null, timeout);
+        socket.connect(target, timeout);
         String greeting = socket.readLine();
         if (!greeting.startsWith("* OK")) {
             throw new IOException("Unexpected greeting=" + greeting);

@@ -4,13 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.BufferedInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.Socket;
@@ -18,39 +16,32 @@ import java.security.GeneralSecurityException;
 import java.time.Duration;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocketFactory;
-import org.jspecify.annotations.Nullable;
 
 /** A blocking connection of a line-based protocol, for use on one virtual thread. */
 final class LineSocket implements Closeable {
     private static final SSLSocketFactory TLS_FACTORY = createTlsFactory();
-    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
+    static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
     static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
 
     private final Socket socket = new Socket(Proxy.NO_PROXY);
     private InputStream input = InputStream.nullInputStream();
     private OutputStream output = OutputStream.nullOutputStream();
 
-    void connect(InetSocketAddress target, @Nullable InetAddress source, Duration timeout) throws IOException {
+    void connect(InetSocketAddress target, Duration timeout) throws IOException {
         socket.setTcpNoDelay(true);
         socket.setSoTimeout((int) timeout.toMillis());
-        if (source != null) {
-            socket.bind(new InetSocketAddress(source, 0));
-        }
+
         socket.connect(target, (int) Math.min(timeout.toMillis(), CONNECT_TIMEOUT.toMillis()));
         openStreams(socket);
     }
 
     void startTls() throws IOException {
-        // Sessions are cached by peer name. A unique name forces a full handshake, as between unrelated senders.
-        openStreams(TLS_FACTORY.createSocket(socket, "peer" + System.nanoTime(), socket.getPort(), false));
+        openStreams(
+                TLS_FACTORY.createSocket(socket, socket.getInetAddress().getHostAddress(), socket.getPort(), false));
     }
 
     void write(String text) throws IOException {
         output.write(text.getBytes(UTF_8));
-    }
-
-    void write(ByteArrayOutputStream bytes) throws IOException {
-        bytes.writeTo(output);
     }
 
     String readLine() throws IOException {

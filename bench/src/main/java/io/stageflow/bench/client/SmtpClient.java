@@ -2,40 +2,96 @@ package io.stageflow.bench.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.ByteArrayOutputStream;
-import java.io.Closeable;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.socket.SocketProtocolFamily;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.ssl.OpenSslContextOption;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.io.EOFException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.Inet4Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.util.stream.IntStream;
+import java.net.SocketTimeoutException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
-/** A sending mail server's side of one SMTP connection, with PIPELINING. */
-public final class SmtpClient implements Closeable {
-
+/**
+ * A sending mail server's side of one SMTP connection, with PIPELINING. Owned by one event loop. Each operation ends
+ * with one call, of its callback or of the failure handler.
+ */
+public final class SmtpClient {
     private static final String HELLO = "EHLO sender.bench.example\r\n";
+    private static final byte[] END_OF_DATA = ".\r\n".getBytes(UTF_8);
+    private static final SslContext TLS_CONTEXT = createTlsContext();
 
-    private final LineSocket socket = new LineSocket();
+    private final InetSocketAddress target;
+    private final EpollSocketChannel channel;
+    private final Consumer<Throwable> failureHandler;
+    private @Nullable IntConsumer replyHandler;
+    private long deadlineNanos;
+    private long bodyEndNanos;
+    private boolean isClosed;
 
-    /** Returns false if the server refuses the connection with a reply. */
-    public boolean connect(InetSocketAddress target, @Nullable InetAddress source, boolean usesTls) throws IOException {
-        socket.connect(target, source, LineSocket.DEFAULT_TIMEOUT);
-        if (readReply() != 220 || sendCommand(HELLO) != 250 || (usesTls && sendCommand("STARTTLS\r\n") != 220)) {
-            return false;
+    public SmtpClient(EventLoop loop, InetSocketAddress target, Consumer<Throwable> failureHandler) {
+        this.target = target;
+        this.failureHandler = failureHandler;
+        channel = new EpollSocketChannel(
+                target.getAddress() instanceof Inet4Address ? SocketProtocolFamily.INET : SocketProtocolFamily.INET6);
+        // checkTimeout replaces a timer per connection.
+        channel.config().setConnectTimeoutMillis(0);
+        channel.pipeline().addLast("replies", new ReplyDecoder());
+        var _ = loop.register(channel);
+    }
+
+    /** Passes false to {@code callback} if the server refuses the connection with a reply. */
+    public void connect(@Nullable InetAddress source, boolean usesTls, Consumer<Boolean> callback) {
+        Runnable refused = () -> callback.accept(false);
+        Runnable ready = () -> callback.accept(true);
+        Runnable greeted = !usesTls
+                ? ready
+                : () -> sendCommand("STARTTLS\r\n", requireCode(220, refused, () -> {
+                    startTls();
+                    sendCommand(HELLO, requireCode(250, refused, ready));
+                }));
+        replyHandler = requireCode(220, refused, () -> sendCommand(HELLO, requireCode(250, refused, greeted)));
+        deadlineNanos = System.nanoTime() + LineSocket.CONNECT_TIMEOUT.toNanos();
+        if (source != null) {
+            channel.config().setOption(EpollChannelOption.IP_BIND_ADDRESS_NO_PORT, true);
         }
-        if (usesTls) {
-            socket.startTls();
-            return sendCommand(HELLO) == 250;
-        }
-        return true;
+        var _ = channel.connect(target, source == null ? null : new InetSocketAddress(source, 0))
+                .addListener(result -> {
+                    if (result.isSuccess()) {
+                        extendDeadline();
+                    } else {
+                        fail(result.cause());
+                    }
+                });
     }
 
     /**
-     * Sends MAIL, RCPT and DATA, and returns the accepted mailboxes. If there is any, {@link #sendBody} must follow.
+     * Sends MAIL, RCPT and DATA, and passes on the accepted mailboxes. If there is any, {@link #sendBody} must follow.
      */
-    public int[] sendEnvelope(int sizeBytes, int[] mailboxes, String domain) throws IOException {
-        StringBuilder commands =
-                new StringBuilder("MAIL FROM:<sender@bench.example> BODY=8BITMIME SIZE=" + sizeBytes + "\r\n");
+    public void sendEnvelope(int sizeBytes, int[] mailboxes, String domain, Consumer<int[]> callback) {
+        StringBuilder commands = new StringBuilder(160)
+                .append("MAIL FROM:<sender@bench.example> BODY=8BITMIME SIZE=")
+                .append(sizeBytes)
+                .append("\r\n");
         for (int mailbox : mailboxes) {
             commands.append("RCPT TO:<user")
                     .append(mailbox)
@@ -43,59 +99,147 @@ public final class SmtpClient implements Closeable {
                     .append(domain)
                     .append(">\r\n");
         }
-        boolean isSenderAccepted = sendCommand(commands + "DATA\r\n") == 250;
-        IntStream.Builder accepted = IntStream.builder();
-        for (int mailbox : mailboxes) {
-            if (readReply() == 250) {
-                accepted.add(mailbox);
-            }
+        IntArrayList accepted = new IntArrayList(mailboxes.length);
+        sendCommand(
+                commands.append("DATA\r\n"),
+                senderCode -> readRecipientReplies(mailboxes, 0, accepted, dataCode -> {
+                    if (dataCode == 354) {
+                        callback.accept(accepted.toIntArray());
+                    } else if (senderCode == 250) {
+                        sendCommand("RSET\r\n", _ -> callback.accept(new int[0]));
+                    } else {
+                        callback.accept(new int[0]);
+                    }
+                }));
+    }
+
+    /** Sends {@code header}, the dot-stuffed {@code content} and the end-of-data line, and passes on the reply code. */
+    public void sendBody(byte[] header, byte[] content, IntConsumer callback) {
+        ByteBuf body = channel.alloc()
+                .directBuffer(header.length + content.length + END_OF_DATA.length)
+                .writeBytes(header)
+                .writeBytes(content)
+                .writeBytes(END_OF_DATA);
+        expectReply(callback);
+        var _ = channel.writeAndFlush(body).addListener(_ -> {
+            bodyEndNanos = System.nanoTime();
+            extendDeadline();
+        });
+    }
+
+    /** Returns the time at which the kernel took the last byte of the last body. */
+    public long getBodyEndNanos() {
+        return bodyEndNanos;
+    }
+
+    public void quit(Runnable callback) {
+        sendCommand("QUIT\r\n", _ -> callback.run());
+    }
+
+    /** Fails the operation in progress if its reply is overdue. */
+    public void checkTimeout(long nowNanos) {
+        if (replyHandler != null && nowNanos > deadlineNanos) {
+            fail(new SocketTimeoutException("No reply from target=" + target));
         }
-        if (readReply() == 354) {
-            return accepted.build().toArray();
-        }
-        if (isSenderAccepted) {
-            sendCommand("RSET\r\n");
-        }
-        return new int[0];
+    }
+
+    public void close() {
+        isClosed = true;
+        replyHandler = null;
+        var _ = channel.close();
+    }
+
+    private void readRecipientReplies(int[] mailboxes, int index, IntArrayList accepted, IntConsumer dataHandler) {
+        expectReply(
+                index == mailboxes.length
+                        ? dataHandler
+                        : code -> {
+                            if (code == 250) {
+                                accepted.add(mailboxes[index]);
+                            }
+                            readRecipientReplies(mailboxes, index + 1, accepted, dataHandler);
+                        });
+    }
+
+    private static IntConsumer requireCode(int expectedCode, Runnable mismatchAction, Runnable matchAction) {
+        return code -> (code == expectedCode ? matchAction : mismatchAction).run();
     }
 
     /**
-     * Sends {@code message}, which ends with CRLF, and the end-of-data line. {@link #readReply} then returns the
-     * verdict.
+     * An engine without a peer name resumes no session, so each handshake is a full one, as between unrelated senders.
      */
-    public void sendBody(byte[] message) throws IOException {
-        ByteArrayOutputStream stuffed = new ByteArrayOutputStream(message.length + 64);
-        int copiedCount = 0;
-        for (int index = 0; index < message.length; index++) {
-            if (message[index] == '.' && (index == 0 || message[index - 1] == '\n')) {
-                stuffed.write(message, copiedCount, index + 1 - copiedCount);
-                copiedCount = index;
+    private void startTls() {
+        SslHandler handler = TLS_CONTEXT.newHandler(channel.alloc());
+        handler.setHandshakeTimeoutMillis(0);
+        channel.pipeline().addFirst("tls", handler);
+    }
+
+    private void sendCommand(CharSequence command, IntConsumer handler) {
+        expectReply(handler);
+        var _ = channel.writeAndFlush(ByteBufUtil.writeAscii(channel.alloc(), command));
+    }
+
+    private void expectReply(IntConsumer handler) {
+        replyHandler = handler;
+        extendDeadline();
+    }
+
+    private void extendDeadline() {
+        deadlineNanos = System.nanoTime() + LineSocket.DEFAULT_TIMEOUT.toNanos();
+    }
+
+    private void fail(Throwable cause) {
+        if (!isClosed) {
+            close();
+            failureHandler.accept(cause);
+        }
+    }
+
+    /** Opportunistic TLS between mail servers does not verify certificates (RFC 7435). */
+    private static SslContext createTlsContext() {
+        try {
+            return SslContextBuilder.forClient()
+                    .sslProvider(SslProvider.OPENSSL_REFCNT)
+                    .trustManager(InsecureTrustManagerFactory.INSTANCE)
+                    .endpointIdentificationAlgorithm(null)
+                    .option(OpenSslContextOption.GROUPS, new String[] {"x25519", "secp256r1"})
+                    .build();
+        } catch (SSLException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    /** Passes the code of each reply's last line to the reply handler. */
+    private final class ReplyDecoder extends ByteToMessageDecoder {
+        @Override
+        protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) throws IOException {
+            for (int length = input.bytesBefore((byte) '\n');
+                    length >= 0 && !isClosed;
+                    length = input.bytesBefore((byte) '\n')) {
+                ByteBuf line = input.readSlice(length + 1);
+                if (line.getByte(3) != '-') {
+                    int code = Integer.parseInt(line.toString(0, 3, StandardCharsets.US_ASCII));
+                    IntConsumer handler = replyHandler;
+                    if (handler == null) {
+                        throw new IOException("Unsolicited reply with code=" + code);
+                    }
+                    replyHandler = null;
+                    handler.accept(code);
+                }
             }
         }
-        stuffed.write(message, copiedCount, message.length - copiedCount);
-        stuffed.writeBytes(".\r\n".getBytes(UTF_8));
-        socket.write(stuffed);
-    }
 
-    public int readReply() throws IOException {
-        String line = socket.readLine();
-        while (line.startsWith("-", 3)) {
-            line = socket.readLine();
+        @Override
+        public void channelInactive(ChannelHandlerContext context) throws Exception {
+            super.channelInactive(context);
+            if (!isClosed) {
+                fail(new EOFException("The server closed the connection"));
+            }
         }
-        return Integer.parseInt(line, 0, 3, 10);
-    }
 
-    public void quit() throws IOException {
-        sendCommand("QUIT\r\n");
-    }
-
-    @Override
-    public void close() throws IOException {
-        socket.close();
-    }
-
-    private int sendCommand(String command) throws IOException {
-        socket.write(command);
-        return readReply();
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            fail(cause);
+        }
     }
 }

@@ -20,6 +20,8 @@ public record ClusterMonitor(ClusterFile cluster) {
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .build();
     public static final String INDEX_BACKLOG = "deferred_backlog_items";
+    public static final String OLDEST_UNINDEXED = "deferred_backlog_age_seconds";
+    public static final String SENT_BYTES = "transport_sent_bytes";
     public static final String UNDELIVERED = "source_undelivered_requests";
     public static final String OLDEST_UNDELIVERED = "source_oldest_undelivered_seconds";
     public static final List<String> BACKLOGS = List.of(UNDELIVERED, "takeover_unsealed_streams", INDEX_BACKLOG);

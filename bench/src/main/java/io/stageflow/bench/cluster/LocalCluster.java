@@ -145,16 +145,41 @@ public final class LocalCluster implements AutoCloseable {
         return totalBytes;
     }
 
+    /** Returns the CPU time of the nodes' JIT compiler threads that are still alive. */
+    public double sumCompilerSeconds() throws IOException {
+        long totalNanos = 0;
+        for (ClusterFile.Node node : openMonitor().cluster().nodes()) {
+            try (Stream<Path> threads = Files.list(Path.of("/proc/" + node.pid() + "/task"))) {
+                totalNanos += threads.mapToLong(LocalCluster::readCompilerNanos).sum();
+            }
+        }
+        return totalNanos / 1e9;
+    }
+
+    private static long readCompilerNanos(Path thread) {
+        try {
+            return Files.readString(thread.resolve("comm")).contains("Compiler")
+                    ? Long.parseLong(
+                            Files.readString(thread.resolve("schedstat")).split(" ", 2)[0])
+                    : 0;
+        } catch (IOException threadEnded) {
+            return 0;
+        }
+    }
+
+    public long getFreeDiskBytes() {
+        return directory.toFile().getUsableSpace();
+    }
+
     public boolean hasCpuQuotas() {
         return quotas != null;
     }
 
     /** Returns nothing if the nodes share the machine's CPUs freely. */
     public OptionalDouble getCoresPerNode() {
-        if (quotas != null) {
-            return OptionalDouble.of(allowance.coreCount());
-        }
-        return allowance.isPinned() ? OptionalDouble.of(1) : OptionalDouble.empty();
+        return quotas != null || allowance.isPinned()
+                ? OptionalDouble.of(allowance.coreCount())
+                : OptionalDouble.empty();
     }
 
     List<ClusterFile.Node> findNodes(List<Integer> nodeIds) throws IOException {

@@ -2,12 +2,12 @@ package io.stageflow.bench.history;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -21,11 +21,16 @@ public final class History {
     public record StoredMessage(long transactionId, long uid, int sizeBytes, int checksum) {}
 
     private final String runName;
+    private final int mailboxInterval;
     private final AtomicLong lastId = new AtomicLong();
     private final Queue<Transaction> transactions = new ConcurrentLinkedQueue<>();
 
-    /** {@code runId} distinguishes this run's messages from others in the same mailboxes. */
-    public History(long runId) {
+    /**
+     * {@code runId} distinguishes this run's messages from others in the same mailboxes. Only the transactions that
+     * name a multiple of {@code mailboxInterval} are kept, since only those mailboxes are read back.
+     */
+    public History(long runId, int mailboxInterval) {
+        this.mailboxInterval = mailboxInterval;
         this.runName = "run" + Long.toHexString(runId) + ".";
     }
 
@@ -34,7 +39,13 @@ public final class History {
     }
 
     public void addTransaction(Transaction transaction) {
-        transactions.add(transaction);
+        if (IntStream.of(transaction.mailboxes()).anyMatch(this::isChecked)) {
+            transactions.add(transaction);
+        }
+    }
+
+    boolean isChecked(int mailbox) {
+        return mailbox % mailboxInterval == 0;
     }
 
     public List<Transaction> listTransactions() {
@@ -45,13 +56,9 @@ public final class History {
         return runName + transactionId + "@bench.example";
     }
 
-    /** Returns {@code content} behind a Message-ID header that names the transaction. */
-    public byte[] createMessage(long transactionId, byte[] content) {
-        byte[] header = (HEADER_PREFIX + formatMessageId(transactionId) + ">\r\n").getBytes(UTF_8);
-        return ByteBuffer.allocate(header.length + content.length)
-                .put(header)
-                .put(content)
-                .array();
+    /** Returns the Message-ID line that precedes a message's content and names its transaction. */
+    public byte[] createHeader(long transactionId) {
+        return (HEADER_PREFIX + formatMessageId(transactionId) + ">\r\n").getBytes(UTF_8);
     }
 
     /** Returns null for a message that is not from this run. */
@@ -69,7 +76,14 @@ public final class History {
                 transactionId, uid, stored.length - contentOffset, computeChecksum(stored, contentOffset));
     }
 
-    public static int computeChecksum(byte[] bytes, int offset) {
+    public static int computeChecksum(byte[] header, byte[] content) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(header);
+        checksum.update(content);
+        return (int) checksum.getValue();
+    }
+
+    static int computeChecksum(byte[] bytes, int offset) {
         CRC32C checksum = new CRC32C();
         checksum.update(bytes, offset, bytes.length - offset);
         return (int) checksum.getValue();

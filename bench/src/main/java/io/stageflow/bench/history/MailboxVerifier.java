@@ -29,24 +29,22 @@ public final class MailboxVerifier {
     private final HistoryChecker checker;
     private final Queue<Integer> remainingMailboxes;
 
-    private MailboxVerifier(ClusterFile cluster, History history, int mailboxInterval, int searchInterval) {
+    private MailboxVerifier(ClusterFile cluster, History history, int searchInterval) {
         this.cluster = cluster;
         this.history = history;
         this.searchInterval = searchInterval;
         this.checker = new HistoryChecker(history.listTransactions());
-        this.remainingMailboxes = new ConcurrentLinkedQueue<>(checker.listMailboxes().stream()
-                .filter(mailbox -> mailbox % mailboxInterval == 0)
-                .toList());
+        this.remainingMailboxes = new ConcurrentLinkedQueue<>(
+                checker.listMailboxes().stream().filter(history::isChecked).toList());
     }
 
     /**
-     * Checks the presence, order and bytes of every message in one of {@code mailboxInterval} mailboxes, and searches
-     * for one in {@code searchInterval}.
+     * Checks the presence, order and bytes of every message in the history's checked mailboxes, and searches for one in
+     * {@code searchInterval}.
      */
-    public static HistoryChecker.Result verifyHistory(
-            ClusterFile cluster, History history, int mailboxInterval, int searchInterval)
+    public static HistoryChecker.Result verifyHistory(ClusterFile cluster, History history, int searchInterval)
             throws IOException, InterruptedException {
-        MailboxVerifier verifier = new MailboxVerifier(cluster, history, mailboxInterval, searchInterval);
+        MailboxVerifier verifier = new MailboxVerifier(cluster, history, searchInterval);
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             List<Callable<Integer>> readers = IntStream.range(0, CONNECTION_COUNT)
                     .<Callable<Integer>>mapToObj(index -> () -> {

@@ -1,69 +1,48 @@
 package io.stageflow.bench.load;
 
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import io.stageflow.bench.cluster.ClusterFile;
 import io.stageflow.bench.history.History;
-import io.stageflow.bench.load.SenderConnection.Plan;
-import io.stageflow.bench.mix.MessageMix;
+import io.stageflow.bench.load.LoadStatistics.Counter;
+import io.stageflow.bench.mix.RecipientSource;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import java.util.Queue;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
-import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.LongAdder;
 
-/**
- * Open-loop SMTP load. One thread draws Poisson arrivals at the set rate, whatever the servers do, and assigns each to
- * a random one of the connections that have messages left to send.
- */
+/** Open-loop SMTP load, divided evenly among one {@link ArrivalSchedule} per processor. Thread-safe. */
 public final class LoadGenerator implements AutoCloseable {
-    /** The mean time between the messages of one connection. With the rate, it sets the number of connections. */
-    private static final double MESSAGE_GAP_SECONDS = 0.1;
-
-    private static final int MAX_SLOT_COUNT = 4_000;
+    private static final int MAX_LOOP_COUNT = 16;
     private static final int MAX_CONNECTION_COUNT = 15_000;
-    /** Beyond it a sender stops retrying, which changes nothing for the servers: new messages replace the retries. */
-    private static final int MAX_RETRY_COUNT = 20_000;
-
-    private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
-    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(35);
-    private static final long SCHEDULING_INTERVAL_NANOS = 500_000;
-
-    private record Retry(long dueNanos, long contentNumber) {}
+    private static final int MIN_CONNECTION_COUNT_PER_NODE = 500;
+    private static final long MAX_MESSAGE_COUNT = 1L << 40;
+    private static final Duration PROBE_STOP_TIMEOUT = Duration.ofSeconds(35);
 
     /** Each node has its own limit, so that one which does not answer cannot use up the connections to the others. */
-    private record Target(InetSocketAddress address, AtomicInteger connectionCount) {}
+    record Target(int nodeId, InetSocketAddress address, AtomicInteger connectionCount, int maxConnectionCount) {}
 
     final ClusterFile cluster;
     final Traffic traffic;
     final History history;
-
+    final List<Target> targets;
     private final LoadStatistics statistics = new LoadStatistics();
     private final DeliveryProbe deliveryProbe;
-    private final SplittableRandom random;
-    private final List<Target> targets;
-    private final @Nullable SenderConnection[] slots = new SenderConnection[MAX_SLOT_COUNT];
-    private final Queue<Retry> spamRetries = new LinkedBlockingQueue<>(MAX_RETRY_COUNT);
-    private final Queue<Retry> legitimateRetries = new LinkedBlockingQueue<>(MAX_RETRY_COUNT);
-    private final Semaphore connectionPermits = new Semaphore(MAX_CONNECTION_COUNT);
-    private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
-    private final Thread scheduler =
-            Thread.ofPlatform().name("load-scheduler").daemon().unstarted(this::scheduleArrivals);
-    private final AtomicLong completedCount = new AtomicLong();
-    private long nextContentNumber;
-    private long remainingCount;
-    private int usedSlotCount;
-    private volatile double messagesPerSecond;
+    private final EventLoopGroup loops;
+    private final List<ArrivalSchedule> schedules = new ArrayList<>();
+    private final ExecutorService probeThreads = Executors.newVirtualThreadPerTaskExecutor();
+    private final LongAdder completedCount = new LongAdder();
+    private volatile Set<Integer> faultyNodeIds = Set.of();
+    private volatile RecipientSource recipientSource;
     private volatile boolean isStopped;
     private volatile boolean samplesDeliveries;
 
@@ -72,22 +51,34 @@ public final class LoadGenerator implements AutoCloseable {
         this.cluster = cluster;
         this.traffic = traffic;
         this.history = history;
-
+        this.recipientSource = traffic.recipients();
         this.deliveryProbe = new DeliveryProbe(cluster, statistics);
+        int maxConnectionCount = Math.max(
+                MIN_CONNECTION_COUNT_PER_NODE,
+                MAX_CONNECTION_COUNT / traffic.entryNodes().size());
         this.targets = traffic.entryNodes().stream()
-                .map(node -> new Target(node.getSmtpAddress(), new AtomicInteger()))
+                .map(node -> new Target(node.id(), node.getSmtpAddress(), new AtomicInteger(), maxConnectionCount))
                 .toList();
-        this.random = new SplittableRandom(seed);
-        this.nextContentNumber = random.nextLong(Long.MAX_VALUE / 2);
-        this.remainingCount = messageCount;
+        int loopCount = Math.min(MAX_LOOP_COUNT, Runtime.getRuntime().availableProcessors());
+        this.loops = new MultiThreadIoEventLoopGroup(
+                loopCount, new DefaultThreadFactory("load", true), EpollIoHandler.newFactory());
+        SplittableRandom random = new SplittableRandom(seed);
+        long firstNumber = random.nextLong(Long.MAX_VALUE / 2);
+        long count = Math.min(messageCount, MAX_MESSAGE_COUNT);
+        for (int index = 0; index < loopCount; index++) {
+            schedules.add(new ArrivalSchedule(
+                    this,
+                    loops.next(),
+                    random.split(),
+                    firstNumber + count * index / loopCount,
+                    firstNumber + count * (index + 1) / loopCount));
+        }
     }
 
     /** Starts the load, or changes its rate at once. Retries count toward the rate. */
-    public void setRate(double newMessagesPerSecond) {
-        messagesPerSecond = Math.max(1, newMessagesPerSecond);
-        if (scheduler.getState() == Thread.State.NEW) {
-            scheduler.start();
-        }
+    public void setRate(double messagesPerSecond) {
+        schedules.forEach(schedule ->
+                schedule.loop.execute(() -> schedule.setRate(Math.max(1, messagesPerSecond) / schedules.size())));
     }
 
     /** Starts measuring delivery latency, which costs the nodes some CPU. */
@@ -95,124 +86,73 @@ public final class LoadGenerator implements AutoCloseable {
         samplesDeliveries = true;
     }
 
+    /**
+     * While {@code nodeIds} is not empty, the statistics also cover the other nodes alone. Senders still choose any
+     * node.
+     */
+    public void setFaultyNodes(List<Integer> nodeIds) {
+        faultyNodeIds = Set.copyOf(nodeIds);
+    }
+
+    /** Replaces the traffic's recipients. Call it before the load starts. */
+    public void setRecipientSource(RecipientSource source) {
+        recipientSource = source;
+    }
+
+    RecipientSource getRecipientSource() {
+        return recipientSource;
+    }
+
     public LoadStatistics getStatistics() {
         return statistics;
     }
 
-    /** Returns the number of accepted messages on connections that have ended. */
+    /** Returns the number of accepted messages. */
     public long getCompletedCount() {
-        return completedCount.get();
+        return completedCount.sum();
     }
 
     /** Ends the arrivals and waits for the transactions in progress, so that the history is complete. */
     @Override
     public void close() throws InterruptedException {
         isStopped = true;
-        scheduler.join();
-        resizeSlots(0);
-        boolean haveConnectionsEnded =
-                connectionPermits.tryAcquire(MAX_CONNECTION_COUNT, STOP_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
-        threads.shutdown();
-        if (!haveConnectionsEnded || !threads.awaitTermination(STOP_TIMEOUT.toSeconds(), TimeUnit.SECONDS)) {
-            threads.shutdownNow();
+        schedules.forEach(schedule -> schedule.loop.execute(schedule::stop));
+        for (ArrivalSchedule schedule : schedules) {
+            schedule.awaitTermination();
         }
-        threads.close();
+        var _ = loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).await();
+        probeThreads.shutdown();
+        if (!probeThreads.awaitTermination(PROBE_STOP_TIMEOUT.toSeconds(), TimeUnit.SECONDS)) {
+            probeThreads.shutdownNow();
+        }
+        probeThreads.close();
     }
 
     boolean isStopped() {
         return isStopped;
     }
 
-    void completePlan(Plan plan, List<Long> deferredNumbers) {
-        completedCount.addAndGet(plan.contentNumbers().size() - (long) deferredNumbers.size());
-        long dueNanos = System.nanoTime() + RETRY_DELAY.toNanos();
-        deferredNumbers.forEach(contentNumber -> getRetries(plan.sender()).offer(new Retry(dueNanos, contentNumber)));
-        connectionPermits.release();
+    /** Whether a fault is in progress on nodes other than {@code target}. */
+    boolean isBesideFault(Target target) {
+        Set<Integer> nodeIds = faultyNodeIds;
+        return !nodeIds.isEmpty() && !nodeIds.contains(target.nodeId());
     }
 
-    void sampleDelivery(int mailbox) {
+    void countOutcome(Target target, Counter outcome) {
+        statistics.addCount(outcome, 1);
+        if (outcome == Counter.UNANSWERED && isBesideFault(target)) {
+            statistics.addCount(Counter.OTHER_NODES_UNANSWERED, 1);
+        }
+    }
+
+    void completeMessage(int mailbox) {
+        completedCount.increment();
         if (samplesDeliveries
                 && !isStopped
                 && traffic.recipients().isRarelyUsed(mailbox)
                 && deliveryProbe.claimSample()) {
             long acceptedNanos = System.nanoTime();
-            threads.execute(() -> deliveryProbe.measureDelivery(mailbox, acceptedNanos));
+            probeThreads.execute(() -> deliveryProbe.measureDelivery(mailbox, acceptedNanos));
         }
-    }
-
-    private void scheduleArrivals() {
-        long arrivalNanos = System.nanoTime();
-        while (!isStopped) {
-            if (arrivalNanos > System.nanoTime()) {
-                LockSupport.parkNanos(SCHEDULING_INTERVAL_NANOS);
-            } else {
-                resizeSlots(Math.clamp((long) (messagesPerSecond * MESSAGE_GAP_SECONDS), 1, MAX_SLOT_COUNT));
-                assignArrival(random.nextInt(usedSlotCount), arrivalNanos);
-                arrivalNanos += (long) (random.nextExponential() * 1e9 / messagesPerSecond);
-            }
-        }
-    }
-
-    private void assignArrival(int slot, long arrivalNanos) {
-        SenderConnection connection = slots[slot];
-        if (connection != null) {
-            slots[slot] = connection.assignArrival(arrivalNanos) ? connection : null;
-        } else {
-            Plan plan = takePlan(arrivalNanos);
-            if (plan == null) {
-                return;
-            }
-            slots[slot] = openConnection(plan, arrivalNanos);
-        }
-        statistics.addCount(LoadStatistics.Counter.OFFERED, 1);
-    }
-
-    /** Returns the new connection if it takes further arrivals. */
-    private @Nullable SenderConnection openConnection(Plan plan, long arrivalNanos) {
-        Target target = targets.get(random.nextInt(targets.size()));
-        if (target.connectionCount().get() >= MAX_CONNECTION_COUNT / targets.size()
-                || !connectionPermits.tryAcquire()) {
-            statistics.addCount(LoadStatistics.Counter.UNANSWERED, 1);
-            return null;
-        }
-        SenderConnection connection = new SenderConnection(this, plan, target.address());
-        boolean takesArrivals = connection.assignArrival(arrivalNanos);
-        target.connectionCount().incrementAndGet();
-        threads.execute(() -> {
-            connection.run();
-            target.connectionCount().decrementAndGet();
-        });
-        return takesArrivals ? connection : null;
-    }
-
-    /** The mix decides every connection, and retries only fill it, so refusals do not change the offered mix. */
-    private @Nullable Plan takePlan(long nowNanos) {
-        MessageMix.Sender sender = traffic.mix().drawSender(random);
-        Queue<Retry> retries = getRetries(sender);
-        List<Long> contentNumbers = new ArrayList<>();
-        while (contentNumbers.size() < sender.messageCount()
-                && !retries.isEmpty()
-                && retries.element().dueNanos() <= nowNanos) {
-            contentNumbers.add(retries.remove().contentNumber());
-        }
-        // The last messages of a finite run still spread over all connections.
-        long newCount =
-                Math.min(sender.messageCount() - contentNumbers.size(), Math.ceilDiv(remainingCount, usedSlotCount));
-        LongStream.range(nextContentNumber, nextContentNumber + newCount).forEach(contentNumbers::add);
-        remainingCount -= newCount;
-        nextContentNumber += newCount;
-        return contentNumbers.isEmpty() ? null : new Plan(sender, contentNumbers);
-    }
-
-    private Queue<Retry> getRetries(MessageMix.Sender sender) {
-        return sender.isSpam() ? spamRetries : legitimateRetries;
-    }
-
-    private void resizeSlots(int slotCount) {
-        for (int slot = slotCount; slot < usedSlotCount; slot++) {
-            Optional.ofNullable(slots[slot]).ifPresent(SenderConnection::endArrivals);
-            slots[slot] = null;
-        }
-        usedSlotCount = slotCount;
     }
 }

@@ -19,6 +19,7 @@ public final class LoadStatistics {
         OFFERED,
         ACCEPTED,
         ACCEPTED_BYTES,
+        ACCEPTED_SPAM,
         /** Scheduled attempts whose turn on their connection came. */
         ATTEMPTED,
         ATTEMPTED_BYTES,
@@ -27,6 +28,8 @@ public final class LoadStatistics {
         REFUSED_CONNECTIONS,
         /** Attempts whose connection failed or timed out, or whose node already holds too many connections. */
         UNANSWERED,
+        /** The part of {@link #UNANSWERED} on nodes without a fault, while others have one. */
+        OTHER_NODES_UNANSWERED,
         /** Attempts that the generator could not make, for lack of local ports. */
         NOT_OFFERED
     }
@@ -35,6 +38,8 @@ public final class LoadStatistics {
     public enum Latency {
         /** From the end of the body to the 250. */
         ACKNOWLEDGMENT,
+        /** The same on the nodes without a fault, while others have one. */
+        OTHER_NODES_ACKNOWLEDGMENT,
         /** From the scheduled arrival to the 250. */
         SUBMISSION,
         /** From the 250 until IMAP shows the message, on a sample. */

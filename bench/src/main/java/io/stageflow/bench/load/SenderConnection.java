@@ -1,171 +1,239 @@
 package io.stageflow.bench.load;
 
+import io.netty.channel.ChannelException;
 import io.stageflow.bench.client.SmtpClient;
 import io.stageflow.bench.history.History;
 import io.stageflow.bench.history.Transaction;
 import io.stageflow.bench.load.LoadStatistics.Counter;
 import io.stageflow.bench.load.LoadStatistics.Latency;
 import io.stageflow.bench.mix.MessageMix;
-import java.io.IOException;
-import java.net.BindException;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.net.UnknownHostException;
+import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One SMTP connection, on its own virtual thread. It sends a message for each arrival that the generator assigns to it,
- * and hands those that were not accepted back for a retry.
+ * One SMTP connection. It sends a message for each arrival that its schedule assigns to it, and hands those that were
+ * not accepted back for a retry. Owned by the schedule's event loop.
  */
-final class SenderConnection implements Runnable {
-    /** The messages that a sender wants to send on one connection. */
-    record Plan(MessageMix.Sender sender, List<Long> contentNumbers) {}
+final class SenderConnection {
+    /** The messages that a sender has for one connection. */
+    record Plan(MessageMix.Sender sender, LongList contentNumbers) {}
 
-    private static final long END_OF_ARRIVALS = Long.MIN_VALUE;
+    private static final int[] NO_MAILBOXES = {};
 
     private final LoadGenerator generator;
+    private final ArrivalSchedule schedule;
     private final LoadStatistics statistics;
     private final Plan plan;
-    private final InetSocketAddress target;
+    private final LoadGenerator.Target target;
     private final long connectionId;
-    private final BlockingQueue<Long> arrivalTimesNanos = new LinkedBlockingQueue<>();
-    private int assignedCount;
+    private final LongList arrivalTimesNanos;
+    private @Nullable SmtpClient client;
+    /** The outcome of all remaining messages, once the connection has failed or was refused. */
+    private @Nullable Counter connectionFailure;
+    /** Records the transaction whose body awaits its reply. */
+    private @Nullable Consumer<Transaction.Outcome> outcomeRecorder;
+    /** The recipients of the attempt in progress. */
+    private int[] mailboxes = NO_MAILBOXES;
 
-    SenderConnection(LoadGenerator generator, Plan plan, InetSocketAddress target) {
+    private int startedCount;
+    private int finishedCount;
+    private boolean hasArrivals = true;
+    private boolean isWaitingForServer;
+
+    SenderConnection(LoadGenerator generator, ArrivalSchedule schedule, Plan plan, LoadGenerator.Target target) {
         this.generator = generator;
+        this.schedule = schedule;
         this.statistics = generator.getStatistics();
         this.plan = plan;
         this.target = target;
         this.connectionId = generator.history.allocateId();
+        this.arrivalTimesNanos = new LongArrayList(plan.contentNumbers().size());
     }
 
-    /** Called by the generator's thread. Returns whether the plan has a further message. */
+    void connect() {
+        try {
+            client = new SmtpClient(schedule.loop, target.address(), this::handleFailure);
+        } catch (ChannelException noDescriptor) {
+            connectionFailure = Counter.NOT_OFFERED;
+            return;
+        }
+        isWaitingForServer = true;
+        target.connectionCount().incrementAndGet();
+        schedule.addConnection(this);
+        client.connect(
+                target.address().getAddress().isLoopbackAddress() ? createSourceAddress() : null,
+                plan.sender().usesTls(),
+                isAccepted -> {
+                    if (!isAccepted) {
+                        statistics.addCount(Counter.REFUSED_CONNECTIONS, 1);
+                        connectionFailure = Counter.REFUSED;
+                        closeClient();
+                    }
+                    resume();
+                });
+    }
+
+    /** Returns whether the plan has a further message. */
     boolean assignArrival(long timeNanos) {
         arrivalTimesNanos.add(timeNanos);
-        return ++assignedCount < plan.contentNumbers().size();
+        hasArrivals = arrivalTimesNanos.size() < plan.contentNumbers().size();
+        sendNextMessages();
+        return hasArrivals;
     }
 
     void endArrivals() {
-        arrivalTimesNanos.add(END_OF_ARRIVALS);
+        hasArrivals = false;
+        plan.contentNumbers()
+                .subList(arrivalTimesNanos.size(), plan.contentNumbers().size())
+                .forEach(contentNumber -> schedule.addRetry(plan.sender(), contentNumber));
+        sendNextMessages();
     }
 
-    @Override
-    public void run() {
-        List<Long> deferredNumbers = new ArrayList<>();
-        statistics.recordSince(Latency.GENERATOR_LAG, arrivalTimesNanos.element());
-        try (SmtpClient client = new SmtpClient()) {
-            Counter connectionFailure = connect(client);
-            boolean hasArrivals = true;
-            for (long contentNumber : plan.contentNumbers()) {
-                long arrivalNanos = hasArrivals ? arrivalTimesNanos.take() : END_OF_ARRIVALS;
-                hasArrivals = arrivalNanos != END_OF_ARRIVALS && !generator.isStopped();
-                Counter outcome = connectionFailure;
-                if (hasArrivals) {
-                    int sizeBytes = generator
-                            .traffic
-                            .mix()
-                            .estimateSizeBytes(contentNumber, plan.sender().isSpam());
-                    statistics.addCount(Counter.ATTEMPTED, 1);
-                    statistics.addCount(Counter.ATTEMPTED_BYTES, sizeBytes);
-                    if (outcome == null) {
-                        outcome = sendMessage(client, contentNumber, sizeBytes, arrivalNanos);
-                        connectionFailure = outcome == Counter.UNANSWERED ? outcome : null;
-                    }
-                    statistics.addCount(outcome, 1);
-                }
-                if (outcome != Counter.ACCEPTED) {
-                    deferredNumbers.add(contentNumber);
-                }
-            }
-            if (connectionFailure == null) {
-                client.quit();
-            }
-        } catch (IOException | InterruptedException ended) {
-            // The generator stopped, or QUIT failed. Every transaction is already in the history.
+    boolean hasFailed() {
+        return connectionFailure != null;
+    }
+
+    void checkTimeout(long nowNanos) {
+        if (client != null) {
+            client.checkTimeout(nowNanos);
         }
-        generator.completePlan(plan, deferredNumbers);
     }
 
-    /** Returns null on success, and otherwise the outcome of every message on this connection. */
-    private @Nullable Counter connect(SmtpClient client) throws IOException {
-        Counter failure;
-        try {
-            if (client.connect(
-                    target,
-                    target.getAddress().isLoopbackAddress() ? createSourceAddress() : null,
-                    plan.sender().usesTls())) {
-                return null;
+    private void resume() {
+        isWaitingForServer = false;
+        sendNextMessages();
+    }
+
+    private void sendNextMessages() {
+        while (!isWaitingForServer && startedCount < arrivalTimesNanos.size() && !generator.isStopped()) {
+            long contentNumber = plan.contentNumbers().getLong(startedCount++);
+            int sizeBytes = generator
+                    .traffic
+                    .mix()
+                    .estimateSizeBytes(contentNumber, plan.sender().isSpam());
+            statistics.addCount(Counter.ATTEMPTED, 1);
+            statistics.addCount(Counter.ATTEMPTED_BYTES, sizeBytes);
+            if (connectionFailure != null) {
+                finishMessage(connectionFailure, NO_MAILBOXES);
+            } else {
+                sendEnvelope(Objects.requireNonNull(client), contentNumber, sizeBytes);
             }
-            statistics.addCount(Counter.REFUSED_CONNECTIONS, 1);
-            failure = Counter.REFUSED;
-        } catch (IOException exception) {
-            failure = exception instanceof BindException ? Counter.NOT_OFFERED : Counter.UNANSWERED;
         }
-        client.close();
-        return failure;
+        if (!isWaitingForServer && !hasArrivals && client != null) {
+            isWaitingForServer = true;
+            client.quit(this::closeClient);
+        }
     }
 
-    /** Eight senders share each /24 network of 127.0.0.0/8. */
-    private InetAddress createSourceAddress() throws IOException {
-        int network = 256 + plan.sender().sourceIndex() / 8;
-        return InetAddress.getByAddress(new byte[] {
-            127,
-            (byte) (network >> 8),
-            (byte) network,
-            (byte) (1 + plan.sender().sourceIndex() % 8)
+    private void sendEnvelope(SmtpClient openClient, long contentNumber, int declaredSizeBytes) {
+        mailboxes = generator.getRecipientSource().drawMailboxes(contentNumber);
+        if (mailboxes.length == 0) {
+            finishedCount++;
+            return;
+        }
+        isWaitingForServer = true;
+        openClient.sendEnvelope(declaredSizeBytes, mailboxes, generator.cluster.domain(), accepted -> {
+            if (accepted.length > 0) {
+                sendBody(openClient, contentNumber, accepted);
+            } else {
+                // A message whose body was never sent cannot be in a mailbox, so it needs no record.
+                finishMessage(Counter.REFUSED, NO_MAILBOXES);
+                resume();
+            }
         });
     }
 
-    private Counter sendMessage(SmtpClient client, long contentNumber, int declaredSizeBytes, long arrivalNanos) {
-        int[] mailboxes = generator.traffic.recipients().drawMailboxes(contentNumber);
-        try {
-            int[] accepted = client.sendEnvelope(declaredSizeBytes, mailboxes, generator.cluster.domain());
-            // A message whose body was never sent cannot be in a mailbox, so it needs no record.
-            if (accepted.length == 0 || !sendBody(client, contentNumber, mailboxes, accepted)) {
-                return Counter.REFUSED;
-            }
-            statistics.recordSince(Latency.SUBMISSION, arrivalNanos);
-            generator.sampleDelivery(accepted[0]);
-            return Counter.ACCEPTED;
-        } catch (IOException exception) {
-            return Counter.UNANSWERED;
-        }
-    }
-
-    /** Records the transaction in the history, and returns whether it was accepted. */
-    private boolean sendBody(SmtpClient client, long contentNumber, int[] mailboxes, int[] accepted)
-            throws IOException {
+    private void sendBody(SmtpClient openClient, long contentNumber, int[] accepted) {
         long id = generator.history.allocateId();
         MessageMix.Content content = generator
                 .traffic
                 .mix()
                 .createContent(contentNumber, plan.sender().isSpam());
-        byte[] message = generator.history.createMessage(id, content.bytes());
-        Transaction.Outcome outcome = Transaction.Outcome.UNANSWERED;
-        try {
-            client.sendBody(message);
-            long bodyEndNanos = System.nanoTime();
-            if (client.readReply() != 250) {
-                outcome = Transaction.Outcome.REFUSED;
-                return false;
+        byte[] header = generator.history.createHeader(id);
+        int sizeBytes = header.length + content.bytes().length;
+        int checksum = History.computeChecksum(header, content.bytes());
+        String bodyWord = content.bodyWord();
+        outcomeRecorder = outcome -> generator.history.addTransaction(
+                new Transaction(id, connectionId, outcome, mailboxes, accepted, sizeBytes, checksum, bodyWord));
+        openClient.sendBody(header, content.stuffedBytes(), code -> {
+            recordOutcome(code == 250 ? Transaction.Outcome.ACCEPTED : Transaction.Outcome.REFUSED);
+            if (code == 250) {
+                recordAcceptance(openClient.getBodyEndNanos(), sizeBytes, accepted);
+                finishMessage(Counter.ACCEPTED, accepted);
+            } else {
+                finishMessage(Counter.REFUSED, NO_MAILBOXES);
             }
-            outcome = Transaction.Outcome.ACCEPTED;
-            statistics.recordSince(Latency.ACKNOWLEDGMENT, bodyEndNanos);
-            statistics.addCount(Counter.ACCEPTED_BYTES, message.length);
-            return true;
-        } finally {
-            generator.history.addTransaction(new Transaction(
-                    id,
-                    connectionId,
-                    outcome,
-                    mailboxes,
-                    accepted,
-                    message.length,
-                    History.computeChecksum(message, 0),
-                    content.bodyWord()));
+            resume();
+        });
+    }
+
+    private void recordAcceptance(long bodyEndNanos, int sizeBytes, int[] accepted) {
+        statistics.recordSince(Latency.ACKNOWLEDGMENT, bodyEndNanos);
+        if (generator.isBesideFault(target)) {
+            statistics.recordSince(Latency.OTHER_NODES_ACKNOWLEDGMENT, bodyEndNanos);
+        }
+        statistics.recordSince(Latency.SUBMISSION, arrivalTimesNanos.getLong(finishedCount));
+        statistics.addCount(Counter.ACCEPTED_BYTES, sizeBytes);
+        statistics.addCount(Counter.ACCEPTED_SPAM, plan.sender().isSpam() ? 1 : 0);
+        generator.completeMessage(accepted[0]);
+    }
+
+    private void recordOutcome(Transaction.Outcome outcome) {
+        if (outcomeRecorder != null) {
+            outcomeRecorder.accept(outcome);
+            outcomeRecorder = null;
+        }
+    }
+
+    private void finishMessage(Counter outcome, int[] accepted) {
+        generator.getRecipientSource().recordOutcome(mailboxes, accepted);
+        mailboxes = NO_MAILBOXES;
+        generator.countOutcome(target, outcome);
+        long contentNumber = plan.contentNumbers().getLong(finishedCount++);
+        if (outcome != Counter.ACCEPTED) {
+            schedule.addRetry(plan.sender(), contentNumber);
+        }
+    }
+
+    private void handleFailure(Throwable cause) {
+        // Netty reports EADDRNOTAVAIL, the lack of a local port, only in the message.
+        Counter failure = String.valueOf(cause.getMessage()).contains("assign requested address")
+                ? Counter.NOT_OFFERED
+                : Counter.UNANSWERED;
+        connectionFailure = failure;
+        recordOutcome(Transaction.Outcome.UNANSWERED);
+        if (finishedCount < startedCount) {
+            finishMessage(failure, NO_MAILBOXES);
+        }
+        closeClient();
+        resume();
+    }
+
+    private void closeClient() {
+        Objects.requireNonNull(client).close();
+        client = null;
+        target.connectionCount().decrementAndGet();
+        schedule.removeConnection(this);
+    }
+
+    /** Eight senders share each /24 network of 127.0.0.0/8. */
+    private InetAddress createSourceAddress() {
+        int network = 256 + plan.sender().sourceIndex() / 8;
+        try {
+            return InetAddress.getByAddress(new byte[] {
+                127,
+                (byte) (network >> 8),
+                (byte) network,
+                (byte) (1 + plan.sender().sourceIndex() % 8)
+            });
+        } catch (UnknownHostException exception) {
+            throw new UncheckedIOException(exception);
         }
     }
 }

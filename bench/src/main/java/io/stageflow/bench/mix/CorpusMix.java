@@ -21,6 +21,7 @@ public final class CorpusMix implements MessageMix {
     private static final Pattern MESSAGE_ID = Pattern.compile("(?imd)^(?=Message-ID:)");
     private static final Pattern ENCODED_BODY =
             Pattern.compile("(?imd)^Content-(Type:(?!\\s*text/plain)|Transfer-Encoding:\\s*(base64|quoted))");
+    private static final Pattern LEADING_DOT = Pattern.compile("(?md)^\\.");
     private static final Pattern WORD = Pattern.compile(" ([a-z]{6,12}) ");
 
     private final List<Content> contents;
@@ -87,6 +88,7 @@ public final class CorpusMix implements MessageMix {
         Matcher word = WORD.matcher(body);
         return new Content(
                 (header + body).getBytes(ISO_8859_1),
+                LEADING_DOT.matcher(header + body).replaceAll("..").getBytes(ISO_8859_1),
                 !ENCODED_BODY.matcher(header).find() && word.find() ? word.group(1) : null);
     }
 }

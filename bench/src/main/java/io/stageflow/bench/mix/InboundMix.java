@@ -1,15 +1,15 @@
 package io.stageflow.bench.mix;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.Base64;
 import java.util.SplittableRandom;
 
 /**
  * Synthetic traffic of a public mail exchanger: 50% spam, 35% personal and transactional mail and 15% HTML newsletters,
  * with log-normal sizes.
+ *
+ * @param sizeFactor scales 19 in 20 messages; 1 except in a warm-up
  */
-public record InboundMix(long seed, double spamShare) implements MessageMix {
+public record InboundMix(long seed, double spamShare, double sizeFactor) implements MessageMix {
     private static final int LEGITIMATE_SOURCE_COUNT = 2_000;
     private static final int KNOWN_SPAM_SOURCE_COUNT = 10_000;
     /** A third of the spam comes from this many sources, so that each is usually new. */
@@ -21,17 +21,24 @@ public record InboundMix(long seed, double spamShare) implements MessageMix {
 
     private static final int MAX_ATTACHMENT_SIZE_BYTES = 25_000_000;
 
-    private record Shape(boolean isHtml, int textSizeBytes, int attachmentSizeBytes) {}
+    private record Shape(boolean isHtml, int textSizeBytes, int attachmentSizeBytes) {
+        int estimateSizeBytes() {
+            // Base64 turns 57 bytes into a line of 78.
+            return textSizeBytes + attachmentSizeBytes / 57 * 78;
+        }
+    }
 
     public InboundMix(long seed) {
-        this(seed, 0.5);
+        this(seed, 0.5, 1);
+    }
+
+    public InboundMix withSizeFactor(double newSizeFactor) {
+        return new InboundMix(seed, spamShare, newSizeFactor);
     }
 
     @Override
     public int estimateSizeBytes(long contentNumber, boolean isSpam) {
-        Shape shape = drawShape(createRandom(contentNumber), isSpam);
-        // Base64 turns 57 bytes into a line of 78.
-        return shape.textSizeBytes() + shape.attachmentSizeBytes() / 57 * 78;
+        return drawShape(createRandom(contentNumber), isSpam).estimateSizeBytes();
     }
 
     @Override
@@ -49,81 +56,95 @@ public record InboundMix(long seed, double spamShare) implements MessageMix {
     public Content createContent(long contentNumber, boolean isSpam) {
         SplittableRandom random = createRandom(contentNumber);
         Shape shape = drawShape(random, isSpam);
-        TextGenerator text = new TextGenerator(random);
+        TextGenerator text = new TextGenerator(random, shape.estimateSizeBytes() + 4_096);
         String domain = text.drawWord() + ".example";
-        String bodyWord = "ref" + Long.toString(random.nextLong(Long.MAX_VALUE), Character.MAX_RADIX);
-        StringBuilder message = new StringBuilder(8_192)
-                .append("Received: from relay." + domain + " by mx." + domain
-                        + " with ESMTP; Mon, 5 Jan 2026 10:00:00 +0000\r\n")
-                .append("From: <" + text.drawWord() + "@" + domain + ">\r\nTo: undisclosed-recipients:;\r\n")
-                .append("Subject: " + text.drawWord() + " " + text.drawWord() + " " + text.drawWord() + "\r\n")
-                .append("Date: Mon, 5 Jan 2026 10:00:00 +0000\r\nMIME-Version: 1.0\r\n");
+        String bodyWord = "ref" + text.drawIdentifier(12);
+        appendHeader(text, random, domain, isSpam ? random.nextInt(2, 6) : random.nextInt(4, 12));
         if (isSpam) {
-            message.append("Content-Type: text/html\r\n\r\n<html><body><font color=red> " + bodyWord
-                            + " FREE OFFER!!! Click here to order now,\r\n")
-                    .append("100% guaranteed, save money. To be removed from our mailing list click below.</font>\r\n");
-            appendHtml(message, text, random, domain, shape.textSizeBytes());
+            text.appendText("Content-Type: text/html\r\n\r\n<html><body><font color=red> " + bodyWord
+                    + " FREE OFFER!!! Click here to order now,\r\n"
+                    + "100% guaranteed, save money. To be removed from our mailing list click below.</font>\r\n");
+            appendHtml(text, random, domain, shape.textSizeBytes());
         } else if (shape.isHtml()) {
-            message.append("List-Unsubscribe: <https://" + domain
+            text.appendText("List-Unsubscribe: <https://" + domain
                     + "/unsubscribe>\r\nContent-Type: text/html; charset=utf-8\r\n\r\n<html><body><p> " + bodyWord
                     + " </p>\r\n");
-            appendHtml(message, text, random, domain, shape.textSizeBytes());
+            appendHtml(text, random, domain, shape.textSizeBytes());
         } else {
             boolean hasAttachment = shape.attachmentSizeBytes() > 0;
-            message.append(
-                            hasAttachment
-                                    ? "Content-Type: multipart/mixed; boundary=\"=_part\"\r\n\r\n--=_part\r\n"
-                                    : "")
-                    .append("Content-Type: text/plain; charset=utf-8\r\n\r\n" + bodyWord + "\r\n");
-            text.appendLines(message, shape.textSizeBytes() - message.length());
+            text.appendText(
+                    (hasAttachment ? "Content-Type: multipart/mixed; boundary=\"=_part\"\r\n\r\n--=_part\r\n" : "")
+                            + "Content-Type: text/plain; charset=utf-8\r\n\r\n" + bodyWord + "\r\n");
+            text.appendLines(Math.max(1, shape.textSizeBytes() - text.getLength()));
             if (hasAttachment) {
-                appendAttachment(message, random, shape.attachmentSizeBytes());
+                appendAttachment(text, random, shape.attachmentSizeBytes());
             }
         }
-        return new Content(message.toString().getBytes(UTF_8), bodyWord);
+        byte[] bytes = text.toByteArray();
+        return new Content(bytes, bytes, bodyWord);
     }
 
-    private static void appendHtml(
-            StringBuilder message, TextGenerator text, SplittableRandom random, String domain, int messageSizeBytes) {
-        while (message.length() < messageSizeBytes) {
-            message.append(
-                            "<table width=\"100%\" cellpadding=\"0\" cellspacing=\"0\" border=\"0\" role=\"presentation\"><tr>\r\n")
-                    .append(
-                            "<td style=\"padding:12px 24px;font-family:Arial,sans-serif;font-size:15px;line-height:22px;color:#333333\">\r\n");
-            text.appendLines(message, random.nextInt(40, 200));
-            message.append("<a href=\"https://" + domain + "/c/" + Long.toHexString(random.nextLong()) + "\">"
-                    + text.drawWord() + "</a></td></tr></table>\r\n");
+    private static void appendHeader(TextGenerator text, SplittableRandom random, String domain, int hopCount) {
+        String date = "Mon, " + random.nextInt(1, 29) + " Jan 2026 " + random.nextInt(10, 24) + ":";
+        for (int hop = 0; hop < hopCount; hop++) {
+            text.appendText("Received: from " + text.drawWord() + "." + domain + " (" + text.drawWord() + "."
+                    + text.drawWord()
+                    + ".example [10." + random.nextInt(256) + "." + random.nextInt(256) + "." + random.nextInt(256)
+                    + "])\r\n\tby " + text.drawWord() + "." + text.drawWord() + ".example (Postfix) with ESMTP id "
+                    + text.drawIdentifier(10)
+                    + "\r\n\tfor <" + text.drawWord() + "@" + domain + ">; " + date + random.nextInt(10, 60) + ":"
+                    + random.nextInt(10, 60)
+                    + " +0000 (UTC)\r\nX-" + text.drawWord() + ": ");
+            text.appendLines(60);
         }
-        message.append("</body></html>\r\n");
+        text.appendText("From: " + text.drawWord() + " <" + text.drawWord() + "@" + domain
+                + ">\r\nTo: undisclosed-recipients:;\r\nDate: " + date
+                + "00:00 +0000\r\nMIME-Version: 1.0\r\nSubject: ");
+        text.appendLines(30);
+    }
+
+    private static void appendHtml(TextGenerator text, SplittableRandom random, String domain, int messageSizeBytes) {
+        do {
+            text.appendText("<table width=\"" + random.nextInt(100, 700) + "\" cellpadding=\"" + random.nextInt(10)
+                    + "\" border=\"0\"><tr>\r\n<td bgcolor=\"#" + Integer.toHexString(random.nextInt(1 << 20, 1 << 24))
+                    + "\"><font face=\"Arial\" size=\"" + random.nextInt(1, 6) + "\">\r\n");
+            text.appendLines(random.nextInt(20, 160));
+            text.appendText("</font><br><a href=\"https://" + domain + "/" + text.drawIdentifier(12) + "?id="
+                    + text.drawIdentifier(12) + "\"><img src=\"https://" + domain + "/" + text.drawIdentifier(12)
+                    + ".gif\" height=\"" + random.nextInt(200) + "\"></a></td></tr></table>\r\n");
+        } while (text.getLength() < messageSizeBytes);
+        text.appendText("</body></html>\r\n");
     }
 
     private SplittableRandom createRandom(long contentNumber) {
         return new SplittableRandom(Long.reverse(seed) + contentNumber);
     }
 
-    private static Shape drawShape(SplittableRandom random, boolean isSpam) {
+    private Shape drawShape(SplittableRandom random, boolean isSpam) {
+        double factor = random.nextInt(20) == 0 ? 1 : sizeFactor;
         if (isSpam) {
-            return new Shape(true, drawSizeBytes(random, 2_500, 0.7), 0);
+            return new Shape(true, drawSizeBytes(random, factor * 2_500, 0.7), 0);
         }
         if (random.nextDouble() < 0.3) {
-            return new Shape(true, drawSizeBytes(random, 35_000, 0.5), 0);
+            return new Shape(true, drawSizeBytes(random, factor * 35_000, 0.5), 0);
         }
-        int attachmentSizeBytes =
-                random.nextInt(20) == 0 ? Math.min(MAX_ATTACHMENT_SIZE_BYTES, drawSizeBytes(random, 200_000, 1.2)) : 0;
-        return new Shape(false, drawSizeBytes(random, 8_000, 0.7), attachmentSizeBytes);
+        int attachmentSizeBytes = random.nextInt(20) == 0
+                ? Math.min(MAX_ATTACHMENT_SIZE_BYTES, drawSizeBytes(random, factor * 200_000, 1.2))
+                : 0;
+        return new Shape(false, drawSizeBytes(random, factor * 8_000, 0.7), attachmentSizeBytes);
     }
 
-    private static void appendAttachment(StringBuilder message, SplittableRandom random, int sizeBytes) {
+    private static void appendAttachment(TextGenerator text, SplittableRandom random, int sizeBytes) {
         byte[] attachment = new byte[sizeBytes];
         random.nextBytes(attachment);
-        message.append(
-                        "--=_part\r\nContent-Type: application/octet-stream\r\nContent-Disposition: attachment; filename=\"document.pdf\"\r\n")
-                .append("Content-Transfer-Encoding: base64\r\n\r\n")
-                .append(Base64.getMimeEncoder().encodeToString(attachment))
-                .append("\r\n--=_part--\r\n");
+        text.appendText(
+                "--=_part\r\nContent-Type: application/octet-stream\r\nContent-Disposition: attachment; filename=\"document.pdf\"\r\n"
+                        + "Content-Transfer-Encoding: base64\r\n\r\n");
+        text.appendBytes(Base64.getMimeEncoder().encode(attachment));
+        text.appendText("\r\n--=_part--\r\n");
     }
 
-    private static int drawSizeBytes(SplittableRandom random, int medianBytes, double sigma) {
+    private static int drawSizeBytes(SplittableRandom random, double medianBytes, double sigma) {
         return (int) (medianBytes * Math.exp(sigma * random.nextGaussian()));
     }
 }

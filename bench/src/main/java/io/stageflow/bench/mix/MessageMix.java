@@ -15,9 +15,11 @@ public interface MessageMix {
     /**
      * A message without a Message-ID, with CRLF line ends.
      *
+     * @param stuffedBytes {@code bytes} with each dot at the start of a line doubled
      * @param bodyWord a word that a body search must find, or null if none is known
      */
-    record Content(byte[] bytes, @Nullable String bodyWord) {}
+    record Content(
+            byte[] bytes, byte[] stuffedBytes, @Nullable String bodyWord) {}
 
     Sender drawSender(SplittableRandom random);
 

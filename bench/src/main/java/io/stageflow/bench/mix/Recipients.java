@@ -8,12 +8,13 @@ import java.util.stream.IntStream;
  *
  * @param seed also selects which mailboxes are the busy ones
  */
-public record Recipients(int mailboxCount, long seed) {
+public record Recipients(int mailboxCount, long seed) implements RecipientSource {
     public static final double MEAN_COUNT = 1.3;
     private static final double ZIPF_EXPONENT = 0.8;
     private static final double COUNT_TAIL_EXPONENT = 1.72;
     private static final int MAX_COUNT = 100;
 
+    @Override
     public int[] drawMailboxes(long contentNumber) {
         SplittableRandom random = new SplittableRandom(seed * 31 + contentNumber).split();
         int count = random.nextDouble() < 0.9

@@ -9,6 +9,7 @@ import java.util.stream.Collectors;
  *
  * @param goodput accepted messages less the growth of the undelivered ones
  * @param deliveryMaxMillis the slowest sampled delivery that completed in this second, or 0
+ * @param nodeCores the CPU seconds that all nodes used
  */
 public record TimelinePoint(
         long epochSecond,
@@ -21,7 +22,11 @@ public record TimelinePoint(
         double acknowledgmentP99Millis,
         double deliveryMaxMillis,
         double oldestUndeliveredSeconds,
-        double indexBacklog) {
+        double indexBacklog,
+        double oldestUnindexedSeconds,
+        double acceptedBytes,
+        double nodeCores,
+        double generatorCores) {
     /** Combines the timelines of generators that ran at the same time: rates add up, and the worst latency counts. */
     public static List<TimelinePoint> mergeTimelines(List<TimelinePoint> points) {
         return List.copyOf(points.stream()
@@ -43,6 +48,10 @@ public record TimelinePoint(
                 Math.max(acknowledgmentP99Millis, other.acknowledgmentP99Millis),
                 Math.max(deliveryMaxMillis, other.deliveryMaxMillis),
                 Math.max(oldestUndeliveredSeconds, other.oldestUndeliveredSeconds),
-                indexBacklog);
+                indexBacklog,
+                oldestUnindexedSeconds,
+                acceptedBytes + other.acceptedBytes,
+                nodeCores,
+                generatorCores + other.generatorCores);
     }
 }

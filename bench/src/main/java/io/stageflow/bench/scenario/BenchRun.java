@@ -26,6 +26,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.OptionalDouble;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -50,6 +51,7 @@ public final class BenchRun implements AutoCloseable {
     private final @Nullable LocalCluster localCluster;
     private final StatusPoller poller;
     private final SplittableRandom random;
+    private double generatorCpuSeconds;
 
     /** {@code localCluster} is null when the benchmark did not start the cluster. */
     public BenchRun(
@@ -66,7 +68,8 @@ public final class BenchRun implements AutoCloseable {
                 mix,
                 new Recipients(monitor.cluster().mailboxCount(), options.seed),
                 nodes.subList(0, Math.clamp(Math.round(options.entryShare * nodes.size()), 1, nodes.size())));
-        this.history = new History((System.currentTimeMillis() << 16) + options.generatorIndex);
+        this.history = new History(
+                (System.currentTimeMillis() << 16) + options.generatorIndex, Math.max(1, options.mailboxCheckInterval));
         this.report = new Report(scenario.toString(), new LinkedHashMap<>(), new ArrayList<>(), new ArrayList<>());
         this.poller = new StatusPoller(monitor.cluster());
         this.random = new SplittableRandom((options.seed << 16) + options.generatorIndex);
@@ -87,14 +90,39 @@ public final class BenchRun implements AutoCloseable {
         return localCluster == null ? Double.NaN : (double) localCluster.sumWrittenBytes();
     }
 
+    /** Returns NaN for a cluster that this process did not start. */
+    double sumCompilerSeconds() throws IOException {
+        return localCluster == null ? Double.NaN : localCluster.sumCompilerSeconds();
+    }
+
+    /** Returns the cores of all nodes, if this process limits them. */
+    OptionalDouble getAllottedCores() {
+        return localCluster == null
+                ? OptionalDouble.empty()
+                : localCluster.getCoresPerNode().stream()
+                        .map(coreCount -> coreCount * listNodeIds().size())
+                        .findFirst();
+    }
+
+    /** A nearly full disk makes the nodes refuse mail, so a long run's figures need this one beside them. */
+    void reportFreeDisk() {
+        if (localCluster != null) {
+            addFigure("free_disk_gigabytes", localCluster.getFreeDiskBytes() / 1e9);
+        }
+    }
+
     LoadGenerator createWarmUpGenerator(Traffic generatorTraffic) {
         report.figures().put("is_warm_up_checked", !options.skipsWarmUpCheck);
         return new LoadGenerator(
                 monitor.cluster(),
                 generatorTraffic,
-                options.skipsWarmUpCheck ? new History(0) : history,
+                options.skipsWarmUpCheck ? new History(0, Integer.MAX_VALUE) : history,
                 random.nextLong(),
                 Long.MAX_VALUE);
+    }
+
+    void waitUntilStartTime() throws InterruptedException {
+        Thread.sleep(Math.max(0, options.startEpochSeconds * 1_000 - System.currentTimeMillis()));
     }
 
     NodeFaults createFaults() {
@@ -139,6 +167,7 @@ public final class BenchRun implements AutoCloseable {
         List<TimelinePoint> points = new ArrayList<>();
         List<Interval> totals = new ArrayList<>(Collections.nCopies(generators.length, Interval.combine(List.of(), 0)));
         Sample previous = poller.getLatestSample();
+        takeGeneratorCpuSeconds();
         do {
             Thread.sleep(1_000 - System.currentTimeMillis() % 1_000);
             List<Interval> intervals = Stream.of(generators)
@@ -168,6 +197,14 @@ public final class BenchRun implements AutoCloseable {
         return new Phase(name, points, totals);
     }
 
+    /** Returns the CPU time of this process since the previous call. */
+    private double takeGeneratorCpuSeconds() {
+        double previousSeconds = generatorCpuSeconds;
+        generatorCpuSeconds =
+                ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos() / 1e9;
+        return generatorCpuSeconds - previousSeconds;
+    }
+
     private TimelinePoint recordPoint(String phase, Interval interval, Sample previous, Sample sample) {
         double undeliveredGrowth =
                 sample.sumMetric(ClusterMonitor.UNDELIVERED) - previous.sumMetric(ClusterMonitor.UNDELIVERED);
@@ -182,11 +219,16 @@ public final class BenchRun implements AutoCloseable {
                 interval.getLatency(Latency.ACKNOWLEDGMENT).p99Millis(),
                 interval.getLatency(Latency.DELIVERY).maxMillis(),
                 sample.findMaxMetric(ClusterMonitor.OLDEST_UNDELIVERED),
-                sample.sumMetric(ClusterMonitor.INDEX_BACKLOG));
+                sample.sumMetric(ClusterMonitor.INDEX_BACKLOG),
+                sample.findMaxMetric(ClusterMonitor.OLDEST_UNINDEXED),
+                interval.getRate(Counter.ACCEPTED_BYTES),
+                // A restart resets a node's CPU time.
+                Math.max(0, sample.sumCpuSeconds() - previous.sumCpuSeconds()) / interval.seconds(),
+                takeGeneratorCpuSeconds() / interval.seconds());
         if (report.timeline().size() % Math.max(1, options.secondsPerLine) == 0) {
             System.out.printf(
                     Locale.ROOT,
-                    "%-14s offered %6.0f/s  goodput %6.0f/s  refused %6.0f/s  unanswered %5.0f/s  ack p99 %5.0f ms  oldest %4.1f s  unindexed %.0f%n",
+                    "%-14s offered %6.0f/s  goodput %6.0f/s  refused %6.0f/s  unanswered %5.0f/s  ack p99 %5.0f ms  oldest %4.1f s  unindexed %.0f  cores %.1f + %.1f%n",
                     phase,
                     point.offered(),
                     point.goodput(),
@@ -194,14 +236,19 @@ public final class BenchRun implements AutoCloseable {
                     point.unanswered(),
                     point.acknowledgmentP99Millis(),
                     point.oldestUndeliveredSeconds(),
-                    point.indexBacklog());
+                    point.indexBacklog(),
+                    point.nodeCores(),
+                    point.generatorCores());
         }
         report.timeline().add(point);
         return point;
     }
 
+    /** Omits a {@code value} of NaN, which stands for a figure that could not be measured. */
     void addFigure(String name, double value) {
-        report.figures().put(name, Phase.roundFigure(value));
+        if (Double.isFinite(value)) {
+            report.figures().put(name, Phase.roundFigure(value));
+        }
     }
 
     void requireThat(boolean condition, String failure) {
@@ -223,8 +270,7 @@ public final class BenchRun implements AutoCloseable {
                 "Checking %,d transactions over IMAP, in 1 of %d mailboxes%n",
                 history.listTransactions().size(),
                 mailboxInterval);
-        HistoryChecker.Result result =
-                MailboxVerifier.verifyHistory(monitor.cluster(), history, mailboxInterval, searchInterval);
+        HistoryChecker.Result result = MailboxVerifier.verifyHistory(monitor.cluster(), history, searchInterval);
         report.figures().put("check", result);
         requireThat(result.deliveryCount() > 0, "No message was delivered");
         report.failures().addAll(result.examples());

@@ -6,6 +6,7 @@ import io.stageflow.bench.history.ConcurrentReaders;
 import io.stageflow.bench.load.LoadGenerator;
 import io.stageflow.bench.load.LoadStatistics.Counter;
 import io.stageflow.bench.mix.CorpusMix;
+import io.stageflow.bench.mix.MailboxSweep;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -43,6 +44,38 @@ final class DeliveryScenarios {
                     generator.getCompletedCount() == messageCount,
                     "The cluster stopped accepting before messageCount=" + messageCount);
         }
+    }
+
+    /** Sends one message to each mailbox of this generator's range, within {@code timeout}. */
+    static void runSweep(BenchRun run, Duration timeout) throws IOException, InterruptedException {
+        LoadOptions options = run.options;
+        if (options.generatorIndex < 0
+                || options.generatorIndex >= options.generatorCount
+                || options.recipientsPerMessage < 1) {
+            throw new IOException(
+                    "sweep needs 0 <= --generator < --generator-count and a positive --recipients-per-message");
+        }
+        long mailboxCount = run.monitor.cluster().mailboxCount();
+        int firstMailbox = (int) (mailboxCount * options.generatorIndex / options.generatorCount);
+        int rangeLength = (int) (mailboxCount * (options.generatorIndex + 1) / options.generatorCount) - firstMailbox;
+        MailboxSweep sweep = new MailboxSweep(firstMailbox, firstMailbox + rangeLength, options.recipientsPerMessage);
+        run.waitUntilStartTime();
+        try (LoadGenerator generator = run.createGenerator(run.traffic, Long.MAX_VALUE)) {
+            generator.setRecipientSource(sweep);
+            generator.enableDeliverySampling();
+            generator.setRate(run.getModerateRate());
+            long deadlineNanos = System.nanoTime() + timeout.toNanos();
+            BenchRun.Activity waitUntilAccepted = () -> {
+                while (sweep.getAcceptedCount() < rangeLength && System.nanoTime() < deadlineNanos) {
+                    Thread.sleep(100);
+                }
+            };
+            run.observePhase("sweep", waitUntilAccepted, generator).reportTo(run);
+        }
+        run.report.figures().put("accepted_mailboxes", sweep.getAcceptedCount());
+        run.requireThat(
+                sweep.getAcceptedCount() == rangeLength,
+                "The sweep of mailboxCount=" + rangeLength + " did not end within duration=" + timeout);
     }
 
     /** Kills every node under load, and starts the cluster again on the same directories. */
@@ -112,6 +145,7 @@ final class DeliveryScenarios {
             BenchRun run, LoadGenerator generator, NodeFaults.Kind kind, int nodeId, Duration outage)
             throws IOException, InterruptedException {
         NodeFaults faults = run.createFaults();
+        generator.setFaultyNodes(List.of(nodeId));
         return run.observePhase(
                 kind.name().toLowerCase(Locale.ROOT) + "_" + nodeId,
                 () -> {

@@ -44,6 +44,12 @@ public final class LoadOptions {
     double overloadFactor = 10;
 
     @Option(
+            names = "--straggler-load",
+            paramLabel = "FACTOR",
+            description = "In `stragglers`: the load as a multiple of the peak.")
+    double stragglerLoadFactor = 1.2;
+
+    @Option(
             names = "--cycles",
             paramLabel = "N",
             description = "In `surge`: repeat the step, as a square wave. In `faults`: repeat all kinds.")
@@ -62,15 +68,27 @@ public final class LoadOptions {
     int generatorIndex;
 
     @Option(
+            names = "--generator-count",
+            paramLabel = "G",
+            description = "In `sweep`: the number of generators that share the mailboxes.")
+    int generatorCount = 1;
+
+    @Option(
+            names = "--recipients-per-message",
+            paramLabel = "M",
+            description = "In `sweep`: the recipients of each message.")
+    int recipientsPerMessage = 1;
+
+    @Option(
             names = "--start-at",
             paramLabel = "EPOCH_SECONDS",
-            description = "In `load`: wait until this time, to start generators together.")
+            description = "In `load` and `sweep`: wait until this time, to start generators together.")
     long startEpochSeconds;
 
     @Option(
             names = "--warm-up",
             paramLabel = "D",
-            description = "Saturate the nodes for this long, without CPU limits, before measuring the peak.")
+            description = "Load the nodes for this long, without CPU limits, before measuring the peak.")
     Duration warmUp = Duration.ofSeconds(90);
 
     @Option(

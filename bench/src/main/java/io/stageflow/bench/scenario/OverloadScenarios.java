@@ -16,7 +16,7 @@ final class OverloadScenarios {
 
     /** Offers the rates of the command line, one phase each. Faults may come from elsewhere meanwhile. */
     static void runLoad(BenchRun run, Duration duration) throws IOException, InterruptedException {
-        Thread.sleep(Math.max(0, run.options.startEpochSeconds * 1_000 - System.currentTimeMillis()));
+        run.waitUntilStartTime();
         List<Double> rates = run.options.rates.isEmpty() ? List.of(run.getModerateRate()) : run.options.rates;
         try (LoadGenerator generator = run.startLoad(run.traffic, rates.getFirst());
                 LoadGenerator spam = run.createGenerator(createInboundTraffic(run, 1), Long.MAX_VALUE)) {
@@ -73,6 +73,6 @@ final class OverloadScenarios {
     }
 
     private static Traffic createInboundTraffic(BenchRun run, double spamShare) {
-        return run.traffic.withMix(new InboundMix(run.options.seed, spamShare));
+        return run.traffic.withMix(new InboundMix(run.options.seed, spamShare, 1));
     }
 }

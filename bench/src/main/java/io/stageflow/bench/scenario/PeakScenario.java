@@ -1,30 +1,46 @@
 package io.stageflow.bench.scenario;
 
-import io.stageflow.bench.cluster.ClusterMonitor.Sample;
 import io.stageflow.bench.load.LoadGenerator;
 import io.stageflow.bench.load.LoadStatistics.Counter;
 import io.stageflow.bench.load.LoadStatistics.Interval;
 import io.stageflow.bench.load.Traffic;
+import io.stageflow.bench.mix.InboundMix;
+import io.stageflow.bench.mix.Recipients;
 import io.stageflow.bench.report.Report;
+import io.stageflow.bench.report.TimelinePoint;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Finds the highest goodput with indexing keeping up, and measures latencies at half of it. */
 final class PeakScenario {
-    static final Duration STEP_DURATION = Duration.ofSeconds(3);
+    private static final Duration STEP_DURATION = Duration.ofSeconds(1);
+    private static final Duration SETTLING_DURATION = Duration.ofSeconds(5);
     private static final Duration MEASUREMENT_DURATION = Duration.ofSeconds(30);
-    private static final double RAMP_FACTOR = 2;
-    private static final double OVERLOAD_FACTOR = 1.3;
+    private static final Duration SEARCH_ROUND_DURATION = Duration.ofSeconds(10);
+    private static final int MIN_SEARCH_ROUND_COUNT = 2;
+    private static final double MAX_COMPILER_SHARE = 0.04;
     private static final int SATURATED_STEP_COUNT = 3;
+    /** The JIT compiler counts calls, so a higher rate would only fill the disk. */
+    private static final double WARM_UP_RATE_PER_NODE = 1_000;
+
+    private static final double WARM_UP_SIZE_FACTOR = 0.2;
+    private static final int WARM_UP_BURST_INTERVAL_SECONDS = 10;
+    private static final double WARM_UP_BURST_FACTOR = 6;
 
     private PeakScenario() {}
 
     static void runScenario(BenchRun run, Duration duration) throws IOException, InterruptedException {
         warmUpNodes(run);
         try (LoadGenerator generator = run.startLoad(run.traffic, measurePeak(run, duration) / 2)) {
-            run.observePhase("settling", STEP_DURATION, generator);
-            run.observePhase("half_peak", duration.dividedBy(2), generator).reportTo(run);
+            run.observePhase("settling", SETTLING_DURATION, generator);
+            Phase phase = run.observePhase("half_peak", duration.dividedBy(2), generator)
+                    .reportTo(run);
+            // Little's law: the mean wait is the mean backlog divided by the rate.
+            run.addFigure(
+                    "half_peak.mean_seconds_to_index",
+                    phase.computeMean(TimelinePoint::indexBacklog) / Recipients.MEAN_COUNT / phase.getGoodput());
         }
     }
 
@@ -40,48 +56,121 @@ final class PeakScenario {
     }
 
     /**
-     * Saturates an idle cluster for {@code duration}. The peak is the accepted messages divided by the time until the
-     * last one is delivered and indexed, so deferring the index gains nothing.
+     * Holds the cluster at the rate that {@link PeakRateController} finds, for {@code duration}. A change of the index
+     * backlog is charged or credited at the CPU cost that the final drain shows, so deferring the index gains nothing.
      */
     private static double measurePeak(BenchRun run, Duration duration) throws IOException, InterruptedException {
-        Traffic traffic = createEvenTraffic(run);
-        double rate =
-                findSaturatingRate(run, "ramp", run.createGenerator(traffic, Long.MAX_VALUE), SATURATED_STEP_COUNT);
-        Sample start = run.monitor.waitUntilDrained();
-        double startWrittenBytes = run.sumWrittenBytes();
-        LoadGenerator generator = run.createGenerator(traffic, Long.MAX_VALUE);
-        Interval saturation;
-        try (generator) {
-            generator.setRate(rate);
-            saturation = run.observePhase("saturation", duration, generator)
-                    .reportTo(run)
-                    .getTotal();
+        PeakRateController controller = new PeakRateController(estimatePeak(run));
+        ResourceUsage start;
+        ResourceUsage end;
+        Phase phase;
+        try (LoadGenerator generator = run.createGenerator(createEvenTraffic(run), Long.MAX_VALUE)) {
+            start = searchUntilCompiled(run, controller, generator);
+            phase = followController(run, "peak", duration, controller, generator)
+                    .reportTo(run);
+            end = ResourceUsage.measure(run, generator);
         }
-        Interval total =
-                Interval.combine(List.of(saturation, generator.getStatistics().takeInterval()), saturation.seconds());
-        double messageCount = (double) total.getCount(Counter.ACCEPTED);
-        Sample end = run.monitor.waitUntilDrained();
-        double seconds = (end.timeNanos() - start.timeNanos()) / 1e9;
-        double cpuSeconds = end.sumCpuSeconds() - start.sumCpuSeconds();
-        run.addFigure(Report.PEAK_FIGURE, messageCount / seconds);
-        run.addFigure("cpu_micros_per_message", cpuSeconds * 1e6 / messageCount);
-        run.addFigure("messages_per_core_second", messageCount / cpuSeconds);
-        run.addFigure("cores_used", cpuSeconds / seconds);
-        run.addFigure(
-                "disk_bytes_per_message_byte",
-                (run.sumWrittenBytes() - startWrittenBytes) / total.getCount(Counter.ACCEPTED_BYTES));
-        return messageCount / seconds;
+        double drainCpuSeconds = run.monitor.waitUntilDrained().sumCpuSeconds() - end.cpuSeconds();
+        ResourceUsage used = end.subtract(start);
+        double cpuSeconds = used.cpuSeconds()
+                + drainCpuSeconds * Math.max(-1, used.indexBacklog() / Math.max(1, end.indexBacklog()));
+        double messagesPerCoreSecond = used.deliveredCount() / cpuSeconds;
+        double usedCoreCount = used.cpuSeconds() / used.seconds();
+        double peak = messagesPerCoreSecond * usedCoreCount;
+        run.addFigure(Report.PEAK_FIGURE, peak);
+        run.addFigure("peak.indexed_per_second", Phase.computeIndexRate(phase.points()));
+        run.addFigure("cpu_micros_per_message", 1e6 / messagesPerCoreSecond);
+        run.addFigure("messages_per_core_second", messagesPerCoreSecond);
+        run.getAllottedCores().ifPresent(coreCount -> {
+            run.addFigure("peak_per_core", peak / coreCount);
+            run.addFigure("peak_cpu_utilization", usedCoreCount / coreCount);
+        });
+        run.addFigure("compiler_share_of_cpu", used.getCompilerShare());
+        double acceptedBytes = (double) phase.getTotal().getCount(Counter.ACCEPTED_BYTES);
+        run.addFigure("disk_bytes_per_message_byte", used.writtenBytes() / acceptedBytes);
+        run.addFigure("network_bytes_per_message_byte", used.sentBytes() / acceptedBytes);
+        return peak;
     }
 
-    /** Lets the JIT compiler finish, which takes tens of CPU seconds per node, before the CPU is limited. */
+    /**
+     * Saturation takes branches that the warm-up did not, so the JIT compiler starts again. Waits for that to end, for
+     * at most the length of the warm-up, and returns the usage at that time.
+     */
+    private static ResourceUsage searchUntilCompiled(
+            BenchRun run, PeakRateController controller, LoadGenerator generator)
+            throws IOException, InterruptedException {
+        ResourceUsage usage = ResourceUsage.measure(run, generator);
+        for (int round = 1; ; round++) {
+            followController(run, "peak_search", SEARCH_ROUND_DURATION, controller, generator);
+            ResourceUsage previous = usage;
+            usage = ResourceUsage.measure(run, generator);
+            boolean isCompiling = usage.subtract(previous).getCompilerShare() > MAX_COMPILER_SHARE;
+            if (round >= MIN_SEARCH_ROUND_COUNT
+                    && (!isCompiling || round >= run.options.warmUp.dividedBy(SEARCH_ROUND_DURATION))) {
+                return usage;
+            }
+        }
+    }
+
+    private static Phase followController(
+            BenchRun run, String name, Duration duration, PeakRateController controller, LoadGenerator generator)
+            throws IOException, InterruptedException {
+        List<Phase> steps = new ArrayList<>();
+        while (steps.size() < duration.dividedBy(STEP_DURATION)) {
+            generator.setRate(controller.getRate());
+            steps.add(run.observePhase(name, STEP_DURATION, generator));
+            steps.getLast().points().forEach(controller::recordPoint);
+        }
+        return Phase.concatenate(steps);
+    }
+
+    /**
+     * Doubles the load until the accepted rate stops growing, and discounts that rate by the time that the index needs
+     * to catch up.
+     */
+    private static double estimatePeak(BenchRun run) throws IOException, InterruptedException {
+        double bestRate = run.getModerateRate();
+        LoadGenerator generator = run.createGenerator(createEvenTraffic(run), Long.MAX_VALUE);
+        try (generator) {
+            for (int saturatedStepCount = 0; saturatedStepCount < SATURATED_STEP_COUNT; ) {
+                generator.setRate(2 * bestRate);
+                double acceptedRate = observeAcceptedRate(run, "ramp", generator);
+                saturatedStepCount += acceptedRate < 1.2 * bestRate ? 1 : 0;
+                bestRate = Math.max(bestRate, acceptedRate);
+            }
+        }
+        long loadEndNanos = System.nanoTime();
+        double drainSeconds = (run.monitor.waitUntilDrained().timeNanos() - loadEndNanos) / 1e9;
+        double messageCount = (double) generator.getCompletedCount();
+        return messageCount / (messageCount / bestRate + drainSeconds);
+    }
+
+    /**
+     * Gives the JIT compiler, which needs tens of CPU seconds per node, ordinary load and overload before the CPU is
+     * limited.
+     */
     private static void warmUpNodes(BenchRun run) throws IOException, InterruptedException {
-        findSaturatingRate(
-                run,
-                "warm_up",
-                run.createWarmUpGenerator(createEvenTraffic(run)),
-                run.options.warmUp.dividedBy(STEP_DURATION));
+        Traffic traffic = createEvenTraffic(run);
+        if (traffic.mix() instanceof InboundMix mix) {
+            traffic = traffic.withMix(mix.withSizeFactor(WARM_UP_SIZE_FACTOR));
+        }
+        try (LoadGenerator generator = run.createWarmUpGenerator(traffic)) {
+            generator.enableDeliverySampling();
+            double maxRate = WARM_UP_RATE_PER_NODE * run.listNodeIds().size();
+            double rate = Math.min(maxRate, run.getModerateRate());
+            for (int second = 1; second <= run.options.warmUp.toSeconds(); second++) {
+                generator.setRate(second % WARM_UP_BURST_INTERVAL_SECONDS == 0 ? WARM_UP_BURST_FACTOR * rate : rate);
+                rate = Math.clamp(2 * observeAcceptedRate(run, "warm_up", generator), rate, maxRate);
+            }
+        }
         run.monitor.waitUntilDrained();
         run.limitCpu();
+    }
+
+    private static double observeAcceptedRate(BenchRun run, String phase, LoadGenerator generator)
+            throws IOException, InterruptedException {
+        Interval total = run.observePhase(phase, STEP_DURATION, generator).getTotal();
+        return total.getCount(Counter.ACCEPTED) / Math.max(1, total.seconds());
     }
 
     private static Traffic createEvenTraffic(BenchRun run) {
@@ -89,28 +178,5 @@ final class PeakScenario {
                 run.traffic.mix(),
                 run.traffic.recipients(),
                 run.monitor.cluster().nodes());
-    }
-
-    /**
-     * Raises the load until the accepted rate has not grown in {@code stepCount} steps, and closes {@code generator}.
-     */
-    private static double findSaturatingRate(BenchRun run, String phase, LoadGenerator generator, long stepCount)
-            throws IOException, InterruptedException {
-        double rate = run.getModerateRate();
-        double bestAcceptedRate = rate / RAMP_FACTOR;
-        try (generator) {
-            int saturatedStepCount = 0;
-            while (saturatedStepCount < stepCount) {
-                generator.setRate(rate);
-                double acceptedRate = run.observePhase(phase, STEP_DURATION, generator)
-                        .getTotal()
-                        .getRate(Counter.ACCEPTED);
-                boolean isSaturated = acceptedRate < 1.1 * bestAcceptedRate;
-                bestAcceptedRate = Math.max(bestAcceptedRate, acceptedRate);
-                saturatedStepCount += isSaturated ? 1 : 0;
-                rate = bestAcceptedRate * (isSaturated ? OVERLOAD_FACTOR : RAMP_FACTOR);
-            }
-        }
-        return rate;
     }
 }

@@ -3,12 +3,14 @@ package io.stageflow.bench.scenario;
 import io.stageflow.bench.load.LoadStatistics.Counter;
 import io.stageflow.bench.load.LoadStatistics.Interval;
 import io.stageflow.bench.load.LoadStatistics.Latency;
+import io.stageflow.bench.mix.Recipients;
 import io.stageflow.bench.report.Report;
 import io.stageflow.bench.report.TimelinePoint;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Gatherers;
 
 /**
@@ -22,6 +24,47 @@ record Phase(String name, List<TimelinePoint> points, List<Interval> totals) {
 
     static double roundFigure(double value) {
         return Math.round(value * 10_000) / 10_000.0;
+    }
+
+    /** Joins consecutive phases of one generator. */
+    static Phase concatenate(List<Phase> phases) {
+        List<Interval> intervals = phases.stream().map(Phase::getTotal).toList();
+        return new Phase(
+                phases.getLast().name,
+                phases.stream().flatMap(phase -> phase.points.stream()).toList(),
+                List.of(Interval.combine(
+                        intervals,
+                        intervals.stream().mapToDouble(Interval::seconds).sum())));
+    }
+
+    /** Returns the messages indexed per second, by least squares, because the backlog falls in steps. */
+    static double computeIndexRate(List<TimelinePoint> window) {
+        double deliveredCount = 0;
+        double covariance = 0;
+        double variance = 0;
+        for (int index = 0; index < window.size(); index++) {
+            TimelinePoint point = window.get(index);
+            double offsetSeconds = index - (window.size() - 1) / 2.0;
+            deliveredCount += point.goodput();
+            covariance += offsetSeconds * (deliveredCount - point.indexBacklog() / Recipients.MEAN_COUNT);
+            variance += offsetSeconds * offsetSeconds;
+        }
+        return variance == 0 ? averageGoodput(window) : covariance / variance;
+    }
+
+    /**
+     * Returns the lower of the rates of delivery and indexing, so neither a growing nor a shrinking backlog adds to it.
+     */
+    static double computeIndexedGoodput(List<TimelinePoint> window) {
+        return Math.max(0, Math.min(averageGoodput(window), computeIndexRate(window)));
+    }
+
+    double computeMean(ToDoubleFunction<TimelinePoint> value) {
+        return points.stream().mapToDouble(value).average().orElseThrow();
+    }
+
+    private double findMax(ToDoubleFunction<TimelinePoint> value) {
+        return points.stream().mapToDouble(value).max().orElseThrow();
     }
 
     Interval getTotal() {
@@ -44,11 +87,27 @@ record Phase(String name, List<TimelinePoint> points, List<Interval> totals) {
     /** Adds this phase's figures to the report, and checks the promises that hold in every phase. */
     Phase reportTo(BenchRun run) {
         Interval total = getTotal();
+        double meanOfferedBytes = (double) total.getCount(Counter.ATTEMPTED_BYTES) / total.getCount(Counter.ATTEMPTED);
+        double meanAcceptedBytes = (double) total.getCount(Counter.ACCEPTED_BYTES) / total.getCount(Counter.ACCEPTED);
         Map<String, Double> numbers = new LinkedHashMap<>();
         numbers.put("offered_per_second", total.getRate(Counter.OFFERED));
         numbers.put("goodput_per_second", getGoodput());
         if (run.report.figures().get(Report.PEAK_FIGURE) instanceof Double peak) {
             numbers.put("share_of_peak", getGoodput() / peak);
+            numbers.put("byte_share_of_peak", getGoodput() / peak * meanAcceptedBytes / meanOfferedBytes);
+            if (points.size() >= 2 * SECONDS_PER_MINUTE) {
+                numbers.put("last_third.goodput_per_second", averageGoodput(getLastThird()));
+                numbers.put("last_third.indexed_share_of_peak", computeIndexedGoodput(getLastThird()) / peak);
+                run.report
+                        .figures()
+                        .put(
+                                name + ".share_of_peak_by_minute",
+                                points.stream()
+                                        .gather(Gatherers.windowFixed(SECONDS_PER_MINUTE))
+                                        .filter(minute -> minute.size() == SECONDS_PER_MINUTE)
+                                        .map(minute -> roundFigure(averageGoodput(minute) / peak))
+                                        .toList());
+            }
             numbers.put(
                     "worst_minute_share_of_peak",
                     points.stream()
@@ -61,18 +120,22 @@ record Phase(String name, List<TimelinePoint> points, List<Interval> totals) {
         for (Counter counter : List.of(Counter.REFUSED, Counter.REFUSED_CONNECTIONS, Counter.UNANSWERED)) {
             numbers.put(counter.name().toLowerCase(Locale.ROOT) + "_per_second", total.getRate(counter));
         }
+        numbers.put("mean_offered_bytes", meanOfferedBytes);
+        numbers.put("mean_accepted_bytes", meanAcceptedBytes);
         numbers.put(
-                "mean_offered_bytes",
-                (double) total.getCount(Counter.ATTEMPTED_BYTES) / total.getCount(Counter.ATTEMPTED));
+                "accepted_spam_share",
+                (double) total.getCount(Counter.ACCEPTED_SPAM) / total.getCount(Counter.ACCEPTED));
+        double goodput = getGoodput();
         numbers.put(
-                "mean_accepted_bytes",
-                (double) total.getCount(Counter.ACCEPTED_BYTES) / total.getCount(Counter.ACCEPTED));
-        numbers.put(
-                "oldest_undelivered_seconds",
-                points.stream()
-                        .mapToDouble(TimelinePoint::oldestUndeliveredSeconds)
-                        .max()
-                        .orElseThrow());
+                "share_of_seconds_within_10_percent",
+                computeMean(point -> Math.abs(point.goodput() - goodput) <= 0.1 * goodput ? 1 : 0));
+        numbers.put("oldest_undelivered_seconds", findMax(TimelinePoint::oldestUndeliveredSeconds));
+        numbers.put("oldest_unindexed_seconds", findMax(TimelinePoint::oldestUnindexedSeconds));
+        numbers.put("node_cores_used", computeMean(TimelinePoint::nodeCores));
+        numbers.put("generator_cores_used", computeMean(TimelinePoint::generatorCores));
+        if (total.getLatency(Latency.OTHER_NODES_ACKNOWLEDGMENT).count() > 0) {
+            numbers.put("other_nodes_unanswered_per_second", total.getRate(Counter.OTHER_NODES_UNANSWERED));
+        }
         if (totals.size() > 1) {
             numbers.put(
                     "ordinary_attempts_accepted_share",
@@ -81,7 +144,11 @@ record Phase(String name, List<TimelinePoint> points, List<Interval> totals) {
         }
         numbers.forEach((figure, value) -> run.addFigure(name + "." + figure, value));
         for (Latency latency : Latency.values()) {
-            run.report.figures().put(name + "." + latency.name().toLowerCase(Locale.ROOT), total.getLatency(latency));
+            if (total.getLatency(latency).count() > 0) {
+                run.report
+                        .figures()
+                        .put(name + "." + latency.name().toLowerCase(Locale.ROOT), total.getLatency(latency));
+            }
         }
         run.requireThat(total.isValid(), "The run is invalid: the generator could not offer the load of phase=" + name);
         run.requireThat(

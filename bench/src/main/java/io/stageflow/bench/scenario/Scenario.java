@@ -21,6 +21,7 @@ public enum Scenario {
     FAILOVER(10, 100),
     FAULTS(5, 10),
     ROUND_TRIP(20, 1),
+    SWEEP(600, 100),
     KILL_ALL(20, 10),
     KILL_ONE(20, 10);
 
@@ -45,7 +46,7 @@ public enum Scenario {
     public Report runScenario(BenchRun run) throws IOException, InterruptedException {
         Duration duration = Objects.requireNonNullElse(run.options.duration, defaultDuration);
         // The other scenarios limit the CPU after their warm-up.
-        if (Set.of(DEMO, LOAD, FAULTS, ROUND_TRIP, KILL_ALL, KILL_ONE).contains(this)) {
+        if (Set.of(DEMO, LOAD, FAULTS, ROUND_TRIP, SWEEP, KILL_ALL, KILL_ONE).contains(this)) {
             run.limitCpu();
         }
         switch (this) {
@@ -60,6 +61,7 @@ public enum Scenario {
             case FAILOVER -> DeliveryScenarios.runFailover(run, duration);
             case FAULTS -> DeliveryScenarios.runFaults(run, duration);
             case ROUND_TRIP -> DeliveryScenarios.runRoundTrip(run, duration);
+            case SWEEP -> DeliveryScenarios.runSweep(run, duration);
             case KILL_ALL -> DeliveryScenarios.runKillAll(run, duration);
             case KILL_ONE -> DeliveryScenarios.runKillOne(run, duration);
         }
@@ -69,6 +71,7 @@ public enum Scenario {
         run.addFigure(
                 "drain_seconds",
                 (run.monitor.waitUntilZero(nodeCount, ClusterMonitor.BACKLOGS).timeNanos() - loadEndNanos) / 1e9);
+        run.reportFreeDisk();
         run.verifyMailboxes(searchInterval);
         if (!run.report.failures().isEmpty()) {
             run.report.figures().replace(BAD_DAY_FIGURE, 0.0);

@@ -2,7 +2,6 @@ package io.stageflow.bench.scenario;
 
 import io.stageflow.bench.cluster.NodeFaults;
 import io.stageflow.bench.load.LoadGenerator;
-import io.stageflow.bench.mix.Recipients;
 import io.stageflow.bench.report.TimelinePoint;
 import java.io.IOException;
 import java.time.Duration;
@@ -17,7 +16,7 @@ import java.util.SplittableRandom;
 final class SlowNodeScenarios {
     private static final double SLOW_NODE_SHARE = 0.04;
     private static final double SLOW_SPEED = 0.1;
-    private static final double STRAGGLER_LOAD_FACTOR = 1.2;
+
     private static final int MIN_NODE_COUNT_FOR_SLOW_PAIR = 16;
     private static final Duration RECOVERY_DURATION = Duration.ofSeconds(10);
 
@@ -32,11 +31,15 @@ final class SlowNodeScenarios {
         }
         activities.put("short_pauses", () -> faults.pauseRepeatedly(slowNodeIds, duration));
         activities.put("long_pause", () -> faults.pauseNodes(slowNodeIds, duration));
-        try (LoadGenerator generator = run.startLoad(run.traffic, STRAGGLER_LOAD_FACTOR * PeakScenario.findPeak(run))) {
+        try (LoadGenerator generator =
+                run.startLoad(run.traffic, run.options.stragglerLoadFactor * PeakScenario.findPeak(run))) {
             for (Map.Entry<String, BenchRun.Activity> activity : activities.entrySet()) {
-                run.observePhase("fault_free", RECOVERY_DURATION, generator);
+                run.observePhase("before_" + activity.getKey(), RECOVERY_DURATION, generator)
+                        .reportTo(run);
+                generator.setFaultyNodes(slowNodeIds);
                 run.observePhase(activity.getKey(), activity.getValue(), generator)
                         .reportTo(run);
+                generator.setFaultyNodes(List.of());
                 double speed = activity.getKey().equals("slow_cpu") ? SLOW_SPEED : 0;
                 run.addFigure(
                         activity.getKey() + ".own_share",
@@ -53,24 +56,16 @@ final class SlowNodeScenarios {
         try (LoadGenerator generator = run.startLoad(run.traffic, peak / 2)) {
             run.observePhase("before", RECOVERY_DURATION, generator);
             generator.setRate(peak * run.options.overloadFactor);
+            generator.setFaultyNodes(slowNodeIds);
             List<TimelinePoint> lastThird = run.observePhase(
                             "bad_day", () -> slowDownNodes(run, slowNodeIds, duration), generator)
                     .reportTo(run)
                     .getLastThird();
             generator.setRate(peak / 2);
             run.observePhase("after", RECOVERY_DURATION, generator);
-            double backlogGrowth =
-                    (lastThird.getLast().indexBacklog() - lastThird.getFirst().indexBacklog()) / lastThird.size();
-            double indexedGoodput =
-                    Math.max(0, Phase.averageGoodput(lastThird) - Math.max(0, backlogGrowth) / Recipients.MEAN_COUNT);
-            run.addFigure("last_third.goodput_per_second", Phase.averageGoodput(lastThird));
-            run.addFigure("last_third.index_backlog_growth_per_second", backlogGrowth);
-            run.addFigure("last_third.indexed_share_of_peak", indexedGoodput / peak);
-            run.getLocalCluster()
-                    .getCoresPerNode()
-                    .ifPresent(coreCount -> run.addFigure(
-                            Scenario.BAD_DAY_FIGURE,
-                            indexedGoodput / coreCount / run.listNodeIds().size()));
+            run.getAllottedCores()
+                    .ifPresent(coreCount ->
+                            run.addFigure(Scenario.BAD_DAY_FIGURE, Phase.computeIndexedGoodput(lastThird) / coreCount));
         }
     }
 

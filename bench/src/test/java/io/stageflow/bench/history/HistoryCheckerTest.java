@@ -15,7 +15,7 @@ class HistoryCheckerTest {
     private static final int REFUSED_MAILBOX = 8;
     private static final String TRACE_HEADER = "Received: from sender\r\n";
 
-    private final History history = new History(1);
+    private final History history = new History(1, 1);
     private final String first = sendMessage(1, Outcome.ACCEPTED);
     private final String second = sendMessage(1, Outcome.ACCEPTED);
     private final String refused = sendMessage(2, Outcome.REFUSED);
@@ -79,7 +79,8 @@ class HistoryCheckerTest {
 
     private String sendMessage(long connectionId, Outcome outcome) {
         long id = history.allocateId();
-        byte[] message = history.createMessage(id, "Subject: test\r\n\r\nbody\r\n".getBytes(UTF_8));
+        byte[] message =
+                (new String(history.createHeader(id), UTF_8) + "Subject: test\r\n\r\nbody\r\n").getBytes(UTF_8);
         history.addTransaction(new Transaction(
                 id,
                 connectionId,

@@ -30,6 +30,15 @@ class MessageMixTest {
     }
 
     @Test
+    void sweepRepeatsOnlyMailboxesThatWereNotAccepted() {
+        MailboxSweep sweep = new MailboxSweep(10, 14, 3);
+        sweep.recordOutcome(sweep.drawMailboxes(0), new int[] {10, 12});
+        assertThat(sweep.drawMailboxes(1)).containsExactly(11, 13);
+        assertThat(sweep.drawMailboxes(2)).isEmpty();
+        assertThat(sweep.getAcceptedCount()).isEqualTo(2);
+    }
+
+    @Test
     void halfOfTheInboundMessagesAreSpam() {
         InboundMix mix = new InboundMix(1);
         SplittableRandom random = new SplittableRandom(1);
