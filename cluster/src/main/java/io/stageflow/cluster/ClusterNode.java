@@ -5,6 +5,7 @@ import io.stageflow.cluster.execution.GraphExecutor;
 import io.stageflow.cluster.execution.SharedState;
 import io.stageflow.cluster.execution.UndeliveredRequest;
 import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.keyed.DeliveryForwarder;
 import io.stageflow.cluster.keyed.KeyWatchers;
 import io.stageflow.cluster.keyed.KeyedStateMachine;
 import io.stageflow.cluster.keyed.LocalPartitionOutputs;
@@ -50,6 +51,7 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
     private final MicroRaftGroups groups;
     private final ReplicatedLog log;
     private final PartitionClient keyedClient;
+private final DeliveryForwarder deliveryForwarder;
     private final GraphExecutor<I> executor;
     private final DeferredRunner deferredRunner;
     private final PartitionReplay replay;
@@ -65,7 +67,8 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
         log = new ReplicatedLog(environment, rpc, membership);
         KeyWatchers watchers = new KeyWatchers(environment, rpc, membership, groups, stateMachine);
         keyedClient = new PartitionClient(environment.getEventLoop(), membership, groups, log, watchers, stateMachine);
-        executor = new GraphExecutor<>(environment, rpc, membership, groups, log, log.getRecovery(), graph);
+        deliveryForwarder = new DeliveryForwarder(environment, rpc, membership, groups);
+executor = new GraphExecutor<>(environment, rpc, membership, groups, deliveryForwarder, log, log.getRecovery(), graph);
         replay =
                 new PartitionReplay(environment, membership, groups, log.getInventory(), executor::processStoredRecord);
         lostItemFinder = new LostItemFinder(environment, rpc, groups, log);
@@ -156,7 +159,9 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
         return environment.getEventLoop();
     }
 
-    public Rpc getRpc() {
+    public DeliveryForwarder getDeliveryForwarder() { return deliveryForwarder; }
+
+public Rpc getRpc() {
         return rpc;
     }
 

@@ -121,7 +121,9 @@ final class AdmissionWindow {
         return reservations;
     }
 
-    Slot acquireSlot(List<String> keys) {
+    void setLingerNanos(long lingerNanos) { controller.setLingerNanos(lingerNanos); }
+
+Slot acquireSlot(List<String> keys) {
         Slot slot = new Slot(keys);
         slots.add(slot);
         updateCounts(keys, 1);

@@ -71,7 +71,8 @@ final class DurableSource<I> implements Source<I> {
     /** Starts the update interval; {@code backlogPressure} is the deferred stages' backlog divided by its cap. */
     void start(DoubleSupplier backlogPressure) {
         context.environment().getEventLoop().scheduleRepeatedly(AdmissionController.UPDATE_INTERVAL, () -> {
-            window.updateSize(
+            window.setLingerNanos(context.router().getExtraLingerNanos());
+window.updateSize(
                     context.pipeline().getBlockingNanos(),
                     context.pipeline().getDrainNanosPerItem(),
                     backlogPressure.getAsDouble());

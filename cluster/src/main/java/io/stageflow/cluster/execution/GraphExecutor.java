@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.stageflow.cluster.execution.proto.ExecutionHeartbeat;
 import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.keyed.DeliveryForwarder;
 import io.stageflow.cluster.keyed.DeliveryRouter;
 import io.stageflow.cluster.log.MessageLog;
 import io.stageflow.cluster.log.RecordContent;
@@ -32,12 +33,12 @@ public final class GraphExecutor<I> {
             NodeEnvironment environment,
             Rpc rpc,
             Membership membership,
-            RaftGroups groups,
+            RaftGroups groups, DeliveryForwarder forwarder,
             MessageLog log,
             StreamRecovery recovery,
             Graph<I> graph) {
         StatelessPipeline<I> pipeline = new StatelessPipeline<>(environment, rpc, membership, log, graph);
-        DeliveryRouter router = new DeliveryRouter(environment, membership, groups);
+        DeliveryRouter router = new DeliveryRouter(environment, membership, forwarder);
         context = new ExecutionContext<>(environment, graph.source().codec(), log, pipeline, router);
         source = new DurableSource<>(context);
         takeovers = new TakeoverCoordinator<>(context, rpc, membership, groups, recovery);

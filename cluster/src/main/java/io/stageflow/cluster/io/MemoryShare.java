@@ -6,7 +6,8 @@ public enum MemoryShare {
     STAGE_QUEUES(8),
     MESSAGE_LOG(15),
     RAFT_LOGS(10),
-    TRANSPORT(12),
+    TRANSPORT(10),
+FORWARDED_DELIVERIES(2),
     DEFERRED_STAGES(15),
     APPLICATION(10);
 

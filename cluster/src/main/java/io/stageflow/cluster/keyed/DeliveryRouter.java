@@ -4,9 +4,11 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.Mechanism;
 import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.keyed.proto.BatchOutcome;
 import io.stageflow.cluster.keyed.proto.DeliveryBatch;
 import io.stageflow.cluster.keyed.proto.DeliveryResult;
 import io.stageflow.cluster.keyed.proto.PartitionOperation;
+import io.stageflow.cluster.keyed.proto.RoutedBatch;
 import io.stageflow.cluster.keyed.proto.StreamKey;
 import io.stageflow.cluster.log.MessageId;
 import io.stageflow.cluster.log.StreamId;
@@ -31,9 +33,8 @@ import java.util.stream.Collectors;
 /**
  * Sends delivery records to partitions until they are applied. Owned by the event loop.
  *
- * <p>A Raft operation costs many times more than a record in it. All queues therefore flush together, at most once per
- * {@link #FLUSH_INTERVAL_NANOS}: records share an operation, and operations share system calls and fsyncs. An idle node
- * flushes at once.
+ * <p>A request costs many times more than a record in it. All queues therefore flush together, at most once per interval of the
+ * {@link DeliveryForwarder}. An idle node flushes at once.
  */
 public final class DeliveryRouter {
     /** The largest encoded item, and the largest total size of the keys of one request. Both fit in one operation. */
@@ -45,10 +46,7 @@ public final class DeliveryRouter {
     private static final long STALLED_PARTITION_AGE_NANOS =
             Duration.ofMillis(2500).toNanos();
 
-    private static final long FLUSH_INTERVAL_NANOS = Duration.ofMillis(40).toNanos();
     private static final Duration REJECTION_RETRY_DELAY = Duration.ofMillis(500);
-    private static final long MAX_FLUSH_INTERVAL_NANOS = Duration.ofMillis(60).toNanos();
-    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(3);
 
     /** The partitions of one message. */
     public static final class Route {
@@ -75,10 +73,9 @@ public final class DeliveryRouter {
         }
     }
 
-    private final NodeEnvironment environment;
     private final EventLoop eventLoop;
     private final Membership membership;
-    private final RaftGroups groups;
+    private final DeliveryForwarder forwarder;
     private final Map<Integer, PartitionQueue> queues = new HashMap<>();
     private final Set<PartitionQueue> nonEmptyQueues = new LinkedHashSet<>();
     private final ArrayDeque<PartitionQueue> flushableQueues = new ArrayDeque<>();
@@ -88,18 +85,13 @@ public final class DeliveryRouter {
 
     private volatile Set<Integer> behindPartitionIds = Set.of();
     private long lastFlushNanos;
-    private long requestCount;
-    private double sourceLoad;
 
-    public DeliveryRouter(NodeEnvironment environment, Membership membership, RaftGroups groups) {
-        this.environment = environment;
+    public DeliveryRouter(NodeEnvironment environment, Membership membership, DeliveryForwarder forwarder) {
         this.eventLoop = environment.getEventLoop();
         this.membership = membership;
-        this.groups = groups;
+        this.forwarder = forwarder;
         this.lastFlushNanos = eventLoop.getNanoTime();
         Metrics metrics = environment.getMetrics();
-        metrics.registerCounter("delivery_requests", "Raft operations that carried deliveries of this node", () ->
-                (double) requestCount);
         metrics.registerGauge(
                 "delivery_queued_items",
                 "Deliveries that wait for a partition",
@@ -141,13 +133,13 @@ public final class DeliveryRouter {
     public void deliverItem(Route route, byte[] item, BodyReference body, Runnable onApplied) {
         route.onApplied = onApplied;
         route.unappliedCount = route.entries.size();
-        long nowNanos = eventLoop.getNanoTime();
+        long dueNanos = eventLoop.getNanoTime() + getExtraLingerNanos();
         for (PartitionQueue.Entry entry : route.entries.values()) {
             entry.record
                     .setSequence(route.messageId.sequence())
                     .setItem(UnsafeByteOperations.unsafeWrap(item))
                     .setBodyReference(UnsafeByteOperations.unsafeWrap(body.encoded()));
-            entry.queue.addReadyEntry(entry, nowNanos);
+            entry.queue.addReadyEntry(entry, dueNanos);
             if (!entry.queue.isBusy) {
                 scheduleFlush(entry.queue);
             }
@@ -196,10 +188,15 @@ public final class DeliveryRouter {
 
     /** Sets the admission load, with which deliveries linger longer. */
     public void setSourceLoad(double sourceLoad) {
-        this.sourceLoad = sourceLoad;
+        forwarder.setSourceLoad(sourceLoad);
     }
 
-    private PartitionQueue getQueue(int partitionId) {
+/**
+ * Returns how much longer than in the smallest cluster a delivery may wait to share requests.
+ */
+public long getExtraLingerNanos() { return forwarder.getExtraLingerNanos(); }
+
+private PartitionQueue getQueue(int partitionId) {
         return queues.computeIfAbsent(partitionId, PartitionQueue::new);
     }
 
@@ -211,9 +208,7 @@ public final class DeliveryRouter {
         }
         nonEmptyQueues.add(queue);
         if (flushableQueues.isEmpty()) {
-            long intervalNanos = environment.isEnabled(Mechanism.DELIVERY_BATCHING)
-                    ? BatchController.scaleInterval(FLUSH_INTERVAL_NANOS, MAX_FLUSH_INTERVAL_NANOS, sourceLoad)
-                    : 0;
+            long intervalNanos = forwarder.getFlushIntervalNanos();
             eventLoop.schedule(
                     Math.max(0, lastFlushNanos + intervalNanos - eventLoop.getNanoTime()), this::flushQueues);
         }
@@ -232,27 +227,17 @@ public final class DeliveryRouter {
                 .addAllFloors(floors.tailMap(queue.appliedFloorCount, false).values());
         int floorCount = floors.isEmpty() ? 0 : floors.lastKey();
         int entryCount = queue.fillBatch(batch);
-        requestCount++;
-        Futures.handleResult(
-                environment,
-                groups.replicate(
-                        queue.partitionId,
-                        PartitionOperation.newBuilder()
-                                .setDeliveries(batch)
-                                .build()
-                                .toByteArray(),
-                        REQUEST_TIMEOUT),
-                encodedResult -> {
-                    DeliveryResult result = PartitionLayout.parseMessage(DeliveryResult.parser(), encodedResult);
-                    if (result.getIsRejected()) {
-                        eventLoop.schedule(REJECTION_RETRY_DELAY.toNanos(), () -> scheduleFlush(queue));
-                        return;
-                    }
-                    queue.appliedFloorCount = floorCount;
-                    queue.completeEntries(entryCount, result.getHasDuplicates(), eventLoop.getNanoTime());
-                    scheduleFlush(queue);
-                },
-                _ -> scheduleFlush(queue));
+        RoutedBatch routedBatch = RoutedBatch.newBuilder().setPartitionId(queue.partitionId).setBatch(batch.build().toByteString()).build();
+forwarder.submitBatch(new PendingBatch(routedBatch, outcome -> {
+switch (outcome) {
+case BATCH_APPLIED, BATCH_APPLIED_WITH_DUPLICATES -> {
+queue.appliedFloorCount = floorCount;
+queue.completeEntries(entryCount, outcome == BatchOutcome.BATCH_APPLIED_WITH_DUPLICATES, eventLoop.getNanoTime());
+scheduleFlush(queue);
+}
+case BATCH_REJECTED -> eventLoop.schedule(REJECTION_RETRY_DELAY.toNanos(), () -> scheduleFlush(queue));
+default -> scheduleFlush(queue);
+}}));
     }
 
     /** Names the partitions of {@code keys} that are behind, or else all of them, with their nodes. */

@@ -1,15 +1,10 @@
 package io.stageflow.cluster.keyed;
 
-import static io.stageflow.cluster.keyed.PartitionLayout.createCommandKey;
-import static io.stageflow.cluster.keyed.PartitionLayout.createFloorKey;
-import static io.stageflow.cluster.keyed.PartitionLayout.createStreamKey;
-import static io.stageflow.cluster.keyed.PartitionLayout.parseMessage;
-import static io.stageflow.cluster.keyed.PartitionLayout.readNumber;
-import static io.stageflow.cluster.keyed.PartitionLayout.writeNumber;
-
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.stageflow.cluster.keyed.proto.AppliedSequences;
+import io.stageflow.cluster.keyed.proto.BatchOutcome;
+import io.stageflow.cluster.keyed.proto.BatchOutcomes;
 import io.stageflow.cluster.keyed.proto.CommandResult;
 import io.stageflow.cluster.keyed.proto.CompletedReleases;
 import io.stageflow.cluster.keyed.proto.DeliveryBatch;
@@ -17,6 +12,7 @@ import io.stageflow.cluster.keyed.proto.DeliveryRecord;
 import io.stageflow.cluster.keyed.proto.DeliveryResult;
 import io.stageflow.cluster.keyed.proto.KeyedCommand;
 import io.stageflow.cluster.keyed.proto.KeyedQuery;
+import io.stageflow.cluster.keyed.proto.MergedBatches;
 import io.stageflow.cluster.keyed.proto.PartitionOperation;
 import io.stageflow.cluster.keyed.proto.ReplayEnd;
 import io.stageflow.cluster.keyed.proto.StreamDeliveries;
@@ -30,9 +26,16 @@ import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.util.SequenceSet;
 import java.io.IOException;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import static io.stageflow.cluster.keyed.PartitionLayout.createCommandKey;
+import static io.stageflow.cluster.keyed.PartitionLayout.createFloorKey;
+import static io.stageflow.cluster.keyed.PartitionLayout.createStreamKey;
+import static io.stageflow.cluster.keyed.PartitionLayout.parseMessage;
+import static io.stageflow.cluster.keyed.PartitionLayout.readNumber;
+import static io.stageflow.cluster.keyed.PartitionLayout.writeNumber;
 
 /** Runs a keyed stage in a partition, and makes every operation idempotent. Owned by the event loop. */
 public final class KeyedStateMachine<I> implements GroupStateMachine {
@@ -63,7 +66,8 @@ public final class KeyedStateMachine<I> implements GroupStateMachine {
     public byte[] applyOperation(int groupId, KeyValueTransaction state, byte[] encodedOperation) {
         PartitionOperation operation = parseMessage(PartitionOperation.parser(), encodedOperation);
         return switch (operation.getKindCase()) {
-            case DELIVERIES -> applyBatch(state, operation.getDeliveries());
+            case DELIVERIES -> applySingleBatch(state, operation.getDeliveries());
+case MERGED_BATCHES -> applyMergedBatches(state, operation.getMergedBatches());
             case COMMAND -> applyCommand(state, operation.getCommand());
             case COMPLETED_RELEASES -> removeReleases(state, operation.getCompletedReleases());
             case REPLAY_END -> endReplay(state, operation.getReplayEnd());
@@ -130,18 +134,34 @@ public final class KeyedStateMachine<I> implements GroupStateMachine {
         return NO_RESULT;
     }
 
-    private byte[] applyBatch(KeyValueTransaction state, DeliveryBatch batch) {
-        DeliveryResult.Builder result = DeliveryResult.newBuilder();
-        if (batch.getReplayId() != getReplayId(state)) {
-            return result.setIsRejected(true).build().toByteArray();
-        }
-        StageTransaction transaction = new StageTransaction(state);
+    private byte[] applySingleBatch(KeyValueTransaction state, DeliveryBatch batch) {
+BatchOutcome outcome = applyBatches(state, List.of(batch)).getOutcomes(0);
+return DeliveryResult.newBuilder().setIsRejected(outcome == BatchOutcome.BATCH_REJECTED)
+.setHasDuplicates(outcome == BatchOutcome.BATCH_APPLIED_WITH_DUPLICATES).build().toByteArray();
+}
+
+private byte[] applyMergedBatches(KeyValueTransaction state, MergedBatches merged) {
+return applyBatches(state, merged.getBatchesList().stream().map(batch -> parseMessage(DeliveryBatch.parser(), batch.toByteArray())).toList()).toByteArray();
+}
+
+private BatchOutcomes applyBatches(KeyValueTransaction state, List<DeliveryBatch> batches) {
+long replayId = getReplayId(state);
+StageTransaction transaction = new StageTransaction(state);
+BatchOutcomes.Builder outcomes = BatchOutcomes.newBuilder();
+for (DeliveryBatch batch : batches) {
+outcomes.addOutcomes(batch.getReplayId() == replayId ? applyBatch(state, transaction, batch) : BatchOutcome.BATCH_REJECTED);
+}
+transaction.flushOutputs();
+return outcomes.build();
+}
+
+private BatchOutcome applyBatch(KeyValueTransaction state, StageTransaction transaction, DeliveryBatch batch) {
+boolean hasDuplicates = false;
         Map<StreamKey, SequenceSet> appliedByStream = new LinkedHashMap<>();
         Function<StreamKey, SequenceSet> loader = stream -> readAppliedSequences(state, stream);
         for (StreamDeliveries deliveries : batch.getStreamsList()) {
             if (isClosed(state, deliveries.getStream())) {
-                result.setHasDuplicates(true);
-                continue;
+                hasDuplicates = true; continue;
             }
             SequenceSet applied = appliedByStream.computeIfAbsent(deliveries.getStream(), loader);
             if (deliveries.getUnrelatedDeltasCount() > 0) {
@@ -150,7 +170,7 @@ public final class KeyedStateMachine<I> implements GroupStateMachine {
             for (DeliveryRecord record : deliveries.getRecordsList()) {
                 if (applied.contains(record.getSequence())) {
                     duplicateCount++;
-                    result.setHasDuplicates(true);
+                    hasDuplicates = true;
                 } else {
                     if (batch.getWereFinished()) {
                         writeNumber(state, PartitionLayout.CONFIRMED_LOSS_KEY, 1);
@@ -160,7 +180,6 @@ public final class KeyedStateMachine<I> implements GroupStateMachine {
                 }
             }
         }
-        transaction.flushOutputs();
         appliedByStream.forEach((stream, applied) -> {
             if (stream.equals(batch.getWatermarkStream())) {
                 applied.addRange(0, batch.getWatermark());
@@ -173,7 +192,7 @@ public final class KeyedStateMachine<I> implements GroupStateMachine {
                             .toByteArray());
         });
         batch.getFloorsList().forEach(floor -> raiseFloor(state, floor));
-        return result.build().toByteArray();
+        return hasDuplicates ? BatchOutcome.BATCH_APPLIED_WITH_DUPLICATES : BatchOutcome.BATCH_APPLIED;
     }
 
     private void applyRecord(StageTransaction transaction, DeliveryRecord record) {

@@ -23,7 +23,10 @@ final class PartitionQueue {
         final DeliveryRouter.Route route;
         final DeliveryRecord.Builder record = DeliveryRecord.newBuilder();
         private boolean isSent;
-        private long enqueueNanos;
+        /**
+         * The start of the entry's age, which excludes the time that it may linger in a large cluster.
+         */
+private long dueNanos;
 
         Entry(PartitionQueue queue, DeliveryRouter.Route route) {
             this.queue = queue;
@@ -60,8 +63,7 @@ final class PartitionQueue {
         ownEntries.add(entry);
     }
 
-    void addReadyEntry(Entry entry, long nowNanos) {
-        entry.enqueueNanos = nowNanos;
+    void addReadyEntry(Entry entry, long dueNanos) { entry.dueNanos = dueNanos;
         readyEntries.add(entry);
     }
 
@@ -70,7 +72,7 @@ final class PartitionQueue {
     }
 
     long getOldestAgeNanos(long nowNanos) {
-        return readyEntries.isEmpty() ? 0 : nowNanos - readyEntries.element().enqueueNanos;
+        return readyEntries.isEmpty() ? 0 : nowNanos - readyEntries.element().dueNanos;
     }
 
     /** Whether several requests in a row were late; an election delays only two. */

@@ -132,7 +132,11 @@ public final class MicroRaftGroups implements RaftGroups {
     }
 
     @Override
-    public boolean isLocalLeader(int groupId) {
+    public int getPreferredLeaderId(int groupId) { return context.leaderPlacement.getPreferredLeaderId(groupId); }
+
+@Override public boolean isLocalNodeSlow() { return context.slowNodes.isLocalNodeSlow(); }
+
+@Override public boolean isLocalLeader(int groupId) {
         Replica replica = replicas.get(groupId);
         return replica != null && replica.getLeadership() != null;
     }

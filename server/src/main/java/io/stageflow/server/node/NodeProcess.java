@@ -1,7 +1,5 @@
 package io.stageflow.server.node;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -18,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.slf4j.LoggerFactory;
 import org.slf4j.bridge.SLF4JBridgeHandler;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 /** Runs an {@link Application} as one node of a cluster. */
 public final class NodeProcess {
@@ -54,7 +53,8 @@ public final class NodeProcess {
         Application.Services<I> services = environment.callOnEventLoop(() -> {
             ClusterNode<I> node = new ClusterNode<>(environment, initialMap, graph);
             node.getAdministration().setReplacementDelay(nodeSettings.replacementDelay());
-            node.start();
+            node.getDeliveryForwarder().setMinRelayNodeCount(nodeSettings.minRelayNodeCount());
+node.start();
             new ProcessMetrics(environment).registerMetrics(nodeSettings);
             return new Application.Services<>(
                     node,

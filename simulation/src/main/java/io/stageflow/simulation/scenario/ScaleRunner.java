@@ -1,19 +1,21 @@
 package io.stageflow.simulation.scenario;
 
 import io.stageflow.cluster.ClusterNode;
+import io.stageflow.cluster.keyed.DeliveryForwarder;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.simulation.SimulatedCluster;
 import io.stageflow.simulation.SimulatedNetwork;
 import io.stageflow.simulation.Simulation;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Measures how the counts of frames, syncs and Raft operations grow with the cluster size, without faults. Prints one
- * line per size.
+ * Measures how the counts of frames, syncs and Raft operations grow with the cluster size, with direct
+ * delivery, with relays, and with two members of the map group down.
  */
 public final class ScaleRunner {
     private static final Duration REQUEST_INTERVAL = Duration.ofMillis(2);
@@ -22,7 +24,7 @@ public final class ScaleRunner {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
     private static final int KEY_COUNT = 40_000_000;
 
-    private record Counts(double frames, double sentBytes, double syncs, double operations, double deliveries) {}
+    private record Counts(double frames, double sentBytes, double syncs, double operations, double hopRequests, double deliveries) {}
 
     private final ScenarioCluster cluster = new ScenarioCluster(0, false, _ -> {});
     private final Simulation simulation = cluster.simulation;
@@ -46,21 +48,25 @@ public final class ScaleRunner {
         for (Client client : cluster.machines.listRunningNodes()) {
             client.environment.scheduleRepeatedly(REQUEST_INTERVAL, () -> sendRequest(client));
         }
-        simulation.advanceTime(WARMUP_DURATION);
-        Counts loaded = measureCounts();
-        return String.format(
-                Locale.ROOT,
-                "nodes=%d coldStartMillis=%d mapSpreadMillis=%d; per node and second: idleFrames=%.1f deliveries=%.0f; per delivery: frames=%.2f bytes=%.0f syncs=%.2f raftOperations=%.2f",
-                nodeCount,
-                coldStartMillis,
-                mapSpreadMillis,
-                idle.frames() / nodeCount,
-                loaded.deliveries() / nodeCount,
-                loaded.frames() / loaded.deliveries(),
-                loaded.sentBytes() / loaded.deliveries(),
-                loaded.syncs() / loaded.deliveries(),
-                loaded.operations() / loaded.deliveries());
-    }
+        List<String> lines = new ArrayList<>();
+lines.add(String.format(Locale.ROOT, "nodes=%d coldStartMillis=%d mapSpreadMillis=%d idleFramesPerNodeSecond=%.1f", nodeCount, coldStartMillis, mapSpreadMillis, idle.frames() / nodeCount));
+lines.add(measureLoad("direct", Integer.MAX_VALUE));
+lines.add(measureLoad("relayed", 0));
+map.getGroupCopyset(ClusterMap.MAP_GROUP_ID).nodeIds().stream().limit(2).forEach(nodeId -> cluster.machines.getMachine(nodeId).cutPower());
+simulation.advanceTime(WARMUP_DURATION);
+lines.add(measureLoad("map group down", DeliveryForwarder.DEFAULT_MIN_RELAY_NODE_COUNT));
+return String.join("\n  ", lines);
+}
+
+private String measureLoad(String phaseName, int minRelayNodeCount) {
+List<Client> clients = cluster.machines.listRunningNodes();
+clients.forEach(client -> client.node.getDeliveryForwarder().setMinRelayNodeCount(minRelayNodeCount));
+simulation.advanceTime(WARMUP_DURATION);
+Counts loaded = measureCounts();
+return String.format(Locale.ROOT, "%s: deliveriesPerNodeSecond=%.0f; per delivery: frames=%.2f hopRequests=%.2f bytes=%.0f syncs=%.2f raftOperations=%.2f",
+phaseName, loaded.deliveries() / clients.size(), loaded.frames() / loaded.deliveries(), loaded.hopRequests() / loaded.deliveries(),
+loaded.sentBytes() / loaded.deliveries(), loaded.syncs() / loaded.deliveries(), loaded.operations() / loaded.deliveries());
+}
 
     private void sendRequest(Client client) {
         Operation operation = cluster.history.createOperation(
@@ -88,6 +94,7 @@ public final class ScaleRunner {
                 end.sentBytes() - start.sentBytes(),
                 end.syncs() - start.syncs(),
                 end.operations() - start.operations(),
+                end.hopRequests() - start.hopRequests(),
                 end.deliveries() - start.deliveries());
     }
 
@@ -99,7 +106,7 @@ public final class ScaleRunner {
                 (double) cluster.listMachines().stream()
                         .mapToLong(machine -> machine.getDisk().getSyncCount())
                         .sum(),
-                sumMetric("delivery_requests"),
+                sumMetric("delivery_requests"), sumMetric("delivery_hop_requests"),
                 sumMetric("source_delivered_requests"));
     }
 

@@ -203,7 +203,11 @@ final class DeferredFixture {
         }
 
         @Override
-        public boolean isLocalLeader(int groupId) {
+        public int getPreferredLeaderId(int groupId) { return getLeaderHint(groupId); }
+
+@Override public boolean isLocalNodeSlow() { return false; }
+
+@Override public boolean isLocalLeader(int groupId) {
             return leaderId == environment.getNodeId();
         }
 
