@@ -81,7 +81,7 @@ executor = new GraphExecutor<>(environment, rpc, membership, groups, deliveryFor
                 log,
                 executor::getOfferedLoad,
                 graph.deferredVertices());
-        administration = new ClusterAdministration(environment, rpc, membership, groups, this::isCopysetComplete);
+        administration = new ClusterAdministration(environment, rpc, membership, groups, this::isCopysetComplete, log::isFull);
     }
 
     public void start() {

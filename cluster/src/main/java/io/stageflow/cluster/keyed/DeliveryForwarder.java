@@ -35,8 +35,8 @@ public final class DeliveryForwarder {
     public static final int DEFAULT_MIN_RELAY_NODE_COUNT = 40;
 
     // The intervals of a saturated node. They are half as long at low load.
-    private static final long INTERVAL_NANOS_PER_PEER = Duration.ofMillis(8).toNanos();
-    private static final long MIN_INTERVAL_NANOS = Duration.ofMillis(40).toNanos();
+    private static final long INTERVAL_NANOS_PER_PEER = Duration.ofMillis(6).toNanos();
+    private static final long MIN_INTERVAL_NANOS = Duration.ofMillis(30).toNanos();
     private static final long MAX_HOP_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
     private static final long MAX_MERGE_INTERVAL_NANOS = Duration.ofMillis(80).toNanos();
 

@@ -91,7 +91,12 @@ public final class ReplicatedLog implements MessageLog {
                         : CompletableFuture.failedFuture(failure));
     }
 
-    public StreamRecovery getRecovery() {
+    /**
+     * Whether this node's disk takes no new bodies.
+     */
+public boolean isFull() { return context.store().isFull(); }
+
+public StreamRecovery getRecovery() {
         return scanner;
     }
 

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 
@@ -34,10 +35,10 @@ public final class ClusterAdministration {
             Rpc rpc,
             MembershipService membership,
             RaftGroups groups,
-            IntPredicate isCopysetComplete) {
+            IntPredicate isCopysetComplete, BooleanSupplier isDiskFull) {
         this.environment = environment;
         this.membership = membership;
-        this.healthProbe = new HealthProbe(environment, rpc, membership, isCopysetComplete);
+        this.healthProbe = new HealthProbe(environment, rpc, membership, isCopysetComplete, () -> isDiskFull.getAsBoolean() || groups.isLocalNodeSlow());
         this.controller = new MapController(environment, membership, groups, healthProbe);
     }
 
@@ -91,11 +92,7 @@ public final class ClusterAdministration {
     public CompletableFuture<ClusterMap> drainNode(int nodeId) {
         return runOnEventLoop(() -> membership.changeMap(map -> {
             ClusterMap newMap = map.withNode(map.getNode(nodeId).withState(NodeInfo.State.DRAINING));
-            long domainCount = newMap.nodes().values().stream()
-                    .filter(node -> node.state() == NodeInfo.State.ACTIVE)
-                    .map(NodeInfo::failureDomain)
-                    .distinct()
-                    .count();
+            long domainCount = newMap.nodes().values().stream().filter(node -> node.state() == NodeInfo.State.ACTIVE).map(NodeInfo::failureDomain).distinct().count();
             checkAllowed(!map.isLost(nodeId), "nodeId=%d was declared lost".formatted(nodeId));
             checkAllowed(
                     domainCount >= Placement.COPYSET_SIZE,

@@ -1,19 +1,18 @@
 package io.stageflow.cluster.membership;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 /**
  * An immutable version of the cluster's placement.
  *
  * @param nodes by node id, in ascending order
- * @param copysets indexed by copyset id
+ * @param copysets indexed by copyset id; later maps may have more
  * @param partitionCopysetIds indexed by partition id; the partition count never changes
  * @param mapCopysetId the copyset whose Raft group stores this map
  * @param removedNodeIds the ids of former nodes, which are never used again
@@ -93,7 +92,9 @@ public record ClusterMap(
                 epoch, nodes, List.copyOf(newCopysets), partitionCopysetIds, mapCopysetId, removedNodeIds);
     }
 
-    public int getPartitionCount() {
+    
+
+public int getPartitionCount() {
         return partitionCopysetIds.size();
     }
 

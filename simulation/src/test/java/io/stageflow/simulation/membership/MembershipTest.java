@@ -1,8 +1,5 @@
 package io.stageflow.simulation.membership;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.membership.ClusterAdministration;
 import io.stageflow.cluster.membership.ClusterMap;
@@ -18,6 +15,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 class MembershipTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(90);
@@ -33,7 +32,7 @@ class MembershipTest {
             membership = new MembershipService(environment, rpc, map);
             groups = new MicroRaftGroups(
                     environment, rpc, membership, membership.getStateMachine(), membership.getStateMachine());
-            administration = new ClusterAdministration(environment, rpc, membership, groups, groups::isCopysetComplete);
+            administration = new ClusterAdministration(environment, rpc, membership, groups, groups::isCopysetComplete, () -> false);
             administration.setReplacementDelay(Duration.ofSeconds(20));
             groups.start();
             membership.start(groups);
