@@ -51,7 +51,7 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
     private final MicroRaftGroups groups;
     private final ReplicatedLog log;
     private final PartitionClient keyedClient;
-private final DeliveryForwarder deliveryForwarder;
+    private final DeliveryForwarder deliveryForwarder;
     private final GraphExecutor<I> executor;
     private final DeferredRunner deferredRunner;
     private final PartitionReplay replay;
@@ -68,7 +68,8 @@ private final DeliveryForwarder deliveryForwarder;
         KeyWatchers watchers = new KeyWatchers(environment, rpc, membership, groups, stateMachine);
         keyedClient = new PartitionClient(environment.getEventLoop(), membership, groups, log, watchers, stateMachine);
         deliveryForwarder = new DeliveryForwarder(environment, rpc, membership, groups);
-executor = new GraphExecutor<>(environment, rpc, membership, groups, deliveryForwarder, log, log.getRecovery(), graph);
+        executor = new GraphExecutor<>(
+                environment, rpc, membership, groups, deliveryForwarder, log, log.getRecovery(), graph);
         replay =
                 new PartitionReplay(environment, membership, groups, log.getInventory(), executor::processStoredRecord);
         lostItemFinder = new LostItemFinder(environment, rpc, groups, log);
@@ -81,7 +82,8 @@ executor = new GraphExecutor<>(environment, rpc, membership, groups, deliveryFor
                 log,
                 executor::getOfferedLoad,
                 graph.deferredVertices());
-        administration = new ClusterAdministration(environment, rpc, membership, groups, this::isCopysetComplete, log::isFull);
+        administration =
+                new ClusterAdministration(environment, rpc, membership, groups, this::isCopysetComplete, log::isFull);
     }
 
     public void start() {
@@ -159,9 +161,11 @@ executor = new GraphExecutor<>(environment, rpc, membership, groups, deliveryFor
         return environment.getEventLoop();
     }
 
-    public DeliveryForwarder getDeliveryForwarder() { return deliveryForwarder; }
+    public DeliveryForwarder getDeliveryForwarder() {
+        return deliveryForwarder;
+    }
 
-public Rpc getRpc() {
+    public Rpc getRpc() {
         return rpc;
     }
 

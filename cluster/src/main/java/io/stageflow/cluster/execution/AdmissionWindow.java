@@ -121,9 +121,11 @@ final class AdmissionWindow {
         return reservations;
     }
 
-    void setLingerNanos(long lingerNanos) { controller.setLingerNanos(lingerNanos); }
+    void setLingerNanos(long lingerNanos) {
+        controller.setLingerNanos(lingerNanos);
+    }
 
-Slot acquireSlot(List<String> keys) {
+    Slot acquireSlot(List<String> keys) {
         Slot slot = new Slot(keys);
         slots.add(slot);
         updateCounts(keys, 1);

@@ -72,7 +72,7 @@ final class DurableSource<I> implements Source<I> {
     void start(DoubleSupplier backlogPressure) {
         context.environment().getEventLoop().scheduleRepeatedly(AdmissionController.UPDATE_INTERVAL, () -> {
             window.setLingerNanos(context.router().getExtraLingerNanos());
-window.updateSize(
+            window.updateSize(
                     context.pipeline().getBlockingNanos(),
                     context.pipeline().getDrainNanosPerItem(),
                     backlogPressure.getAsDouble());

@@ -33,7 +33,8 @@ public final class GraphExecutor<I> {
             NodeEnvironment environment,
             Rpc rpc,
             Membership membership,
-            RaftGroups groups, DeliveryForwarder forwarder,
+            RaftGroups groups,
+            DeliveryForwarder forwarder,
             MessageLog log,
             StreamRecovery recovery,
             Graph<I> graph) {

@@ -9,12 +9,11 @@ import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 
 /**
- * Collects batches by destination and flushes all destinations together, at most once per interval. Owned by the event loop.
+ * Collects batches by destination and flushes all destinations together, at most once per interval. Owned by the event
+ * loop.
  */
 final class BatchOutbox {
-    /**
-     * A larger batch is sent alone. Requests stay on the transport's connection for small frames.
-     */
+    /** A larger batch is sent alone. Requests stay on the transport's connection for small frames. */
     private static final int MAX_REQUEST_SIZE_BYTES = 192 * 1024;
 
     private final EventLoop eventLoop;
@@ -32,9 +31,13 @@ final class BatchOutbox {
 
     void addBatch(int destinationId, PendingBatch batch) {
         if (batchesByDestination.isEmpty()) {
-            eventLoop.schedule(Math.max(0, lastFlushNanos + intervalNanos.getAsLong() - eventLoop.getNanoTime()), this::flushBatches);
+            eventLoop.schedule(
+                    Math.max(0, lastFlushNanos + intervalNanos.getAsLong() - eventLoop.getNanoTime()),
+                    this::flushBatches);
         }
-        batchesByDestination.computeIfAbsent(destinationId, _ -> new ArrayList<>()).add(batch);
+        batchesByDestination
+                .computeIfAbsent(destinationId, _ -> new ArrayList<>())
+                .add(batch);
     }
 
     private void flushBatches() {

@@ -23,15 +23,13 @@ import java.util.List;
  * Carries batches from writers to partitions, so that the requests and Raft operations of a node do not grow with the
  * cluster. Owned by the event loop.
  *
- * <p>A batch takes up to three steps, and shares each with other batches: to a relay ({@link RelayGrid}, in large clusters only), to
- * the node that leads its partition, and into one Raft operation per partition. Any node can take the last step, through
- * {@link RaftGroups#replicate}, and does so when an earlier one fails. Batches are idempotent and a writer has one outstanding per
- * partition, so no step needs to keep order or durable state.
+ * <p>A batch takes up to three steps, and shares each with other batches: to a relay ({@link RelayGrid}, in large
+ * clusters only), to the node that leads its partition, and into one Raft operation per partition. Any node can take
+ * the last step, through {@link RaftGroups#replicate}, and does so when an earlier one fails. Batches are idempotent
+ * and a writer has one outstanding per partition, so no step needs to keep order or durable state.
  */
 public final class DeliveryForwarder {
-    /**
-     * Below this size a relay saves no requests at equal latency; see {@code journal/delivery-relay.md}.
-     */
+    /** Below this size a relay saves no requests at equal latency; see {@code journal/delivery-relay.md}. */
     public static final int DEFAULT_MIN_RELAY_NODE_COUNT = 40;
 
     // The intervals of a saturated node. They are half as long at low load.
@@ -52,9 +50,7 @@ public final class DeliveryForwarder {
     private final BatchOutbox leaderOutbox;
     private final BatchOutbox partitionOutbox;
 
-    /**
-     * The partitions whose leader is being looked up. Their batches skip the step to the leader.
-     */
+    /** The partitions whose leader is being looked up. Their batches skip the step to the leader. */
     private final BitSet leaderlessPartitionIds = new BitSet();
 
     private RelayGrid grid;
@@ -79,31 +75,38 @@ public final class DeliveryForwarder {
         membership.addMapListener(this::updateGrid);
         eventLoop.scheduleRepeatedly(RELAY_PROBE_INTERVAL, this::probeAvoidedRelays);
         Metrics metrics = environment.getMetrics();
-        metrics.registerCounter("delivery_requests", "Raft operations with deliveries that this node submitted", () -> (double) operationCount);
-        metrics.registerCounter("delivery_hop_retries", "Batches that a relay or a presumed leader did not deliver", () -> (double) retryCount);
+        metrics.registerCounter("delivery_requests", "Raft operations with deliveries that this node submitted", () ->
+                (double) operationCount);
+        metrics.registerCounter(
+                "delivery_hop_retries", "Batches that a relay or a presumed leader did not deliver", () ->
+                        (double) retryCount);
     }
 
-    /**
-     * Sets the number of active nodes from which this node sends through relays.
-     */
-    public void setMinRelayNodeCount(int minRelayNodeCount) { this.minRelayNodeCount = minRelayNodeCount; }
+    /** Sets the number of active nodes from which this node sends through relays. */
+    public void setMinRelayNodeCount(int minRelayNodeCount) {
+        this.minRelayNodeCount = minRelayNodeCount;
+    }
 
-    void setSourceLoad(double sourceLoad) { this.sourceLoad = sourceLoad; }
+    void setSourceLoad(double sourceLoad) {
+        this.sourceLoad = sourceLoad;
+    }
 
-    /**
-     * Returns the interval at which a writer should send its batches.
-     */
-    long getFlushIntervalNanos() { return scaleInterval(getMaxHopNanos()); }
+    /** Returns the interval at which a writer should send its batches. */
+    long getFlushIntervalNanos() {
+        return scaleInterval(getMaxHopNanos());
+    }
 
-    /**
-     * Returns how much longer than in the smallest cluster a delivery may linger.
-     */
+    /** Returns how much longer than in the smallest cluster a delivery may linger. */
     long getExtraLingerNanos() {
         return getMaxHopNanos() + (usesRelays() ? getMaxRelayNanos() : getMaxMergeNanos()) - 2 * MIN_INTERVAL_NANOS;
     }
 
     void submitBatch(PendingBatch batch) {
-        if (usesRelays()) { forwardToRelay(batch, RELAY_ATTEMPT_COUNT); } else { forwardToLeader(batch); }
+        if (usesRelays()) {
+            forwardToRelay(batch, RELAY_ATTEMPT_COUNT);
+        } else {
+            forwardToLeader(batch);
+        }
     }
 
     private void forwardToRelay(PendingBatch batch, int attemptCount) {
@@ -111,13 +114,19 @@ public final class DeliveryForwarder {
         relayOutbox.addBatch(relayId, batch.withRetry(() -> {
             retryCount++;
             // If the relay answered, the partition is the cause, and another relay would fail too.
-if (attemptCount > 1 && selectRelay(batch) != relayId) { forwardToRelay(batch, attemptCount - 1); } else { partitionOutbox.addBatch(batch.getPartitionId(), batch); }
+            if (attemptCount > 1 && selectRelay(batch) != relayId) {
+                forwardToRelay(batch, attemptCount - 1);
+            } else {
+                partitionOutbox.addBatch(batch.getPartitionId(), batch);
+            }
         }));
     }
 
-    private int selectRelay(PendingBatch batch) { return grid.getRelayId(groups.getPreferredLeaderId(batch.getPartitionId())); }
+    private int selectRelay(PendingBatch batch) {
+        return grid.getRelayId(groups.getPreferredLeaderId(batch.getPartitionId()));
+    }
 
-private void forwardToLeader(PendingBatch batch) {
+    private void forwardToLeader(PendingBatch batch) {
         int partitionId = batch.getPartitionId();
         if (partitionId < 0 || partitionId >= membership.getMap().getPartitionCount()) {
             batch.onOutcome().accept(BatchOutcome.BATCH_FAILED);
@@ -132,9 +141,7 @@ private void forwardToLeader(PendingBatch batch) {
         }
     }
 
-    /**
-     * The failure makes the sender look up the leader.
-     */
+    /** The failure makes the sender look up the leader. */
     private void mergeIfLeader(PendingBatch batch) {
         if (batch.getPartitionId() >= 0 && groups.isLocalLeader(batch.getPartitionId())) {
             partitionOutbox.addBatch(batch.getPartitionId(), batch);
@@ -145,7 +152,9 @@ private void forwardToLeader(PendingBatch batch) {
 
     private void sendToRelay(int relayId, List<PendingBatch> batches) {
         channel.sendBatches(relayId, HopChannel.TO_RELAY, batches, getMaxRelayNanos(), isHealthy -> {
-            if (!isHealthy) { grid.avoidRelay(relayId); }
+            if (!isHealthy) {
+                grid.avoidRelay(relayId);
+            }
         });
     }
 
@@ -157,8 +166,15 @@ private void forwardToLeader(PendingBatch batch) {
         MergedBatches.Builder merged = MergedBatches.newBuilder();
         batches.forEach(batch -> merged.addBatches(batch.batch().getBatch()));
         operationCount++;
-        Futures.handleResult(environment,
-                groups.replicate(partitionId, PartitionOperation.newBuilder().setMergedBatches(merged).build().toByteArray(), COMMIT_TIMEOUT),
+        Futures.handleResult(
+                environment,
+                groups.replicate(
+                        partitionId,
+                        PartitionOperation.newBuilder()
+                                .setMergedBatches(merged)
+                                .build()
+                                .toByteArray(),
+                        COMMIT_TIMEOUT),
                 result -> {
                     leaderlessPartitionIds.clear(partitionId);
                     BatchOutcomes outcomes = PartitionLayout.parseMessage(BatchOutcomes.parser(), result);
@@ -169,42 +185,53 @@ private void forwardToLeader(PendingBatch batch) {
                 _ -> batches.forEach(batch -> batch.onOutcome().accept(BatchOutcome.BATCH_FAILED)));
     }
 
-    /**
-     * The probe is empty, so a relay that is still down delays no delivery.
-     */
+    /** The probe is empty, so a relay that is still down delays no delivery. */
     private void probeAvoidedRelays() {
         for (int relayId : grid.listAvoidedHomeRelays()) {
             channel.sendBatches(relayId, HopChannel.TO_RELAY, List.of(), 0, isHealthy -> {
-                if (isHealthy) { grid.restoreRelay(relayId); }
+                if (isHealthy) {
+                    grid.restoreRelay(relayId);
+                }
             });
         }
     }
 
     private void updateGrid(ClusterMap map) {
         int[] nodeIds = listGridNodes(map);
-        if (!grid.hasNodes(nodeIds)) { grid = new RelayGrid(nodeIds, environment.getNodeId(), environment.getRandom()); }
+        if (!grid.hasNodes(nodeIds)) {
+            grid = new RelayGrid(nodeIds, environment.getNodeId(), environment.getRandom());
+        }
     }
 
     private int[] listGridNodes(ClusterMap map) {
-        int[] nodeIds = map.nodes().values().stream().filter(node -> node.state() == NodeInfo.State.ACTIVE).mapToInt(NodeInfo::nodeId).toArray();
+        int[] nodeIds = map.nodes().values().stream()
+                .filter(node -> node.state() == NodeInfo.State.ACTIVE)
+                .mapToInt(NodeInfo::nodeId)
+                .toArray();
         return nodeIds.length > 0 ? nodeIds : new int[] {environment.getNodeId()};
     }
 
-    private boolean usesRelays() { return grid.getNodeCount() >= minRelayNodeCount; }
+    private boolean usesRelays() {
+        return grid.getNodeCount() >= minRelayNodeCount;
+    }
 
-    /**
-     * Grows with the number of peers, which keeps a node's requests per second constant.
-     */
+    /** Grows with the number of peers, which keeps a node's requests per second constant. */
     private long getMaxHopNanos() {
         int peerCount = usesRelays() ? 2 * grid.getColumnCount() : grid.getNodeCount();
         return Math.clamp(peerCount * INTERVAL_NANOS_PER_PEER, MIN_INTERVAL_NANOS, MAX_HOP_INTERVAL_NANOS);
     }
 
-    private long getMaxMergeNanos() { return Math.min(getMaxHopNanos(), MAX_MERGE_INTERVAL_NANOS); }
+    private long getMaxMergeNanos() {
+        return Math.min(getMaxHopNanos(), MAX_MERGE_INTERVAL_NANOS);
+    }
 
-    private long getMaxRelayNanos() { return getMaxHopNanos() + getMaxMergeNanos(); }
+    private long getMaxRelayNanos() {
+        return getMaxHopNanos() + getMaxMergeNanos();
+    }
 
     private long scaleInterval(long maxNanos) {
-        return environment.isEnabled(Mechanism.DELIVERY_BATCHING) ? BatchController.scaleInterval(maxNanos / 2, maxNanos, sourceLoad) : 0;
+        return environment.isEnabled(Mechanism.DELIVERY_BATCHING)
+                ? BatchController.scaleInterval(maxNanos / 2, maxNanos, sourceLoad)
+                : 0;
     }
 }

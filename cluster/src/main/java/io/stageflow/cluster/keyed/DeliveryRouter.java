@@ -1,21 +1,15 @@
 package io.stageflow.cluster.keyed;
 
 import com.google.protobuf.UnsafeByteOperations;
-import io.stageflow.cluster.io.Futures;
-import io.stageflow.cluster.io.Mechanism;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.keyed.proto.BatchOutcome;
 import io.stageflow.cluster.keyed.proto.DeliveryBatch;
-import io.stageflow.cluster.keyed.proto.DeliveryResult;
-import io.stageflow.cluster.keyed.proto.PartitionOperation;
 import io.stageflow.cluster.keyed.proto.RoutedBatch;
 import io.stageflow.cluster.keyed.proto.StreamKey;
 import io.stageflow.cluster.log.MessageId;
 import io.stageflow.cluster.log.StreamId;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.Membership;
-import io.stageflow.cluster.raft.RaftGroups;
-import io.stageflow.core.control.BatchController;
 import io.stageflow.core.graph.BodyReference;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.scheduler.EventLoop;
@@ -33,8 +27,8 @@ import java.util.stream.Collectors;
 /**
  * Sends delivery records to partitions until they are applied. Owned by the event loop.
  *
- * <p>A request costs many times more than a record in it. All queues therefore flush together, at most once per interval of the
- * {@link DeliveryForwarder}. An idle node flushes at once.
+ * <p>A request costs many times more than a record in it. All queues therefore flush together, at most once per
+ * interval of the {@link DeliveryForwarder}. An idle node flushes at once.
  */
 public final class DeliveryRouter {
     /** The largest encoded item, and the largest total size of the keys of one request. Both fit in one operation. */
@@ -191,12 +185,12 @@ public final class DeliveryRouter {
         forwarder.setSourceLoad(sourceLoad);
     }
 
-/**
- * Returns how much longer than in the smallest cluster a delivery may wait to share requests.
- */
-public long getExtraLingerNanos() { return forwarder.getExtraLingerNanos(); }
+    /** Returns how much longer than in the smallest cluster a delivery may wait to share requests. */
+    public long getExtraLingerNanos() {
+        return forwarder.getExtraLingerNanos();
+    }
 
-private PartitionQueue getQueue(int partitionId) {
+    private PartitionQueue getQueue(int partitionId) {
         return queues.computeIfAbsent(partitionId, PartitionQueue::new);
     }
 
@@ -227,17 +221,22 @@ private PartitionQueue getQueue(int partitionId) {
                 .addAllFloors(floors.tailMap(queue.appliedFloorCount, false).values());
         int floorCount = floors.isEmpty() ? 0 : floors.lastKey();
         int entryCount = queue.fillBatch(batch);
-        RoutedBatch routedBatch = RoutedBatch.newBuilder().setPartitionId(queue.partitionId).setBatch(batch.build().toByteString()).build();
-forwarder.submitBatch(new PendingBatch(routedBatch, outcome -> {
-switch (outcome) {
-case BATCH_APPLIED, BATCH_APPLIED_WITH_DUPLICATES -> {
-queue.appliedFloorCount = floorCount;
-queue.completeEntries(entryCount, outcome == BatchOutcome.BATCH_APPLIED_WITH_DUPLICATES, eventLoop.getNanoTime());
-scheduleFlush(queue);
-}
-case BATCH_REJECTED -> eventLoop.schedule(REJECTION_RETRY_DELAY.toNanos(), () -> scheduleFlush(queue));
-default -> scheduleFlush(queue);
-}}));
+        RoutedBatch routedBatch = RoutedBatch.newBuilder()
+                .setPartitionId(queue.partitionId)
+                .setBatch(batch.build().toByteString())
+                .build();
+        forwarder.submitBatch(new PendingBatch(routedBatch, outcome -> {
+            switch (outcome) {
+                case BATCH_APPLIED, BATCH_APPLIED_WITH_DUPLICATES -> {
+                    queue.appliedFloorCount = floorCount;
+                    queue.completeEntries(
+                            entryCount, outcome == BatchOutcome.BATCH_APPLIED_WITH_DUPLICATES, eventLoop.getNanoTime());
+                    scheduleFlush(queue);
+                }
+                case BATCH_REJECTED -> eventLoop.schedule(REJECTION_RETRY_DELAY.toNanos(), () -> scheduleFlush(queue));
+                default -> scheduleFlush(queue);
+            }
+        }));
     }
 
     /** Names the partitions of {@code keys} that are behind, or else all of them, with their nodes. */

@@ -26,20 +26,21 @@ import java.util.function.Consumer;
  * Passes batches to another node and their outcomes back. Owned by the event loop.
  *
  * <p>The receiver answers a request once, when all its batches have an outcome. If some are late, it reports the others
- * every {@link #PROGRESS_INTERVAL_NANOS}. A slow partition therefore does not hold back the rest of a request, and the sender can
- * tell a busy receiver, which must not get duplicates, from a silent one.
+ * every {@link #PROGRESS_INTERVAL_NANOS}. A slow partition therefore does not hold back the rest of a request, and the
+ * sender can tell a busy receiver, which must not get duplicates, from a silent one.
  */
 final class HopChannel {
-    static final RpcMethod<HopRequest, HopProgress> TO_LEADER = new RpcMethod<>(96, "delivery.toLeader", HopRequest.parser(), HopProgress.parser());
-    static final RpcMethod<HopRequest, HopProgress> TO_RELAY = new RpcMethod<>(97, "delivery.toRelay", HopRequest.parser(), HopProgress.parser());
-    private static final RpcMethod<HopProgress, HopProgress> PROGRESS = new RpcMethod<>(98, "delivery.progress", HopProgress.parser(), HopProgress.parser());
+    static final RpcMethod<HopRequest, HopProgress> TO_LEADER =
+            new RpcMethod<>(96, "delivery.toLeader", HopRequest.parser(), HopProgress.parser());
+    static final RpcMethod<HopRequest, HopProgress> TO_RELAY =
+            new RpcMethod<>(97, "delivery.toRelay", HopRequest.parser(), HopProgress.parser());
+    private static final RpcMethod<HopProgress, HopProgress> PROGRESS =
+            new RpcMethod<>(98, "delivery.progress", HopProgress.parser(), HopProgress.parser());
 
     private static final long PROGRESS_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
     private static final long SILENCE_TIMEOUT_NANOS = Duration.ofMillis(500).toNanos();
 
-    /**
-     * One partition may hold this fraction of the received bytes.
-     */
+    /** One partition may hold this fraction of the received bytes. */
     private static final int PARTITION_BUDGET_DIVISOR = 4;
 
     private final NodeEnvironment environment;
@@ -61,17 +62,27 @@ final class HopChannel {
         this.nextRequestId = environment.getRandom().nextLong();
         rpc.registerListener(PROGRESS, (_, packet) -> {
             SentRequest request = incompleteRequests.get(packet.message().getRequestId());
-            if (request != null) { request.applyProgress(packet.message()); }
+            if (request != null) {
+                request.applyProgress(packet.message());
+            }
         });
         Metrics metrics = environment.getMetrics();
-        metrics.registerCounter("delivery_hop_requests", "Requests that carried deliveries to a relay or a leader", () -> (double) sentRequestCount);
-        metrics.registerGauge("delivery_forwarded_bytes", "Deliveries that this node holds as a relay or a leader", () -> (double) heldBytes);
+        metrics.registerCounter(
+                "delivery_hop_requests", "Requests that carried deliveries to a relay or a leader", () ->
+                        (double) sentRequestCount);
+        metrics.registerGauge(
+                "delivery_forwarded_bytes", "Deliveries that this node holds as a relay or a leader", () ->
+                        (double) heldBytes);
     }
 
     /**
-     * Passes each batch that arrives through {@code method} to {@code receiver}, which normally takes up to {@code lingerNanos} and a commit.
+     * Passes each batch that arrives through {@code method} to {@code receiver}, which normally takes up to
+     * {@code lingerNanos} and a commit.
      */
-    void registerReceiver(RpcMethod<HopRequest, HopProgress> method, java.util.function.LongSupplier lingerNanos, Consumer<PendingBatch> receiver) {
+    void registerReceiver(
+            RpcMethod<HopRequest, HopProgress> method,
+            java.util.function.LongSupplier lingerNanos,
+            Consumer<PendingBatch> receiver) {
         rpc.registerHandler(method, (senderId, packet) -> {
             ReceivedRequest request = new ReceivedRequest(senderId, packet.message(), lingerNanos.getAsLong());
             for (int index = 0; index < packet.message().getBatchesCount(); index++) {
@@ -82,16 +93,27 @@ final class HopChannel {
     }
 
     /**
-     * Sends {@code batches} to a receiver that may linger for {@code lingerNanos}. {@code onResponse} gets whether that node answered and is not slow.
+     * Sends {@code batches} to a receiver that may linger for {@code lingerNanos}. {@code onResponse} gets whether that
+     * node answered and is not slow.
      */
-    void sendBatches(int nodeId, RpcMethod<HopRequest, HopProgress> method, List<PendingBatch> batches, long lingerNanos, Consumer<Boolean> onResponse) {
+    void sendBatches(
+            int nodeId,
+            RpcMethod<HopRequest, HopProgress> method,
+            List<PendingBatch> batches,
+            long lingerNanos,
+            Consumer<Boolean> onResponse) {
         SentRequest request = new SentRequest(batches);
         HopRequest.Builder message = HopRequest.newBuilder().setRequestId(request.requestId);
         batches.forEach(batch -> message.addBatches(batch.batch()));
         incompleteRequests.put(request.requestId, request);
         sentRequestCount++;
-        Futures.handleResult(environment,
-                rpc.call(nodeId, method, Packet.of(message.build()), Duration.ofNanos(lingerNanos + SILENCE_TIMEOUT_NANOS)),
+        Futures.handleResult(
+                environment,
+                rpc.call(
+                        nodeId,
+                        method,
+                        Packet.of(message.build()),
+                        Duration.ofNanos(lingerNanos + SILENCE_TIMEOUT_NANOS)),
                 response -> {
                     onResponse.accept(!response.message().getIsSenderSlow());
                     request.applyProgress(response.message());
@@ -102,12 +124,12 @@ final class HopChannel {
                 });
     }
 
-    /**
-     * The bounds may be exceeded by one batch, so that no batch is too large to pass.
-     */
+    /** The bounds may be exceeded by one batch, so that no batch is too large to pass. */
     private void receiveBatch(ReceivedRequest request, int index, RoutedBatch batch, Consumer<PendingBatch> receiver) {
         long maxBytes = MemoryShare.FORWARDED_DELIVERIES.getBytes(environment);
-        if (heldBytes > maxBytes || heldBytesByPartitionId.getOrDefault(batch.getPartitionId(), 0) > maxBytes / PARTITION_BUDGET_DIVISOR) {
+        if (heldBytes > maxBytes
+                || heldBytesByPartitionId.getOrDefault(batch.getPartitionId(), 0)
+                        > maxBytes / PARTITION_BUDGET_DIVISOR) {
             request.setOutcome(index, BatchOutcome.BATCH_FAILED);
             return;
         }
@@ -129,7 +151,9 @@ final class HopChannel {
         private final BitSet completedIndexes = new BitSet();
         private EventLoop.Timer silenceTimer = () -> {};
 
-        SentRequest(List<PendingBatch> batches) { this.batches = batches; }
+        SentRequest(List<PendingBatch> batches) {
+            this.batches = batches;
+        }
 
         void applyProgress(HopProgress progress) {
             silenceTimer.cancel();
@@ -145,7 +169,9 @@ final class HopChannel {
 
         void failPendingBatches() {
             incompleteRequests.remove(requestId);
-            for (int index = 0; index < batches.size(); index++) { completeBatch(index, BatchOutcome.BATCH_FAILED); }
+            for (int index = 0; index < batches.size(); index++) {
+                completeBatch(index, BatchOutcome.BATCH_FAILED);
+            }
         }
 
         private void completeBatch(int index, BatchOutcome outcome) {
@@ -166,9 +192,11 @@ final class HopChannel {
         ReceivedRequest(int senderId, HopRequest request, long lingerNanos) {
             this.senderId = senderId;
             this.pendingCount = request.getBatchesCount();
-            this.progress = HopProgress.newBuilder().setRequestId(request.getRequestId())
+            this.progress = HopProgress.newBuilder()
+                    .setRequestId(request.getRequestId())
                     .addAllOutcomes(Collections.nCopies(pendingCount, BatchOutcome.BATCH_PENDING));
-            this.progressTimer = eventLoop.schedule(pendingCount == 0 ? 0 : lingerNanos + PROGRESS_INTERVAL_NANOS, this::reportProgress);
+            this.progressTimer = eventLoop.schedule(
+                    pendingCount == 0 ? 0 : lingerNanos + PROGRESS_INTERVAL_NANOS, this::reportProgress);
         }
 
         void setOutcome(int index, BatchOutcome outcome) {
@@ -180,9 +208,14 @@ final class HopChannel {
         }
 
         private void reportProgress() {
-            if (pendingCount > 0) { progressTimer = eventLoop.schedule(PROGRESS_INTERVAL_NANOS, this::reportProgress); }
-            Packet<HopProgress> packet = Packet.of(progress.setIsSenderSlow(groups.isLocalNodeSlow()).build());
-            if (!response.complete(packet)) { rpc.send(senderId, PROGRESS, packet); }
+            if (pendingCount > 0) {
+                progressTimer = eventLoop.schedule(PROGRESS_INTERVAL_NANOS, this::reportProgress);
+            }
+            Packet<HopProgress> packet =
+                    Packet.of(progress.setIsSenderSlow(groups.isLocalNodeSlow()).build());
+            if (!response.complete(packet)) {
+                rpc.send(senderId, PROGRESS, packet);
+            }
         }
     }
 }

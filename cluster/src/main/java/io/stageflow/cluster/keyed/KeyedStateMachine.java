@@ -1,5 +1,12 @@
 package io.stageflow.cluster.keyed;
 
+import static io.stageflow.cluster.keyed.PartitionLayout.createCommandKey;
+import static io.stageflow.cluster.keyed.PartitionLayout.createFloorKey;
+import static io.stageflow.cluster.keyed.PartitionLayout.createStreamKey;
+import static io.stageflow.cluster.keyed.PartitionLayout.parseMessage;
+import static io.stageflow.cluster.keyed.PartitionLayout.readNumber;
+import static io.stageflow.cluster.keyed.PartitionLayout.writeNumber;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.stageflow.cluster.keyed.proto.AppliedSequences;
@@ -30,12 +37,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import static io.stageflow.cluster.keyed.PartitionLayout.createCommandKey;
-import static io.stageflow.cluster.keyed.PartitionLayout.createFloorKey;
-import static io.stageflow.cluster.keyed.PartitionLayout.createStreamKey;
-import static io.stageflow.cluster.keyed.PartitionLayout.parseMessage;
-import static io.stageflow.cluster.keyed.PartitionLayout.readNumber;
-import static io.stageflow.cluster.keyed.PartitionLayout.writeNumber;
 
 /** Runs a keyed stage in a partition, and makes every operation idempotent. Owned by the event loop. */
 public final class KeyedStateMachine<I> implements GroupStateMachine {
@@ -67,7 +68,7 @@ public final class KeyedStateMachine<I> implements GroupStateMachine {
         PartitionOperation operation = parseMessage(PartitionOperation.parser(), encodedOperation);
         return switch (operation.getKindCase()) {
             case DELIVERIES -> applySingleBatch(state, operation.getDeliveries());
-case MERGED_BATCHES -> applyMergedBatches(state, operation.getMergedBatches());
+            case MERGED_BATCHES -> applyMergedBatches(state, operation.getMergedBatches());
             case COMMAND -> applyCommand(state, operation.getCommand());
             case COMPLETED_RELEASES -> removeReleases(state, operation.getCompletedReleases());
             case REPLAY_END -> endReplay(state, operation.getReplayEnd());
@@ -135,33 +136,45 @@ case MERGED_BATCHES -> applyMergedBatches(state, operation.getMergedBatches());
     }
 
     private byte[] applySingleBatch(KeyValueTransaction state, DeliveryBatch batch) {
-BatchOutcome outcome = applyBatches(state, List.of(batch)).getOutcomes(0);
-return DeliveryResult.newBuilder().setIsRejected(outcome == BatchOutcome.BATCH_REJECTED)
-.setHasDuplicates(outcome == BatchOutcome.BATCH_APPLIED_WITH_DUPLICATES).build().toByteArray();
-}
+        BatchOutcome outcome = applyBatches(state, List.of(batch)).getOutcomes(0);
+        return DeliveryResult.newBuilder()
+                .setIsRejected(outcome == BatchOutcome.BATCH_REJECTED)
+                .setHasDuplicates(outcome == BatchOutcome.BATCH_APPLIED_WITH_DUPLICATES)
+                .build()
+                .toByteArray();
+    }
 
-private byte[] applyMergedBatches(KeyValueTransaction state, MergedBatches merged) {
-return applyBatches(state, merged.getBatchesList().stream().map(batch -> parseMessage(DeliveryBatch.parser(), batch.toByteArray())).toList()).toByteArray();
-}
+    private byte[] applyMergedBatches(KeyValueTransaction state, MergedBatches merged) {
+        return applyBatches(
+                        state,
+                        merged.getBatchesList().stream()
+                                .map(batch -> parseMessage(DeliveryBatch.parser(), batch.toByteArray()))
+                                .toList())
+                .toByteArray();
+    }
 
-private BatchOutcomes applyBatches(KeyValueTransaction state, List<DeliveryBatch> batches) {
-long replayId = getReplayId(state);
-StageTransaction transaction = new StageTransaction(state);
-BatchOutcomes.Builder outcomes = BatchOutcomes.newBuilder();
-for (DeliveryBatch batch : batches) {
-outcomes.addOutcomes(batch.getReplayId() == replayId ? applyBatch(state, transaction, batch) : BatchOutcome.BATCH_REJECTED);
-}
-transaction.flushOutputs();
-return outcomes.build();
-}
+    private BatchOutcomes applyBatches(KeyValueTransaction state, List<DeliveryBatch> batches) {
+        long replayId = getReplayId(state);
+        StageTransaction transaction = new StageTransaction(state);
+        BatchOutcomes.Builder outcomes = BatchOutcomes.newBuilder();
+        for (DeliveryBatch batch : batches) {
+            outcomes.addOutcomes(
+                    batch.getReplayId() == replayId
+                            ? applyBatch(state, transaction, batch)
+                            : BatchOutcome.BATCH_REJECTED);
+        }
+        transaction.flushOutputs();
+        return outcomes.build();
+    }
 
-private BatchOutcome applyBatch(KeyValueTransaction state, StageTransaction transaction, DeliveryBatch batch) {
-boolean hasDuplicates = false;
+    private BatchOutcome applyBatch(KeyValueTransaction state, StageTransaction transaction, DeliveryBatch batch) {
+        boolean hasDuplicates = false;
         Map<StreamKey, SequenceSet> appliedByStream = new LinkedHashMap<>();
         Function<StreamKey, SequenceSet> loader = stream -> readAppliedSequences(state, stream);
         for (StreamDeliveries deliveries : batch.getStreamsList()) {
             if (isClosed(state, deliveries.getStream())) {
-                hasDuplicates = true; continue;
+                hasDuplicates = true;
+                continue;
             }
             SequenceSet applied = appliedByStream.computeIfAbsent(deliveries.getStream(), loader);
             if (deliveries.getUnrelatedDeltasCount() > 0) {

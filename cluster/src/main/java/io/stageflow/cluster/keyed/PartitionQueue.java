@@ -23,10 +23,8 @@ final class PartitionQueue {
         final DeliveryRouter.Route route;
         final DeliveryRecord.Builder record = DeliveryRecord.newBuilder();
         private boolean isSent;
-        /**
-         * The start of the entry's age, which excludes the time that it may linger in a large cluster.
-         */
-private long dueNanos;
+        /** The start of the entry's age, which excludes the time that it may linger in a large cluster. */
+        private long dueNanos;
 
         Entry(PartitionQueue queue, DeliveryRouter.Route route) {
             this.queue = queue;
@@ -63,7 +61,8 @@ private long dueNanos;
         ownEntries.add(entry);
     }
 
-    void addReadyEntry(Entry entry, long dueNanos) { entry.dueNanos = dueNanos;
+    void addReadyEntry(Entry entry, long dueNanos) {
+        entry.dueNanos = dueNanos;
         readyEntries.add(entry);
     }
 

@@ -91,12 +91,12 @@ public final class ReplicatedLog implements MessageLog {
                         : CompletableFuture.failedFuture(failure));
     }
 
-    /**
-     * Whether this node's disk takes no new bodies.
-     */
-public boolean isFull() { return context.store().isFull(); }
+    /** Whether this node's disk takes no new bodies. */
+    public boolean isFull() {
+        return context.store().isFull();
+    }
 
-public StreamRecovery getRecovery() {
+    public StreamRecovery getRecovery() {
         return scanner;
     }
 

@@ -35,10 +35,16 @@ public final class ClusterAdministration {
             Rpc rpc,
             MembershipService membership,
             RaftGroups groups,
-            IntPredicate isCopysetComplete, BooleanSupplier isDiskFull) {
+            IntPredicate isCopysetComplete,
+            BooleanSupplier isDiskFull) {
         this.environment = environment;
         this.membership = membership;
-        this.healthProbe = new HealthProbe(environment, rpc, membership, isCopysetComplete, () -> isDiskFull.getAsBoolean() || groups.isLocalNodeSlow());
+        this.healthProbe = new HealthProbe(
+                environment,
+                rpc,
+                membership,
+                isCopysetComplete,
+                () -> isDiskFull.getAsBoolean() || groups.isLocalNodeSlow());
         this.controller = new MapController(environment, membership, groups, healthProbe);
     }
 
@@ -92,7 +98,11 @@ public final class ClusterAdministration {
     public CompletableFuture<ClusterMap> drainNode(int nodeId) {
         return runOnEventLoop(() -> membership.changeMap(map -> {
             ClusterMap newMap = map.withNode(map.getNode(nodeId).withState(NodeInfo.State.DRAINING));
-            long domainCount = newMap.nodes().values().stream().filter(node -> node.state() == NodeInfo.State.ACTIVE).map(NodeInfo::failureDomain).distinct().count();
+            long domainCount = newMap.nodes().values().stream()
+                    .filter(node -> node.state() == NodeInfo.State.ACTIVE)
+                    .map(NodeInfo::failureDomain)
+                    .distinct()
+                    .count();
             checkAllowed(!map.isLost(nodeId), "nodeId=%d was declared lost".formatted(nodeId));
             checkAllowed(
                     domainCount >= Placement.COPYSET_SIZE,

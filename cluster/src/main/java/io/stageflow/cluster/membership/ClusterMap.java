@@ -1,12 +1,13 @@
 package io.stageflow.cluster.membership;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 /**
  * An immutable version of the cluster's placement.
@@ -92,9 +93,7 @@ public record ClusterMap(
                 epoch, nodes, List.copyOf(newCopysets), partitionCopysetIds, mapCopysetId, removedNodeIds);
     }
 
-    
-
-public int getPartitionCount() {
+    public int getPartitionCount() {
         return partitionCopysetIds.size();
     }
 

@@ -9,23 +9,24 @@ import java.util.function.Predicate;
 /**
  * Adds copysets when a cluster has outgrown its slots, so that every node gets some.
  *
- * <p>A new copyset has the members of an existing one and no bodies. It takes over one of that copyset's partitions, as long as
- * there are several. No Raft group changes its members and no data moves: later slot moves do that.
+ * <p>A new copyset has the members of an existing one and no bodies. It takes over one of that copyset's partitions, as
+ * long as there are several. No Raft group changes its members and no data moves: later slot moves do that.
  */
 final class CopysetSplitter {
-    /**
-     * A split triples the slots, so an earlier one would leave nodes with many partners and small batches.
-     */
+    /** A split triples the slots, so an earlier one would leave nodes with many partners and small batches. */
     private static final int MIN_SLOTS_PER_NODE = 2;
 
     private CopysetSplitter() {}
 
     /**
-     * Returns {@code map} with the copysets that {@code nodeCount} nodes need. Only a copyset for which {@code isSettled} holds is split.
+     * Returns {@code map} with the copysets that {@code nodeCount} nodes need. Only a copyset for which
+     * {@code isSettled} holds is split.
      */
     static ClusterMap splitCopysets(ClusterMap map, int nodeCount, Predicate<Copyset> isSettled) {
         int minCopysetCount = Math.ceilDiv(MIN_SLOTS_PER_NODE * nodeCount, Placement.COPYSET_SIZE);
-        if (map.copysets().size() >= minCopysetCount) { return map; }
+        if (map.copysets().size() >= minCopysetCount) {
+            return map;
+        }
         List<Copyset> copysets = new ArrayList<>(map.copysets());
         List<Integer> partitionCopysetIds = new ArrayList<>();
         Set<Integer> occupiedCopysetIds = new HashSet<>();
@@ -41,8 +42,16 @@ final class CopysetSplitter {
             }
         }
         // With one partition per copyset, further copysets only store bodies.
-        map.copysets().stream().filter(isSettled).limit(Math.max(0, minCopysetCount - copysets.size()))
+        map.copysets().stream()
+                .filter(isSettled)
+                .limit(Math.max(0, minCopysetCount - copysets.size()))
                 .forEach(parent -> copysets.add(new Copyset(copysets.size(), parent.nodeIds())));
-        return new ClusterMap(map.epoch(), map.nodes(), List.copyOf(copysets), List.copyOf(partitionCopysetIds), map.mapCopysetId(), map.removedNodeIds());
+        return new ClusterMap(
+                map.epoch(),
+                map.nodes(),
+                List.copyOf(copysets),
+                List.copyOf(partitionCopysetIds),
+                map.mapCopysetId(),
+                map.removedNodeIds());
     }
 }

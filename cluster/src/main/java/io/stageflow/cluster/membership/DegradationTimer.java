@@ -7,8 +7,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Decides when a node that is slow or full asks to be replaced, and when it asks for slots again.
  *
- * <p>Its level rises with each degraded sample and falls with each other one, so a short recovery does not restart the delay. A node
- * without slots is never slow or full, so only a new attempt shows whether it has recovered: the wait for it doubles each time.
+ * <p>Its level rises with each degraded sample and falls with each other one, so a short recovery does not restart the
+ * delay. A node without slots is never slow or full, so only a new attempt shows whether it has recovered: the wait for
+ * it doubles each time.
  */
 final class DegradationTimer {
     static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(1);
@@ -33,5 +34,7 @@ final class DegradationTimer {
         }
     }
 
-    boolean requestsReplacement() { return requestsReplacement; }
+    boolean requestsReplacement() {
+        return requestsReplacement;
+    }
 }

@@ -20,25 +20,24 @@ final class HealthProbe {
             new RpcMethod<>(3, "GetHealth", MapRequest.parser(), NodeHealth.parser());
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
-    
+    /** A degraded node still provides redundancy, so it is replaced this many times later than a silent one. */
+    private static final int DEGRADED_DELAY_FACTOR = 3;
 
-/**
- * A degraded node still provides redundancy, so it is replaced this many times later than a silent one.
- */
-private static final int DEGRADED_DELAY_FACTOR = 3;
-
-private final NodeEnvironment environment;
+    private final NodeEnvironment environment;
     private final Rpc rpc;
     private final Membership membership;
     private final IntPredicate isCopysetComplete;
-private final BooleanSupplier isDegraded;
-private final DegradationTimer degradation = new DegradationTimer();
+    private final BooleanSupplier isDegraded;
+    private final DegradationTimer degradation = new DegradationTimer();
     private volatile Duration replacementDelay = ClusterAdministration.DEFAULT_REPLACEMENT_DELAY;
 
-    
-
-HealthProbe(NodeEnvironment environment, Rpc rpc, Membership membership, IntPredicate isCopysetComplete, BooleanSupplier isDegraded) {
-this.isDegraded = isDegraded;
+    HealthProbe(
+            NodeEnvironment environment,
+            Rpc rpc,
+            Membership membership,
+            IntPredicate isCopysetComplete,
+            BooleanSupplier isDegraded) {
+        this.isDegraded = isDegraded;
         this.environment = environment;
         this.rpc = rpc;
         this.membership = membership;
@@ -46,8 +45,18 @@ this.isDegraded = isDegraded;
     }
 
     void start() {
-environment.getEventLoop().scheduleRepeatedly(DegradationTimer.SAMPLE_INTERVAL, () -> degradation.addSample(isDegraded.getAsBoolean(), replacementDelay.multipliedBy(DEGRADED_DELAY_FACTOR)));
-environment.getMetrics().registerGauge("membership_replacement_requested", "1 while this node gives up its slots because it stayed slow or full", () -> degradation.requestsReplacement() ? 1 : 0);
+        environment
+                .getEventLoop()
+                .scheduleRepeatedly(
+                        DegradationTimer.SAMPLE_INTERVAL,
+                        () -> degradation.addSample(
+                                isDegraded.getAsBoolean(), replacementDelay.multipliedBy(DEGRADED_DELAY_FACTOR)));
+        environment
+                .getMetrics()
+                .registerGauge(
+                        "membership_replacement_requested",
+                        "1 while this node gives up its slots because it stayed slow or full",
+                        () -> degradation.requestsReplacement() ? 1 : 0);
         rpc.registerHandler(GET_HEALTH, (_, _) -> CompletableFuture.completedFuture(Packet.of(createHealth())));
     }
 
@@ -65,11 +74,12 @@ environment.getMetrics().registerGauge("membership_replacement_requested", "1 wh
         return CompletableFuture.allOf(calls).handle((_, _) -> healthByNodeId);
     }
 
-    
-
-private NodeHealth createHealth() {
+    private NodeHealth createHealth() {
         ClusterMap map = membership.getMap();
-        NodeHealth.Builder health = NodeHealth.newBuilder().setMapEpoch(map.epoch()).setIsDegraded(isDegraded.getAsBoolean() || degradation.requestsReplacement()).setRequestsReplacement(degradation.requestsReplacement());
+        NodeHealth.Builder health = NodeHealth.newBuilder()
+                .setMapEpoch(map.epoch())
+                .setIsDegraded(isDegraded.getAsBoolean() || degradation.requestsReplacement())
+                .setRequestsReplacement(degradation.requestsReplacement());
         map.listCopysets(environment.getNodeId()).stream()
                 .mapToInt(Copyset::copysetId)
                 .filter(isCopysetComplete)

@@ -10,7 +10,8 @@ import java.util.Map;
 
 /**
  * Derives the next map from the current one and the nodes' health. It ends the moves that are complete, replaces
- * members that are lost, draining, down or degraded, and then moves slots from the most loaded nodes to the least loaded ones.
+ * members that are lost, draining, down or degraded, and then moves slots from the most loaded nodes to the least
+ * loaded ones.
  *
  * <p>A slot moves only while the other members of its copyset are complete or lost, so a move never makes a second
  * member unavailable.
@@ -22,16 +23,16 @@ final class MovePlanner {
     /** Bounds the time that one plan takes on the event loop. */
     private static final int MAX_STARTED_MOVE_COUNT = 64;
 
-/**
- * Degraded nodes are replaced only while they are at most one in this many: their load would degrade the next ones.
- */
-private static final int NODE_COUNT_PER_DEGRADED_NODE = 20;
+    /**
+     * Degraded nodes are replaced only while they are at most one in this many: their load would degrade the next ones.
+     */
+    private static final int NODE_COUNT_PER_DEGRADED_NODE = 20;
 
     /** A node that is active and answers. */
     private static final class Candidate {
         final NodeInfo node;
         int slotCount;
-int partitionCount;
+        int partitionCount;
         int incomingMoveCount;
 
         Candidate(NodeInfo node) {
@@ -55,21 +56,22 @@ int partitionCount;
 
     private final Map<Integer, NodeHealth> healthByNodeId;
     private final Map<Integer, Candidate> candidates = new LinkedHashMap<>();
-    /**
-     * Indexed by copyset id.
-     */
-private final int[] partitionCounts;
+    /** Indexed by copyset id. */
+    private final int[] partitionCounts;
 
-private final boolean replacesDegradedNodes;
-private ClusterMap map;
+    private final boolean replacesDegradedNodes;
+    private ClusterMap map;
     private int startedMoveCount;
 
     private MovePlanner(ClusterMap map, Map<Integer, NodeHealth> healthByNodeId) {
         this.map = map;
         this.healthByNodeId = healthByNodeId;
-replacesDegradedNodes = healthByNodeId.values().stream().filter(NodeHealth::getIsDegraded).count() <= Math.ceilDiv(healthByNodeId.size(), NODE_COUNT_PER_DEGRADED_NODE);
-partitionCounts = new int[map.copysets().size()];
-map.partitionCopysetIds().forEach(copysetId -> partitionCounts[copysetId]++);
+        replacesDegradedNodes = healthByNodeId.values().stream()
+                        .filter(NodeHealth::getIsDegraded)
+                        .count()
+                <= Math.ceilDiv(healthByNodeId.size(), NODE_COUNT_PER_DEGRADED_NODE);
+        partitionCounts = new int[map.copysets().size()];
+        map.partitionCopysetIds().forEach(copysetId -> partitionCounts[copysetId]++);
         map.nodes().values().stream()
                 .filter(node -> node.state() == NodeInfo.State.ACTIVE && healthByNodeId.containsKey(node.nodeId()))
                 .forEach(node -> candidates.put(node.nodeId(), new Candidate(node)));
@@ -82,9 +84,11 @@ map.partitionCopysetIds().forEach(copysetId -> partitionCounts[copysetId]++);
      */
     static ClusterMap planMap(ClusterMap map, Map<Integer, NodeHealth> healthByNodeId) {
         MovePlanner planner = new MovePlanner(map, healthByNodeId);
-planner.endCompleteMoves();
-ClusterMap splitMap = CopysetSplitter.splitCopysets(planner.map, planner.candidates.size(), planner::isSettled);
-if (splitMap.copysets().size() > map.copysets().size()) { return splitMap; }
+        planner.endCompleteMoves();
+        ClusterMap splitMap = CopysetSplitter.splitCopysets(planner.map, planner.candidates.size(), planner::isSettled);
+        if (splitMap.copysets().size() > map.copysets().size()) {
+            return splitMap;
+        }
         planner.replaceLeavingMembers();
         planner.balanceSlots();
         return planner.map;
@@ -125,12 +129,14 @@ if (splitMap.copysets().size() > map.copysets().size()) { return splitMap; }
                 return;
             }
             if (target.incomingMoveCount < MAX_INCOMING_MOVE_COUNT && !isDegraded(target)) {
-listSlotsToTake(target).stream()
+                listSlotsToTake(target).stream()
                         .max(Comparator.<Slot>comparingDouble(
                                         slot -> slot.member().getLoadAsSource())
-                                .thenComparing(this::canMoveSlot).thenComparingInt(slot -> computePartitionGain(slot, target))
-// A hash spreads the older copysets, which hold more bodies, over old and new nodes.
-.thenComparingInt(slot -> HashCommon.murmurHash3(31 * slot.copyset().copysetId() + target.node.nodeId())))
+                                .thenComparing(this::canMoveSlot)
+                                .thenComparingInt(slot -> computePartitionGain(slot, target))
+                                // A hash spreads the older copysets, which hold more bodies, over old and new nodes.
+                                .thenComparingInt(slot -> HashCommon.murmurHash3(
+                                        31 * slot.copyset().copysetId() + target.node.nodeId())))
                         .filter(this::canMoveSlot)
                         .ifPresent(slot ->
                                 startMove(slot.copyset(), slot.member().node.nodeId(), target));
@@ -138,21 +144,23 @@ listSlotsToTake(target).stream()
         }
     }
 
-    /**
-     * Returns half of the amount by which the move lowers the sum of the nodes' squared partition counts.
-     */
-private int computePartitionGain(Slot slot, Candidate target) {
-int movedCount = partitionCounts[slot.copyset().copysetId()];
-return movedCount * (slot.member().partitionCount - target.partitionCount - movedCount);
-}
+    /** Returns half of the amount by which the move lowers the sum of the nodes' squared partition counts. */
+    private int computePartitionGain(Slot slot, Candidate target) {
+        int movedCount = partitionCounts[slot.copyset().copysetId()];
+        return movedCount * (slot.member().partitionCount - target.partitionCount - movedCount);
+    }
 
-private boolean isDegraded(Candidate candidate) { return getHealth(candidate.node.nodeId()).getIsDegraded(); }
+    private boolean isDegraded(Candidate candidate) {
+        return getHealth(candidate.node.nodeId()).getIsDegraded();
+    }
 
-private boolean isSettled(Copyset copyset) {
-return copyset.move() == null && copyset.nodeIds().stream().allMatch(memberId -> !map.isLost(memberId) && isComplete(copyset, memberId));
-}
+    private boolean isSettled(Copyset copyset) {
+        return copyset.move() == null
+                && copyset.nodeIds().stream()
+                        .allMatch(memberId -> !map.isLost(memberId) && isComplete(copyset, memberId));
+    }
 
-private List<Slot> listSlotsToTake(Candidate target) {
+    private List<Slot> listSlotsToTake(Candidate target) {
         List<Slot> slots = new ArrayList<>();
         for (Copyset copyset : map.copysets()) {
             for (Integer memberId : copyset.nodeIds()) {
@@ -170,7 +178,8 @@ private List<Slot> listSlotsToTake(Candidate target) {
     /** A member is down only if neither this node nor any other member hears from it. */
     private boolean isLeaving(Copyset copyset, int memberId) {
 
-        if (map.getNode(memberId).state() != NodeInfo.State.ACTIVE || (replacesDegradedNodes && getHealth(memberId).getRequestsReplacement())) {
+        if (map.getNode(memberId).state() != NodeInfo.State.ACTIVE
+                || (replacesDegradedNodes && getHealth(memberId).getRequestsReplacement())) {
             return true;
         }
         return !healthByNodeId.containsKey(memberId)
@@ -238,7 +247,7 @@ private List<Slot> listSlotsToTake(Candidate target) {
             Candidate member = candidates.get(memberId);
             if (member != null) {
                 member.slotCount += increment;
-member.partitionCount += increment * partitionCounts[copyset.copysetId()];
+                member.partitionCount += increment * partitionCounts[copyset.copysetId()];
                 member.incomingMoveCount += copyset.isMoveTarget(memberId) ? increment : 0;
             }
         }

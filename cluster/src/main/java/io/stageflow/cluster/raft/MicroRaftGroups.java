@@ -132,11 +132,17 @@ public final class MicroRaftGroups implements RaftGroups {
     }
 
     @Override
-    public int getPreferredLeaderId(int groupId) { return context.leaderPlacement.getPreferredLeaderId(groupId); }
+    public int getPreferredLeaderId(int groupId) {
+        return context.leaderPlacement.getPreferredLeaderId(groupId);
+    }
 
-@Override public boolean isLocalNodeSlow() { return context.slowNodes.isLocalNodeSlow(); }
+    @Override
+    public boolean isLocalNodeSlow() {
+        return context.slowNodes.isLocalNodeSlow();
+    }
 
-@Override public boolean isLocalLeader(int groupId) {
+    @Override
+    public boolean isLocalLeader(int groupId) {
         Replica replica = replicas.get(groupId);
         return replica != null && replica.getLeadership() != null;
     }

@@ -27,17 +27,13 @@ public interface RaftGroups {
     /** Returns the node that most probably leads the group. */
     int getLeaderHint(int groupId);
 
-    /**
-     * Returns the node that leads the group while all are healthy. Nodes with the same map agree on it.
-     */
-int getPreferredLeaderId(int groupId);
+    /** Returns the node that leads the group while all are healthy. Nodes with the same map agree on it. */
+    int getPreferredLeaderId(int groupId);
 
-/**
- * Whether this node's partners find it much slower than their other partners.
- */
-boolean isLocalNodeSlow();
+    /** Whether this node's partners find it much slower than their other partners. */
+    boolean isLocalNodeSlow();
 
-boolean isLocalLeader(int groupId);
+    boolean isLocalLeader(int groupId);
 
     /** Returns the groups that have a replica on this node, in ascending order. */
     List<Integer> listLocalGroups();

@@ -1,11 +1,12 @@
 package io.stageflow.cluster.membership;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.stageflow.cluster.membership.proto.NodeHealth;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class MovePlannerTest {
     private ClusterMap map = Placement.createInitialMap(PlacementTest.createNodes(30, 5), 30);
@@ -77,25 +78,32 @@ class MovePlannerTest {
         assertThat(MovePlanner.planMap(map, healthBeforeCopy)).isEqualTo(map);
     }
 
-    @Test void unplannedTenfoldGrowthGivesEveryNodeTwoSlots() {
-PlacementTest.createNodes(300, 5).forEach(node -> map = map.withNode(node));
-assertThat(countMovesUntilStable()).isBetween(540L, 567L);
-assertThat(map.nodes().keySet()).allMatch(nodeId -> map.listCopysets(nodeId).size() == 2);
-assertThat(map.partitionCopysetIds()).hasSize(120).doesNotHaveDuplicates();
-}
+    @Test
+    void unplannedTenfoldGrowthGivesEveryNodeTwoSlots() {
+        PlacementTest.createNodes(300, 5).forEach(node -> map = map.withNode(node));
+        assertThat(countMovesUntilStable()).isBetween(540L, 567L);
+        assertThat(map.nodes().keySet())
+                .allMatch(nodeId -> map.listCopysets(nodeId).size() == 2);
+        assertThat(map.partitionCopysetIds()).hasSize(120).doesNotHaveDuplicates();
+    }
 
-@Test void replacesDegradedNodesOnlyWhileTheyAreFew() {
-Map<Integer, NodeHealth> health = createHealth();
-health.replaceAll((nodeId, report) -> report.toBuilder().setIsDegraded(nodeId < 3).setRequestsReplacement(nodeId == 0).build());
-assertThat(MovePlanner.planMap(map, health)).isEqualTo(map);
+    @Test
+    void replacesDegradedNodesOnlyWhileTheyAreFew() {
+        Map<Integer, NodeHealth> health = createHealth();
+        health.replaceAll((nodeId, report) -> report.toBuilder()
+                .setIsDegraded(nodeId < 3)
+                .setRequestsReplacement(nodeId == 0)
+                .build());
+        assertThat(MovePlanner.planMap(map, health)).isEqualTo(map);
 
-health.replaceAll((nodeId, report) -> report.toBuilder().setIsDegraded(nodeId < 2).build());
-ClusterMap plannedMap = MovePlanner.planMap(map, health);
-assertThat(plannedMap.listCopysets(0)).isEmpty();
-assertThat(plannedMap.listCopysets(1)).hasSize(4);
-}
+        health.replaceAll(
+                (nodeId, report) -> report.toBuilder().setIsDegraded(nodeId < 2).build());
+        ClusterMap plannedMap = MovePlanner.planMap(map, health);
+        assertThat(plannedMap.listCopysets(0)).isEmpty();
+        assertThat(plannedMap.listCopysets(1)).hasSize(4);
+    }
 
-private long countMovesUntilStable() {
+    private long countMovesUntilStable() {
         long moveCount = 0;
         for (int round = 0; round < 1000; round++) {
             ClusterMap nextMap = MovePlanner.planMap(map, createHealth());

@@ -39,7 +39,7 @@ public final class AdmissionController {
 
     private long periodMinLatencyNanos = Long.MAX_VALUE;
     private long periodStartNanos;
-private long lingerNanos;
+    private long lingerNanos;
 
     public AdmissionController(long nowNanos) {
         lastUpdateNanos = nowNanos;
@@ -51,12 +51,13 @@ private long lingerNanos;
     }
 
     public long getTargetDelayNanos() {
-        return Math.max(MIN_TARGET_DELAY_NANOS + lingerNanos, 3 * baseLatencyNanos); }
+        return Math.max(MIN_TARGET_DELAY_NANOS + lingerNanos, 3 * baseLatencyNanos);
+    }
 
-/**
- * Sets the time that requests wait on purpose to share batches, which is not queueing.
- */
-public void setLingerNanos(long lingerNanos) { this.lingerNanos = lingerNanos; }
+    /** Sets the time that requests wait on purpose to share batches, which is not queueing. */
+    public void setLingerNanos(long lingerNanos) {
+        this.lingerNanos = lingerNanos;
+    }
 
     /**
      * Records a request that was delivered {@code latencyNanos} after its commit, with {@code inFlightCount} others in

@@ -1,5 +1,7 @@
 package io.stageflow.server.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -16,7 +18,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.slf4j.LoggerFactory;
 import org.slf4j.bridge.SLF4JBridgeHandler;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 /** Runs an {@link Application} as one node of a cluster. */
 public final class NodeProcess {
@@ -54,7 +55,7 @@ public final class NodeProcess {
             ClusterNode<I> node = new ClusterNode<>(environment, initialMap, graph);
             node.getAdministration().setReplacementDelay(nodeSettings.replacementDelay());
             node.getDeliveryForwarder().setMinRelayNodeCount(nodeSettings.minRelayNodeCount());
-node.start();
+            node.start();
             new ProcessMetrics(environment).registerMetrics(nodeSettings);
             return new Application.Services<>(
                     node,

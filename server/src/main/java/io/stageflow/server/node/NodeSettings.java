@@ -24,7 +24,8 @@ public record NodeSettings(
         @Nullable InetSocketAddress agentCheckAddress,
         @Nullable Supplier<NodeCredentials> credentials,
         long memoryBudgetBytes,
-        Duration replacementDelay, int minRelayNodeCount,
+        Duration replacementDelay,
+        int minRelayNodeCount,
         Set<Mechanism> disabledMechanisms) {
     public static final String CREDENTIALS_KEY = "security.credentials_directory";
     public static final String HTTP_ADDRESS_KEY = "http.listen";
@@ -64,7 +65,8 @@ public record NodeSettings(
                 settings.find("replacement_delay_seconds", Settings.createIntegerParser(1, Integer.MAX_VALUE))
                         .map(Duration::ofSeconds)
                         .orElse(ClusterAdministration.DEFAULT_REPLACEMENT_DELAY),
-settings.find("relay_min_node_count", Settings.createIntegerParser(0, MAX_NODE_ID)).orElse(DeliveryForwarder.DEFAULT_MIN_RELAY_NODE_COUNT),
+                settings.find("relay_min_node_count", Settings.createIntegerParser(0, MAX_NODE_ID))
+                        .orElse(DeliveryForwarder.DEFAULT_MIN_RELAY_NODE_COUNT),
                 Set.copyOf(settings.getList("disabled_mechanisms", Settings.createEnumParser(Mechanism.class))));
     }
 }

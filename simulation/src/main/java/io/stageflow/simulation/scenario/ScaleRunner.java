@@ -14,8 +14,8 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Measures how the counts of frames, syncs and Raft operations grow with the cluster size, with direct
- * delivery, with relays, and with two members of the map group down.
+ * Measures how the counts of frames, syncs and Raft operations grow with the cluster size, with direct delivery, with
+ * relays, and with two members of the map group down.
  */
 public final class ScaleRunner {
     private static final Duration REQUEST_INTERVAL = Duration.ofMillis(2);
@@ -24,7 +24,8 @@ public final class ScaleRunner {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
     private static final int KEY_COUNT = 40_000_000;
 
-    private record Counts(double frames, double sentBytes, double syncs, double operations, double hopRequests, double deliveries) {}
+    private record Counts(
+            double frames, double sentBytes, double syncs, double operations, double hopRequests, double deliveries) {}
 
     private final ScenarioCluster cluster = new ScenarioCluster(0, false, _ -> {});
     private final Simulation simulation = cluster.simulation;
@@ -49,24 +50,39 @@ public final class ScaleRunner {
             client.environment.scheduleRepeatedly(REQUEST_INTERVAL, () -> sendRequest(client));
         }
         List<String> lines = new ArrayList<>();
-lines.add(String.format(Locale.ROOT, "nodes=%d coldStartMillis=%d mapSpreadMillis=%d idleFramesPerNodeSecond=%.1f", nodeCount, coldStartMillis, mapSpreadMillis, idle.frames() / nodeCount));
-lines.add(measureLoad("direct", Integer.MAX_VALUE));
-lines.add(measureLoad("relayed", 0));
-map.getGroupCopyset(ClusterMap.MAP_GROUP_ID).nodeIds().stream().limit(2).forEach(nodeId -> cluster.machines.getMachine(nodeId).cutPower());
-simulation.advanceTime(WARMUP_DURATION);
-lines.add(measureLoad("map group down", DeliveryForwarder.DEFAULT_MIN_RELAY_NODE_COUNT));
-return String.join("\n  ", lines);
-}
+        lines.add(String.format(
+                Locale.ROOT,
+                "nodes=%d coldStartMillis=%d mapSpreadMillis=%d idleFramesPerNodeSecond=%.1f",
+                nodeCount,
+                coldStartMillis,
+                mapSpreadMillis,
+                idle.frames() / nodeCount));
+        lines.add(measureLoad("direct", Integer.MAX_VALUE));
+        lines.add(measureLoad("relayed", 0));
+        map.getGroupCopyset(ClusterMap.MAP_GROUP_ID).nodeIds().stream()
+                .limit(2)
+                .forEach(nodeId -> cluster.machines.getMachine(nodeId).cutPower());
+        simulation.advanceTime(WARMUP_DURATION);
+        lines.add(measureLoad("map group down", DeliveryForwarder.DEFAULT_MIN_RELAY_NODE_COUNT));
+        return String.join("\n  ", lines);
+    }
 
-private String measureLoad(String phaseName, int minRelayNodeCount) {
-List<Client> clients = cluster.machines.listRunningNodes();
-clients.forEach(client -> client.node.getDeliveryForwarder().setMinRelayNodeCount(minRelayNodeCount));
-simulation.advanceTime(WARMUP_DURATION);
-Counts loaded = measureCounts();
-return String.format(Locale.ROOT, "%s: deliveriesPerNodeSecond=%.0f; per delivery: frames=%.2f hopRequests=%.2f bytes=%.0f syncs=%.2f raftOperations=%.2f",
-phaseName, loaded.deliveries() / clients.size(), loaded.frames() / loaded.deliveries(), loaded.hopRequests() / loaded.deliveries(),
-loaded.sentBytes() / loaded.deliveries(), loaded.syncs() / loaded.deliveries(), loaded.operations() / loaded.deliveries());
-}
+    private String measureLoad(String phaseName, int minRelayNodeCount) {
+        List<Client> clients = cluster.machines.listRunningNodes();
+        clients.forEach(client -> client.node.getDeliveryForwarder().setMinRelayNodeCount(minRelayNodeCount));
+        simulation.advanceTime(WARMUP_DURATION);
+        Counts loaded = measureCounts();
+        return String.format(
+                Locale.ROOT,
+                "%s: deliveriesPerNodeSecond=%.0f; per delivery: frames=%.2f hopRequests=%.2f bytes=%.0f syncs=%.2f raftOperations=%.2f",
+                phaseName,
+                loaded.deliveries() / clients.size(),
+                loaded.frames() / loaded.deliveries(),
+                loaded.hopRequests() / loaded.deliveries(),
+                loaded.sentBytes() / loaded.deliveries(),
+                loaded.syncs() / loaded.deliveries(),
+                loaded.operations() / loaded.deliveries());
+    }
 
     private void sendRequest(Client client) {
         Operation operation = cluster.history.createOperation(
@@ -106,7 +122,8 @@ loaded.sentBytes() / loaded.deliveries(), loaded.syncs() / loaded.deliveries(), 
                 (double) cluster.listMachines().stream()
                         .mapToLong(machine -> machine.getDisk().getSyncCount())
                         .sum(),
-                sumMetric("delivery_requests"), sumMetric("delivery_hop_requests"),
+                sumMetric("delivery_requests"),
+                sumMetric("delivery_hop_requests"),
                 sumMetric("source_delivered_requests"));
     }
 

@@ -44,17 +44,21 @@ final class ScenarioCluster {
     private final BitSet retiredNodeIds = new BitSet();
     private final BitSet faultyDiskNodeIds = new BitSet();
     private final Duration replacementDelay;
-private final int minRelayNodeCount;
+    private final int minRelayNodeCount;
     private @Nullable SimulatedMachine<Client> latentDamageMachine;
 
-    /** With {@code hasRandomSettings}, the seed also selects the memory budget, the replacement delay and the use of relays. */
+    /**
+     * With {@code hasRandomSettings}, the seed also selects the memory budget, the replacement delay and the use of
+     * relays.
+     */
     ScenarioCluster(long seed, boolean hasRandomSettings, Consumer<String> trace) {
         this.machines = new SimulatedCluster<>(seed, 0, this::startClient);
         this.simulation = machines.getSimulation();
         this.history = new History(simulation);
         this.random = simulation.getRandom().split();
         this.trace = trace;
-this.minRelayNodeCount = hasRandomSettings && seed % 3 == 0 ? 0 : DeliveryForwarder.DEFAULT_MIN_RELAY_NODE_COUNT;
+        this.minRelayNodeCount =
+                hasRandomSettings && seed % 3 == 0 ? 0 : DeliveryForwarder.DEFAULT_MIN_RELAY_NODE_COUNT;
         this.hasSmallMemory = hasRandomSettings && random.nextInt(4) == 0;
         this.replacementDelay = hasRandomSettings && random.nextInt(4) == 0
                 ? Duration.ofSeconds(2)
@@ -171,7 +175,7 @@ this.minRelayNodeCount = hasRandomSettings && seed % 3 == 0 ? 0 : DeliveryForwar
                 Objects.requireNonNull(initialMaps.get(environment.getNodeId())),
                 ListGraph.createGraph(environment, history, store));
         node.getAdministration().setReplacementDelay(replacementDelay);
-node.getDeliveryForwarder().setMinRelayNodeCount(minRelayNodeCount);
+        node.getDeliveryForwarder().setMinRelayNodeCount(minRelayNodeCount);
         node.start();
         return new Client((SimulatedProcess) environment, node, history);
     }

@@ -203,11 +203,17 @@ final class DeferredFixture {
         }
 
         @Override
-        public int getPreferredLeaderId(int groupId) { return getLeaderHint(groupId); }
+        public int getPreferredLeaderId(int groupId) {
+            return getLeaderHint(groupId);
+        }
 
-@Override public boolean isLocalNodeSlow() { return false; }
+        @Override
+        public boolean isLocalNodeSlow() {
+            return false;
+        }
 
-@Override public boolean isLocalLeader(int groupId) {
+        @Override
+        public boolean isLocalLeader(int groupId) {
             return leaderId == environment.getNodeId();
         }
 

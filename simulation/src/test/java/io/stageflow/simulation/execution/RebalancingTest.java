@@ -1,5 +1,7 @@
 package io.stageflow.simulation.execution;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.simulation.SimulatedCluster;
 import io.stageflow.simulation.SimulatedMachine;
@@ -7,14 +9,14 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class RebalancingTest {
     @Test
     void everyNodeAcceptsRequestsAfterTenfoldGrowthUnderLoad() {
         LoadFixture fixture = new LoadFixture(4, false, (_, _) -> {});
         for (int nodeId = 4; nodeId < 40; nodeId++) {
-            fixture.simulation.awaitResult(fixture.cluster.getNode(0).getAdministration().joinNode(SimulatedCluster.createNodeInfo(nodeId)));
+            fixture.simulation.awaitResult(
+                    fixture.cluster.getNode(0).getAdministration().joinNode(SimulatedCluster.createNodeInfo(nodeId)));
             fixture.cluster.addMachine().start();
         }
         fixture.entryNodeCount = 40;
@@ -24,12 +26,14 @@ class RebalancingTest {
         fixture.simulation.advanceTime(Duration.ofSeconds(1));
         assertThat(fixture.undeliveredAcknowledgmentNanos).isEmpty();
         ClusterMap map = getMap(fixture);
-        assertThat(map.nodes().keySet()).allMatch(nodeId -> map.listCopysets(nodeId).size() >= 2);
+        assertThat(map.nodes().keySet())
+                .allMatch(nodeId -> map.listCopysets(nodeId).size() >= 2);
     }
 
     @Test
     void replacesANodeWhoseDiskStaysFull() {
-        assertReplaced(machine -> machine.getDisk().setCapacityBytes(machine.getDisk().getUsedBytes() + (8 << 20)));
+        assertReplaced(
+                machine -> machine.getDisk().setCapacityBytes(machine.getDisk().getUsedBytes() + (8 << 20)));
     }
 
     @Test
@@ -39,7 +43,9 @@ class RebalancingTest {
 
     private static void assertReplaced(Consumer<SimulatedMachine<?>> fault) {
         LoadFixture fixture = new LoadFixture(6, false, (_, _) -> {});
-        fixture.cluster.listRunningNodes().forEach(node -> node.getAdministration().setReplacementDelay(Duration.ofSeconds(5)));
+        fixture.cluster
+                .listRunningNodes()
+                .forEach(node -> node.getAdministration().setReplacementDelay(Duration.ofSeconds(5)));
         fault.accept(fixture.cluster.getMachine(5));
 
         fixture.runLoad(100, 14);
@@ -51,5 +57,7 @@ class RebalancingTest {
         assertThat(fixture.undeliveredAcknowledgmentNanos).isEmpty();
     }
 
-    private static ClusterMap getMap(LoadFixture fixture) { return fixture.cluster.getNode(0).getMembership().getMap(); }
+    private static ClusterMap getMap(LoadFixture fixture) {
+        return fixture.cluster.getNode(0).getMembership().getMap();
+    }
 }

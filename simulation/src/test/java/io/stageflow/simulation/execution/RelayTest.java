@@ -1,5 +1,7 @@
 package io.stageflow.simulation.execution;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -7,7 +9,6 @@ import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class RelayTest {
     private static final int NODE_COUNT = 16;
@@ -16,16 +17,20 @@ class RelayTest {
 
     private final LoadFixture fixture = new LoadFixture(NODE_COUNT, false, (_, _) -> {});
 
-    /**
-     * The faulty node takes no request and holds no partition of any key, so it matters only as a relay.
-     */
+    /** The faulty node takes no request and holds no partition of any key, so it matters only as a relay. */
     RelayTest() {
-        fixture.cluster.listRunningNodes().forEach(node -> node.getDeliveryForwarder().setMinRelayNodeCount(0));
+        fixture.cluster
+                .listRunningNodes()
+                .forEach(node -> node.getDeliveryForwarder().setMinRelayNodeCount(0));
         fixture.entryNodeCount = FAULTY_NODE_ID;
         Supplier<String> allKeys = fixture.keys;
         fixture.keys = () -> Stream.generate(allKeys)
-                .filter(key -> !fixture.map.getGroupCopyset(fixture.map.findPartitionId(key)).nodeIds().contains(FAULTY_NODE_ID))
-                .findFirst().orElseThrow();
+                .filter(key -> !fixture.map
+                        .getGroupCopyset(fixture.map.findPartitionId(key))
+                        .nodeIds()
+                        .contains(FAULTY_NODE_ID))
+                .findFirst()
+                .orElseThrow();
     }
 
     @Test
@@ -36,19 +41,22 @@ class RelayTest {
         fixture.cluster.getMachine(FAULTY_NODE_ID).pause();
         assertThat(Collections.max(fixture.runLoad(RATE, 2).deliveryMillis)).isBetween(500L, 1000L);
         // This period includes a probe of the paused relay.
-        assertThat(Collections.max(fixture.runLoad(RATE / 8.0, 12).deliveryMillis)).isLessThan(300);
+        assertThat(Collections.max(fixture.runLoad(RATE / 8.0, 12).deliveryMillis))
+                .isLessThan(300);
 
         fixture.cluster.getMachine(FAULTY_NODE_ID).resume();
         fixture.simulation.advanceTime(Duration.ofSeconds(25));
         assertThat(fixture.undeliveredAcknowledgmentNanos).isEmpty();
         double requestCount = sumMetric("delivery_hop_requests", nodeId -> nodeId == FAULTY_NODE_ID);
         fixture.runLoad(RATE, 1);
-        assertThat(sumMetric("delivery_hop_requests", nodeId -> nodeId == FAULTY_NODE_ID)).isGreaterThan(requestCount + 10);
+        assertThat(sumMetric("delivery_hop_requests", nodeId -> nodeId == FAULTY_NODE_ID))
+                .isGreaterThan(requestCount + 10);
     }
 
     @Test
     void unavailablePartitionDoesNotDelayOthersThatShareItsRelay() {
-        List<Integer> pausedNodeIds = fixture.map.listCopysets(FAULTY_NODE_ID).getFirst().nodeIds().subList(0, 2);
+        List<Integer> pausedNodeIds =
+                fixture.map.listCopysets(FAULTY_NODE_ID).getFirst().nodeIds().subList(0, 2);
         fixture.keys = () -> "key" + fixture.simulation.getRandom().nextInt(10_000);
         pausedNodeIds.forEach(nodeId -> fixture.cluster.getMachine(nodeId).cutPower());
         fixture.runLoad(RATE, 2);
@@ -57,7 +65,11 @@ class RelayTest {
 
         assertThat(fixture.undeliveredAcknowledgmentNanos).isNotEmpty();
         assertThat(LoadFixture.computePercentile(period.deliveryMillis, 0.99)).isLessThan(300);
-        assertThat(period.getAdmittedShare(key -> !fixture.map.getGroupCopyset(fixture.map.findPartitionId(key)).nodeIds().containsAll(pausedNodeIds))).isEqualTo(1);
+        assertThat(period.getAdmittedShare(key -> !fixture.map
+                        .getGroupCopyset(fixture.map.findPartitionId(key))
+                        .nodeIds()
+                        .containsAll(pausedNodeIds)))
+                .isEqualTo(1);
     }
 
     private double sumMetric(String name, IntPredicate nodeFilter) {
@@ -65,6 +77,7 @@ class RelayTest {
                 .filter(machine -> nodeFilter.test(machine.getNodeId()))
                 .flatMap(machine -> machine.getProcess().getMetrics().listMetrics().stream())
                 .filter(metric -> metric.name().equals(name))
-                .mapToDouble(metric -> metric.supplier().getAsDouble()).sum();
+                .mapToDouble(metric -> metric.supplier().getAsDouble())
+                .sum();
     }
 }

@@ -1,5 +1,8 @@
 package io.stageflow.simulation.membership;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.membership.ClusterAdministration;
 import io.stageflow.cluster.membership.ClusterMap;
@@ -15,8 +18,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 class MembershipTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(90);
@@ -32,7 +33,8 @@ class MembershipTest {
             membership = new MembershipService(environment, rpc, map);
             groups = new MicroRaftGroups(
                     environment, rpc, membership, membership.getStateMachine(), membership.getStateMachine());
-            administration = new ClusterAdministration(environment, rpc, membership, groups, groups::isCopysetComplete, () -> false);
+            administration = new ClusterAdministration(
+                    environment, rpc, membership, groups, groups::isCopysetComplete, () -> false);
             administration.setReplacementDelay(Duration.ofSeconds(20));
             groups.start();
             membership.start(groups);
