@@ -9,7 +9,6 @@ import io.stageflow.mail.mailbox.FlagIndex;
 import io.stageflow.mail.mailbox.FolderSearch;
 import io.stageflow.mail.mailbox.Keywords;
 import io.stageflow.mail.mailbox.SystemFlag;
-import io.stageflow.mail.proto.StoredMessage;
 import io.stageflow.mail.search.MailSearch;
 import io.stageflow.mail.search.TextCondition;
 import io.stageflow.mail.search.TextCondition.HeaderText;
@@ -19,7 +18,6 @@ import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Predicate;
 
 /**
  * SEARCH. Each key filters a set of UIDs, cheapest key first, so a key reads only the messages that are still eligible.
@@ -113,15 +111,14 @@ final class SearchCommand {
             case "OLD" -> negateKey(readArguments("RECENT"));
             case "NEW" -> createConjunction(List.of(readArguments("RECENT"), readArguments("UNSEEN")));
             case "SEEN", "ANSWERED", "FLAGGED", "DELETED", "DRAFT" ->
-                matchFlag(FlagIndex.getFlagNumber(SystemFlag.valueOf(name)), SystemFlag.valueOf(name)::isSetOn);
+                matchFlag(FlagIndex.getFlagNumber(SystemFlag.valueOf(name)));
             case "UNSEEN", "UNANSWERED", "UNFLAGGED", "UNDELETED", "UNDRAFT", "UNKEYWORD" ->
                 negateKey(readArguments(name.substring(2)));
             case "KEYWORD" -> {
                 long mask = Keywords.findMask(folder.state, reader.readString());
                 yield mask == 0
                         ? new Key(Cost.SUMMARIES, _ -> new SequenceSet())
-                        : matchFlag(
-                                Long.numberOfTrailingZeros(mask), message -> (message.getKeywordMask() & mask) != 0);
+                        : matchFlag(Long.numberOfTrailingZeros(mask));
             }
             case "LARGER", "SMALLER" -> {
                 long sizeBytes = reader.readNumber();
@@ -179,8 +176,8 @@ final class SearchCommand {
         return new Key(Cost.NOTHING, uids -> SequenceSets.computeIntersection(uids, expectedUids));
     }
 
-    private Key matchFlag(int flagNumber, Predicate<StoredMessage> hasFlag) {
-        return new Key(Cost.SUMMARIES, uids -> filters.filterByFlag(uids, flagNumber, hasFlag));
+    private Key matchFlag(int flagNumber) {
+        return new Key(Cost.SUMMARIES, uids -> filters.filterByFlag(uids, flagNumber));
     }
 
     private Key matchText(TextCondition condition) {

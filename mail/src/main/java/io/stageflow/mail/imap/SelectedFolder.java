@@ -3,6 +3,7 @@ package io.stageflow.mail.imap;
 import com.google.protobuf.ByteString;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
+import io.stageflow.mail.mailbox.FlagIndex;
 import io.stageflow.mail.mailbox.Keywords;
 import io.stageflow.mail.mailbox.MailboxClient;
 import io.stageflow.mail.mailbox.SystemFlag;
@@ -47,10 +48,7 @@ final class SelectedFolder {
         announceKeywords(snapshot.getState());
         addMessages(snapshot.getState(), MailboxClient.collectExpungedUids(snapshot));
         state = snapshot.getState();
-        if (snapshot.getFirstUnseenUid() != 0) {
-            connection.writeLine(
-                    "* OK [UNSEEN " + view.findNumber(snapshot.getFirstUnseenUid()) + "] First unseen message");
-        }
+        announceFirstUnseen();
         connection.writeLine("* OK [UIDVALIDITY " + snapshot.getUidValidity() + "] UIDs are valid");
         connection.writeLine("* OK [UIDNEXT " + (state.getLastUid() + 1) + "] Next UID");
     }
@@ -178,6 +176,22 @@ final class SelectedFolder {
         recentUids.addAll(newUids);
         connection.writeLine("* " + view.getMessageCount() + " EXISTS");
         connection.writeLine("* " + SequenceSets.countSequences(recentUids) + " RECENT");
+    }
+
+    private void announceFirstUnseen() throws IOException {
+        if (state.getSeenCount() == state.getMessageCount()) {
+            return;
+        }
+        SequenceSet seenUids = state.getSeenCount() == 0
+                ? new SequenceSet()
+                : FlagIndex.readFlaggedUids(client, folderId, FlagIndex.getFlagNumber(SystemFlag.SEEN));
+        for (SequenceSet.Range range : view.copyUids().listRanges()) {
+            long uid = seenUids.findNextAbsent(range.start());
+            if (uid < range.end()) {
+                connection.writeLine("* OK [UNSEEN " + view.findNumber(uid) + "] First unseen message");
+                return;
+            }
+        }
     }
 
     private void announceKeywords(FolderState folder) throws IOException {

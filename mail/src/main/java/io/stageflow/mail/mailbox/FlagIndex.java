@@ -37,7 +37,7 @@ public final class FlagIndex {
         return Keywords.MAX_COUNT + Integer.numberOfTrailingZeros(flag.mask);
     }
 
-    /** Returns the UIDs that have the flag, in a folder whose state has {@code has_flag_index}. */
+    /** Returns the UIDs that have the flag. */
     public static SequenceSet readFlaggedUids(MailboxClient client, int folderId, int flagNumber) {
         SequenceSet uids = new SequenceSet();
         StateQuery.Builder query = StateQuery.newBuilder().setFolderId(folderId);

@@ -1,7 +1,6 @@
 package io.stageflow.mail.mailbox;
 
 import com.google.protobuf.ByteString;
-import io.stageflow.core.graph.KeyValueReader;
 import io.stageflow.core.graph.KeyedView;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
@@ -73,45 +72,6 @@ class FolderReader {
         readChangeEntries(MailboxLayout.EXPUNGED, 0, reply.setIsSnapshot(true));
     }
 
-    /** Returns 0 if every message is seen, or if a batch from either end of the folder does not reveal the answer. */
-    final long findFirstUnseenUid() {
-        long unseenCount = folder.getMessageCount() - folder.getSeenCount();
-        if (unseenCount == 0) {
-            return 0;
-        }
-        UnseenSearch forward = new UnseenSearch(1);
-        MailboxLayout.MESSAGE.scanEntries(reader, folderId, 1, Long.MAX_VALUE, forward);
-        if (forward.foundUid != 0) {
-            return forward.foundUid;
-        }
-        UnseenSearch backward = new UnseenSearch(unseenCount);
-        reader.scanBackward(
-                MailboxLayout.MESSAGE.createKey(folderId, 1),
-                MailboxLayout.MESSAGE.createKey(folderId, Long.MAX_VALUE),
-                backward);
-        return backward.foundUid;
-    }
-
-    /** Looks for the n-th unseen message among the first batch of a scan. */
-    private static final class UnseenSearch implements KeyValueReader.EntryVisitor {
-        long foundUid;
-        private long remainingCount;
-        private int visitedCount;
-
-        UnseenSearch(long unseenCount) {
-            remainingCount = unseenCount;
-        }
-
-        @Override
-        public boolean visitEntry(byte[] entryKey, byte[] value) {
-            if (!SystemFlag.SEEN.isSetOn(MailboxLayout.parseValue(StoredMessage.parser(), value))
-                    && --remainingCount == 0) {
-                foundUid = MailboxLayout.getNumber(entryKey);
-            }
-            return foundUid == 0 && ++visitedCount < MailboxStage.BATCH_SIZE;
-        }
-    }
-
     final void readChanges(long changeNumber, MailboxReply.Builder reply) {
         if (folder.getChangeNumber() - changeNumber > RETAINED_CHANGE_COUNT) {
             readSnapshot(reply);
@@ -122,16 +82,6 @@ class FolderReader {
 
     final void readFlagBitmaps(StateQuery.FlagRange range, MailboxReply.Builder reply) {
         FlagIndex.readBitmaps(reader, folderId, range, reply);
-    }
-
-    final void readDeletedUids(long startUid, MailboxReply.Builder reply) {
-        MailboxLayout.DELETED.scanEntries(
-                reader,
-                folderId,
-                startUid,
-                Long.MAX_VALUE,
-                (entryKey, _) ->
-                        reply.addUids(MailboxLayout.getNumber(entryKey)).getUidsCount() < MailboxStage.BATCH_SIZE);
     }
 
     /** Adds ascending blocks, starting with the one that contains {@code startUid}. */

@@ -24,10 +24,8 @@ public record FolderSearch(
         int folderId,
         FolderState state,
         Supplier<List<ByteString>> sequenceBlocks) {
-    public SequenceSet filterByFlag(SequenceSet uids, int flagNumber, Predicate<StoredMessage> hasFlag) {
-        return state.getHasFlagIndex()
-                ? SequenceSets.computeIntersection(uids, FlagIndex.readFlaggedUids(client, folderId, flagNumber))
-                : filterByRecord(uids, hasFlag);
+    public SequenceSet filterByFlag(SequenceSet uids, int flagNumber) {
+        return SequenceSets.computeIntersection(uids, FlagIndex.readFlaggedUids(client, folderId, flagNumber));
     }
 
     public SequenceSet filterBySize(SequenceSet uids, long startBytes, long endBytes) {
@@ -68,9 +66,9 @@ public record FolderSearch(
             SequenceBlock block = MailboxClient.decodeBlock(encodedBlock);
             SequenceBlock.Bounds bounds = getBounds.apply(block);
             long endUid = block.getFirstUid() + block.getSequenceDeltasCount();
-            if (bounds.hasMin() && (bounds.getMax() < start || bounds.getMin() >= end)) {
+            if (!bounds.hasMin() || bounds.getMax() < start || bounds.getMin() >= end) {
                 excludedUids.addRange(block.getFirstUid(), endUid);
-            } else if (!bounds.hasMin() || bounds.getMin() < start || bounds.getMax() >= end) {
+            } else if (bounds.getMin() < start || bounds.getMax() >= end) {
                 undecidedUids.addRange(block.getFirstUid(), endUid);
             }
         }

@@ -26,9 +26,6 @@ final class FolderWriter extends FolderReader {
         super(state, folderId, statusIfAbsent);
         this.state = state;
         flagIndex = new FlagIndex(state, folderId);
-        if (folder.getMessageCount() == 0) {
-            folder.setHasFlagIndex(true);
-        }
     }
 
     /** Returns the mask of {@code keywords}. It writes nothing, so a command calls it before its first change. */
@@ -212,17 +209,13 @@ final class FolderWriter extends FolderReader {
 
     private void putMessage(long uid, StoredMessage message) {
         state.put(MailboxLayout.MESSAGE.createKey(folderId, uid), message.toByteArray());
-        if (SystemFlag.DELETED.isSetOn(message)) {
-            state.put(MailboxLayout.DELETED.createKey(folderId, uid), new byte[0]);
-        }
+
         flagIndex.assignBits(uid, message, true);
         updateTotals(message, 1);
     }
 
     private void subtractMessage(StoredMessage message) {
-        if (SystemFlag.DELETED.isSetOn(message)) {
-            state.delete(MailboxLayout.DELETED.createKey(folderId, message.getUid()));
-        }
+
         flagIndex.assignBits(message.getUid(), message, false);
         updateTotals(message, -1);
     }

@@ -89,32 +89,26 @@ public record MailboxClient(KeyedClient keyedClient, String mailbox, long uidVal
 
     /** Expunges the messages among {@code uids} that have the Deleted flag. */
     public void expungeDeleted(int folderId, SequenceSet uids) {
-        List<Long> deletedUids = List.of(0L);
-        do {
-            deletedUids = runQuery(
-                            StateQuery.newBuilder().setFolderId(folderId).setDeletedFromUid(deletedUids.getLast() + 1))
-                    .getUidsList();
-            List<Long> selectedUids =
-                    deletedUids.stream().filter(uids::contains).toList();
-            if (!selectedUids.isEmpty()) {
-                executeCommand(MailboxCommand.newBuilder()
-                        .setFolderId(folderId)
-                        .addAllUids(selectedUids)
-                        .setExpungeIfDeleted(true));
-            }
-        } while (deletedUids.size() == MailboxStage.BATCH_SIZE);
+        expungeMessages(
+                folderId,
+                SequenceSets.computeIntersection(
+                        uids, FlagIndex.readFlaggedUids(this, folderId, FlagIndex.getFlagNumber(SystemFlag.DELETED))),
+                true);
     }
 
     /** Expunges the folder's messages in batches, and then deletes it. */
     public void deleteFolder(String name) {
         int folderId = Folders.requireDeletable(readCatalog(), name).getFolderId();
-        SequenceSet uids = readUids(folderId);
+        expungeMessages(folderId, readUids(folderId), false);
+        executeCommand(MailboxCommand.newBuilder().setDeleteFolder(name));
+    }
+
+    private void expungeMessages(int folderId, SequenceSet uids, boolean requiresDeletedFlag) {
         splitBatches(uids)
                 .forEach(batch -> executeCommand(MailboxCommand.newBuilder()
                         .setFolderId(folderId)
                         .addAllUids(batch)
-                        .setExpungeIfDeleted(false)));
-        executeCommand(MailboxCommand.newBuilder().setDeleteFolder(name));
+                        .setExpungeIfDeleted(requiresDeletedFlag)));
     }
 
     /** Returns the folder's state and those messages of one batch that still exist. */

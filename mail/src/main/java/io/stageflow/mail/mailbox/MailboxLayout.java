@@ -14,8 +14,6 @@ enum MailboxLayout {
     FOLDER('F'),
     /** A StoredMessage, by UID. */
     MESSAGE('M'),
-    /** Empty, by the UID of a message with the Deleted flag. */
-    DELETED('D'),
     /** A bitmap of the {@link FlagIndex}. */
     FLAG_BITMAP('B'),
     /** A FolderChange with all expunged UIDs of a block, by block number. */

@@ -119,14 +119,14 @@ public final class MailboxStage implements KeyedStage<Delivery> {
         reply.setState(reader.folder).setUidValidity(reader.getUidValidity());
         switch (query.getSubjectCase()) {
             case STATE -> {}
-            case SNAPSHOT -> reader.readSnapshot(reply.setFirstUnseenUid(reader.findFirstUnseenUid()));
+            case SNAPSHOT -> reader.readSnapshot(reply);
             case CHANGES_AFTER -> reader.readChanges(query.getChangesAfter(), reply);
             case MESSAGES ->
                 reply.addAllMessages(reader.readMessages(
                         SequenceSet.fromDeltas(query.getMessages().getDeltasList())));
             case SEQUENCES_FROM_UID -> reader.readSequenceBlocks(query.getSequencesFromUid(), reply);
             case FLAG_BITMAPS -> reader.readFlagBitmaps(query.getFlagBitmaps(), reply);
-            case DELETED_FROM_UID -> reader.readDeletedUids(query.getDeletedFromUid(), reply);
+
             default -> throw new MailboxException(MailboxReply.Status.UNSUPPORTED);
         }
     }

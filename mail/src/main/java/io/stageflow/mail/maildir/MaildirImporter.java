@@ -34,7 +34,7 @@ import java.util.stream.Stream;
 /** One call of an import. It uses only the lower half of the node's admission window, so inbound mail comes first. */
 public final class MaildirImporter {
     private static final double MAX_LOAD = 0.5;
-    private static final int MAX_PENDING_COMMIT_COUNT = 128;
+    private static final int MAX_PENDING_COMMIT_COUNT = 1024;
     private static final Duration ADMISSION_RETRY_DELAY = Duration.ofMillis(20);
 
     private final SourceSession<Envelope> session;
