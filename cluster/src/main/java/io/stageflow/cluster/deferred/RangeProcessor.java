@@ -10,7 +10,9 @@ import io.stageflow.cluster.proto.StoreResultsRequest;
 import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.BodyReader;
+import io.stageflow.core.graph.DeferredBatch;
 import io.stageflow.core.graph.DeferredStage;
+import io.stageflow.core.graph.DeferredStore;
 import io.stageflow.core.graph.KeyedOutput;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.Priority;
@@ -39,9 +41,10 @@ final class RangeProcessor {
     private static final Duration STORE_TIMEOUT = Duration.ofSeconds(5);
     private static final long REPLICA_POLL_NANOS = Duration.ofMillis(20).toNanos();
     private static final long REPLICA_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
-    /** A range ends early when its results reach this size; the scheduler assigns the remainder again. */
-    private static final int MAX_RESULT_BYTES = 512 * 1024;
+    /** A range ends early after this time, or when its batch is full; the scheduler assigns the remainder again. */
+    private static final long MAX_JOB_NANOS = Duration.ofSeconds(1).toNanos();
 
+    private static final int MAX_READ_BATCH_SIZE = 64;
     private static final int MAX_WAITING_JOB_COUNT = 1024;
 
     private final DeferredContext context;
@@ -62,8 +65,8 @@ final class RangeProcessor {
         this.bodyReader = bodyReader;
         String name = context.vertex().name();
         this.blockingExecutor = environment.createBlockingExecutor(name, context.getCreditCount());
-        this.readBatchSize = Math.clamp(
-                maxBodyBytes / context.getCreditCount() / Body.CHUNK_SIZE_BYTES, 1, RangeScheduler.RANGE_LENGTH);
+        this.readBatchSize =
+                Math.clamp(maxBodyBytes / context.getCreditCount() / Body.CHUNK_SIZE_BYTES, 1, MAX_READ_BATCH_SIZE);
         environment
                 .getMetrics()
                 .registerCounter(
@@ -114,7 +117,7 @@ final class RangeProcessor {
                         runningJobCount--;
                         environment.getEventLoop().execute(this::startJobs);
                     })
-                    .thenCompose(_ -> job.sendResults());
+                    .thenCompose(job::sendResults);
             Futures.handleResult(environment, result, job.response::complete, job.response::completeExceptionally);
         }
     }
@@ -132,9 +135,9 @@ final class RangeProcessor {
         private final List<KeyedOutput> outputs = new ArrayList<>();
 
         private final ArrayDeque<Item> readItems = new ArrayDeque<>();
-        private final List<byte[]> results = new ArrayList<>();
         private final List<Throwable> failures = new ArrayList<>();
-        private long resultBytes;
+        private int addedCount;
+        private long deadlineNanos;
         private long workerNanos;
 
         Job(ProcessRangeRequest request) {
@@ -147,7 +150,7 @@ final class RangeProcessor {
             };
         }
 
-        CompletableFuture<Void> start() {
+        CompletableFuture<List<DeferredStore.Result>> start() {
             List<KeyedOutput> range =
                     context.outputs().readOutputs(partitionId, request.getStartSequence(), request.getEndSequence());
             if (!context.hasLocalGeneration(request.getTarget())
@@ -161,31 +164,39 @@ final class RangeProcessor {
                     outputs.add(output);
                 }
             }
-            return runNextStep();
+            deadlineNanos = context.getNanoTime() + MAX_JOB_NANOS;
+            return runNextStep(stage.startBatch(partitionId));
         }
 
-        private CompletableFuture<Void> runNextStep() {
-            if (results.size() == outputs.size() || resultBytes >= MAX_RESULT_BYTES) {
-                return CompletableFuture.allOf();
+        private CompletableFuture<List<DeferredStore.Result>> runNextStep(DeferredBatch batch) {
+            if (addedCount == outputs.size()
+                    || batch.getFillRatio() >= (readItems.isEmpty() ? 1 : 2)
+                    || (readItems.isEmpty() && context.getNanoTime() - deadlineNanos > 0)) {
+                return selectExecutor(stage.isBlocking()).submit(priority, () -> {
+                    long startNanos = context.getNanoTime();
+                    List<DeferredStore.Result> results = batch.finishBatch();
+                    workerNanos += context.getNanoTime() - startNanos;
+                    return results;
+                });
             }
             if (readItems.isEmpty()) {
                 List<CompletableFuture<Item>> reads = outputs.stream()
-                        .skip(results.size())
+                        .skip(addedCount)
                         .limit(readBatchSize)
                         .map(this::readItem)
                         .toList();
                 return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
                         .thenCompose(_ -> {
                             reads.forEach(read -> readItems.add(read.resultNow()));
-                            return runNextStep();
+                            return runNextStep(batch);
                         });
             }
             boolean isBlocking = mayBlock(readItems.element());
-            return (isBlocking ? blockingExecutor : environment.getWorkers())
-                    .submit(priority, () -> processItems(isBlocking))
+            return selectExecutor(isBlocking)
+                    .submit(priority, () -> processItems(batch, isBlocking))
                     .thenCompose(elapsedNanos -> {
                         workerNanos += elapsedNanos;
-                        return runNextStep();
+                        return runNextStep(batch);
                     });
         }
 
@@ -198,41 +209,46 @@ final class RangeProcessor {
             });
         }
 
+        private TaskExecutor selectExecutor(boolean isBlocking) {
+            return isBlocking ? blockingExecutor : environment.getWorkers();
+        }
+
         private boolean mayBlock(Item item) {
             Body body = item.body();
             return stage.isBlocking() || (body != null && body.getBytesIfInMemory() == null);
         }
 
         /** Runs off the event loop, and returns its duration. */
-        private long processItems(boolean isBlocking) throws IOException {
+        private long processItems(DeferredBatch batch, boolean isBlocking) throws IOException {
             long startNanos = context.getNanoTime();
             do {
-                byte[] result = processItem(readItems.remove());
-                results.add(result);
-                resultBytes += result.length;
+                processItem(batch, readItems.remove());
+                addedCount++;
             } while (!readItems.isEmpty()
                     && mayBlock(readItems.element()) == isBlocking
-                    && resultBytes < MAX_RESULT_BYTES
+                    && batch.getFillRatio() < 2
                     && context.getNanoTime() - startNanos < TASK_NANOS);
-            stage.flushOutputs();
             return context.getNanoTime() - startNanos;
         }
 
-        private byte[] processItem(Item item) throws IOException {
+        private void processItem(DeferredBatch batch, Item item) throws IOException {
             Body body = item.body();
             try {
-                return body == null ? stage.createFallback(item.output()) : stage.processOutput(item.output(), body);
+                if (body != null) {
+                    batch.addOutput(item.output(), body);
+                    return;
+                }
             } catch (RuntimeException | StackOverflowError failure) {
                 if (Futures.isOperatingError(failure) && !RecordLostException.isPermanent(failure)) {
                     throw failure;
                 }
                 failures.add(failure);
-                return stage.createFallback(item.output());
             }
+            batch.addFallback(item.output());
         }
 
-        private CompletableFuture<ProcessRangeResponse> sendResults() {
-            processedCount += results.size();
+        private CompletableFuture<ProcessRangeResponse> sendResults(List<DeferredStore.Result> results) {
+            processedCount += addedCount;
             for (Throwable failure : failures) {
                 if (Long.bitCount(++failedCount) == 1) {
                     LOGGER.warn(
@@ -247,12 +263,13 @@ final class RangeProcessor {
                     .setUrgency(request.getUrgency());
             builder.setStartSequence(request.getStartSequence())
                     .setEndSequence(
-                            results.size() < outputs.size()
-                                    ? outputs.get(results.size()).sequence()
+                            addedCount < outputs.size()
+                                    ? outputs.get(addedCount).sequence()
                                     : request.getEndSequence());
-            outputs.subList(0, results.size())
-                    .forEach(output -> builder.addSequences(output.sequence()).addKeys(output.key()));
-            Packet<StoreResultsRequest> packet = new Packet<>(builder.build(), results);
+            results.forEach(result -> builder.addSequences(result.sequence()).addKeys(result.key()));
+            Packet<StoreResultsRequest> packet = new Packet<>(
+                    builder.build(),
+                    results.stream().map(DeferredStore.Result::value).toList());
             ProcessRangeResponse.Builder summary = ProcessRangeResponse.newBuilder()
                     .setOutputCount((int) (builder.getEndSequence() - builder.getStartSequence()))
                     .setCostNanos(workerNanos / environment.getWorkers().getThreadCount());

@@ -26,8 +26,7 @@ import org.jspecify.annotations.Nullable;
  * fragmented coverage are repaired one range at a time, and not under overload.
  */
 final class RangeScheduler {
-    /** Storing the results of a range is one task on a shared worker. */
-    static final int RANGE_LENGTH = 64;
+    private static final int MIN_RANGE_LENGTH = 32;
 
     static final Duration PROCESS_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
@@ -60,6 +59,7 @@ final class RangeScheduler {
 
     private final List<Assignment> assignments = new ArrayList<>();
     private long lastSequence;
+    private int rangeLength;
     private boolean isStopped;
 
     RangeScheduler(
@@ -71,6 +71,7 @@ final class RangeScheduler {
         this.context = context;
         this.target = context.createTarget(partitionId, context.outputs().getLossGeneration(partitionId));
         this.history = history;
+        this.rangeLength = context.vertex().stage().getMaxBatchLength();
         this.deferral = deferral;
         this.members = memberIds.stream()
                 .map(nodeId -> new MemberView(nodeId, context.getNanoTime()))
@@ -197,7 +198,7 @@ final class RangeScheduler {
         SequenceSet backlog = findRecentBacklog();
         for (Range range = findNextRange(backlog); range != null; range = findNextRange(backlog)) {
             // A short range at the end of the sequence waits up to a second for more outputs.
-            if (range.start() > history.getNewestSequence() && range.start() + RANGE_LENGTH > lastSequence + 1) {
+            if (range.start() > history.getNewestSequence() && range.start() + rangeLength > lastSequence + 1) {
                 break;
             }
             Urgency urgency =
@@ -248,7 +249,7 @@ final class RangeScheduler {
             return null;
         }
         Range first = sequences.listRanges().getFirst();
-        return new Range(first.start(), Math.min(first.end(), first.start() + RANGE_LENGTH));
+        return new Range(first.start(), Math.min(first.end(), first.start() + rangeLength));
     }
 
     /** Returns the members that must store {@code range} for it to have two copies. */
@@ -312,6 +313,13 @@ final class RangeScheduler {
 
     private void finishAttempt(
             Assignment assignment, MemberView processor, long latencyNanos, ProcessRangeResponse response) {
+        // Ranges that fit a batch leave no short remainders.
+        int fittingLength = assignment.range.start() + response.getOutputCount() < assignment.range.end()
+                ? response.getOutputCount() * 7 / 8
+                : rangeLength + 1 + rangeLength / 64;
+        rangeLength = Math.min(
+                Math.max(fittingLength, MIN_RANGE_LENGTH),
+                context.vertex().stage().getMaxBatchLength());
         long storeNanos = 0;
         for (HolderOutcome outcome : response.getOutcomesList()) {
             members.get(listMemberIds().indexOf(outcome.getNodeId())).recordOutcome(outcome);

@@ -35,6 +35,19 @@ public interface DeferredStage {
         return new byte[0];
     }
 
+    /**
+     * Starts the batch of one range, on the event loop. A stage that shares work between outputs overrides this; the
+     * runtime itself calls none of the three methods above.
+     */
+    default DeferredBatch startBatch(int partitionId) {
+        return new PerOutputBatch(this);
+    }
+
+    /** Returns the most outputs of one batch, which is at most {@link DeferredBatch#MAX_OUTPUT_COUNT}. */
+    default int getMaxBatchLength() {
+        return 64;
+    }
+
     /** Whether {@link #processOutput} may block on anything except its body. If not, it runs on the shared workers. */
     default boolean isBlocking() {
         return true;

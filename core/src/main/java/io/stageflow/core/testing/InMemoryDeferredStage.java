@@ -2,6 +2,7 @@ package io.stageflow.core.testing;
 
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.BodyReader;
+import io.stageflow.core.graph.DeferredBatch;
 import io.stageflow.core.graph.DeferredClient;
 import io.stageflow.core.graph.DeferredStage;
 import io.stageflow.core.graph.DeferredStore;
@@ -10,7 +11,6 @@ import io.stageflow.core.scheduler.Priority;
 import io.stageflow.core.util.SequenceSet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -42,13 +42,13 @@ public final class InMemoryDeferredStage implements DeferredClient, java.io.Clos
         }
         for (KeyedOutput output : outputs.get().stream().skip(processedCount).toList()) {
             long retractedSequence = stage.findRetractedSequence(output);
-            List<DeferredStore.Result> results = new ArrayList<>();
+            DeferredBatch batch = stage.startBatch(PARTITION_ID);
             if (retractedSequence == 0) {
                 Body body =
                         bodyReader.openBody(output.body(), Priority.DEFERRED).join();
-                results.add(
-                        new DeferredStore.Result(output.sequence(), output.key(), stage.processOutput(output, body)));
+                batch.addOutput(output, body);
             }
+            List<DeferredStore.Result> results = batch.finishBatch();
             if (store != null) {
                 store.addResults(
                         PARTITION_ID, new SequenceSet.Range(output.sequence(), output.sequence() + 1), results);
@@ -60,7 +60,6 @@ public final class InMemoryDeferredStage implements DeferredClient, java.io.Clos
             }
             processedCount++;
         }
-        stage.flushOutputs();
     }
 
     public synchronized void commitStore() throws IOException {

@@ -2,79 +2,56 @@ package io.stageflow.mail.search;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.protobuf.ByteString;
-import java.nio.ByteBuffer;
-import org.apache.lucene.util.BytesRef;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
 
-/** The fields and terms of the index. */
+/** The fields and terms of the index. A term has 1 to {@link #MAX_TERM_BYTES} bytes, none of which is 0. */
 final class IndexSchema {
-    /** Increase it with any change to text extraction, tokenization, {@link DocumentSummary} or this class. */
-    static final int ANALYZER_VERSION = 2;
+    /** Increase it with any change to text extraction, tokenization or a format of this package. */
+    static final int ANALYZER_VERSION = 3;
 
-    /** The only inverted field, without frequencies or positions. The first byte of a term is its kind. */
-    static final String TERMS_FIELD = "terms";
-    /** Numeric doc values: the output sequence. */
-    static final String SEQUENCE_FIELD = "sequence";
-    /** Binary doc values: the {@link DocumentSummary}. */
-    static final String SUMMARY_FIELD = "summary";
-
-    /** Term kind: a word of the body. */
-    static final byte BODY_WORD = 'b';
-    /** Term kind: a word that occurs only in header fields. */
-    static final byte HEADER_WORD = 'h';
-    /** Term kind, with an empty value: the words are not indexed, so each search scans the message. */
-    static final byte UNANALYZED = 'u';
-    /** The encoded terms of such a message. */
-    static final ByteString UNANALYZED_TERMS = ByteString.copyFrom(new byte[] {1, UNANALYZED});
     /** Longer words are truncated in the index, and a search for one verifies its candidates. */
-    static final int MAX_WORD_BYTES = 32;
+    static final int MAX_TERM_BYTES = 32;
 
-    private static final int MIN_INVERTED_BYTES = 3;
-    private static final byte MAILBOX = 'm';
-    private static final byte IDENTIFIER = 'i';
+    private static final int MAILBOX_TERM_BYTES = 12;
+
+    enum Field {
+        /** Each document's mailbox and partition, and whether it is unanalyzed. */
+        KEYS(0),
+        HEADER_WORDS(1),
+        BODY_WORDS(2);
+
+        /** The field's position in a segment. */
+        final int number;
+
+        Field(int number) {
+            this.number = number;
+        }
+    }
 
     private IndexSchema() {}
 
-    /**
-     * Returns how much of a padded word is inverted: up to its first digit, but at least three bytes. Most distinct
-     * words of mail are numbers and identifiers that occur once, and a term costs far more than a posting, so the
-     * document stores such words whole in its {@link DocumentSummary} instead.
-     */
-    static int findInvertedLength(byte[] word, int offset, int length) {
-        for (int index = 0; index < length; index += Long.BYTES) {
-            // Of the bytes of a word, only digits have both high bits clear.
-            long bytes = (long) TermDictionary.LONG_VIEW.get(word, offset + index);
-            int digitIndex =
-                    index + Long.numberOfLeadingZeros(~(bytes | (bytes << 1)) & 0x8080808080808080L) / Byte.SIZE;
-            if (digitIndex < Math.min(length, index + Long.BYTES)) {
-                return Math.min(length, Math.max(digitIndex + 1, MIN_INVERTED_BYTES));
+    /** Returns 84 bits of a hash, because a name may be longer than a term. */
+    static byte[] createMailboxTerm(String mailbox) {
+        try {
+            byte[] term = Arrays.copyOf(
+                    MessageDigest.getInstance("SHA-256").digest(mailbox.getBytes(UTF_8)), MAILBOX_TERM_BYTES);
+            for (int index = 0; index < term.length; index++) {
+                term[index] |= Byte.MIN_VALUE;
             }
+            return term;
+        } catch (NoSuchAlgorithmException failure) {
+            throw new IllegalStateException("every Java platform has SHA-256", failure);
         }
-        return length;
     }
 
-    static BytesRef createTerm(byte kind, byte[] value) {
-        return new BytesRef(
-                ByteBuffer.allocate(1 + value.length).put(kind).put(value).array());
+    static byte[] createPartitionTerm(int partitionId) {
+        return ("p" + partitionId).getBytes(UTF_8);
     }
 
-    static BytesRef createMailboxTerm(String mailbox) {
-        return createTerm(MAILBOX, mailbox.getBytes(UTF_8));
-    }
-
-    static BytesRef createIdentifierTerm(int partitionId, long sequence) {
-        return createTerm(
-                IDENTIFIER,
-                ByteBuffer.allocate(Integer.BYTES + Long.BYTES)
-                        .putInt(partitionId)
-                        .putLong(sequence)
-                        .array());
-    }
-
-    /** Returns the common prefix of the identifier terms of a partition. */
-    static BytesRef createPartitionPrefix(int partitionId) {
-        return createTerm(
-                IDENTIFIER,
-                ByteBuffer.allocate(Integer.BYTES).putInt(partitionId).array());
+    /** Returns the term of the documents whose words are not indexed, which each search scans. */
+    static byte[] createUnanalyzedTerm() {
+        return new byte[] {'u'};
     }
 }

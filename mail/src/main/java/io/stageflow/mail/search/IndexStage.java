@@ -1,36 +1,85 @@
 package io.stageflow.mail.search;
 
 import io.stageflow.core.graph.Body;
+import io.stageflow.core.graph.DeferredBatch;
 import io.stageflow.core.graph.DeferredStage;
 import io.stageflow.core.graph.DeferredStore;
 import io.stageflow.core.graph.KeyedOutput;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
 
 /**
- * The deferred stage that makes delivered mail searchable. It analyzes each message once, and two members index the
- * resulting terms.
+ * The deferred stage that makes delivered mail searchable. One member inverts a range of messages into a segment, and
+ * two members store it.
  */
 public final class IndexStage implements DeferredStage {
-    private static final ThreadLocal<DocumentAnalyzer> ANALYZER = ThreadLocal.withInitial(DocumentAnalyzer::new);
+    /** A larger batch repeats fewer terms, but its hash tables no longer fit the processor's caches. */
+    private static final int MAX_BATCH_BYTES = 4 << 20;
+
+    private static final int MAX_BATCH_LENGTH = 512;
+    private static final int MIN_BATCH_BYTES = 256 * 1024;
 
     private final Path directory;
     private final long memoryBytes;
+    private final int batchBytes;
+    private final java.util.Deque<SegmentBuilder> idleBuilders = new java.util.concurrent.ConcurrentLinkedDeque<>();
 
     /**
-     * Creates the stage. Its index owns {@code directory}, and buffers up to {@code memoryBytes} of documents between
-     * commits.
+     * Creates the stage, whose index owns {@code directory}. Half of {@code memoryBytes} is for the batches in
+     * progress, and half for the segments that await a commit.
      */
     public IndexStage(Path directory, long memoryBytes) {
         this.directory = directory;
         this.memoryBytes = memoryBytes;
+        int concurrentBatchCount = Runtime.getRuntime().availableProcessors() + 2;
+        this.batchBytes = Math.clamp(memoryBytes / 2 / concurrentBatchCount, MIN_BATCH_BYTES, MAX_BATCH_BYTES);
+    }
+
+    /** Never called, because this stage has its own batches. */
+    @Override
+    public byte[] processOutput(KeyedOutput output, Body body) {
+        throw new UnsupportedOperationException("the index has no result for a single output; use startBatch");
     }
 
     @Override
-    public byte[] processOutput(KeyedOutput output, Body body) throws IOException {
-        return ANALYZER.get()
-                .analyzeMessage(
-                        IndexOutputs.decodeOutput(output).getHeaderPrefix().toByteArray(), body);
+    public DeferredBatch startBatch(int partitionId) {
+        SegmentBuilder builder = Objects.requireNonNullElseGet(idleBuilders.pollFirst(), SegmentBuilder::new);
+        builder.startSegment(partitionId);
+        return new DeferredBatch() {
+            @Override
+            public void addOutput(KeyedOutput output, Body body) throws IOException {
+                builder.addMessage(output, body);
+            }
+
+            @Override
+            public void addFallback(KeyedOutput output) {
+                builder.addUnanalyzed(output);
+            }
+
+            @Override
+            public double getFillRatio() {
+                return (double) builder.getSizeBytes() / batchBytes;
+            }
+
+            @Override
+            public List<DeferredStore.Result> finishBatch() throws IOException {
+                boolean isReusable = getFillRatio() < 2;
+                List<DeferredStore.Result> results = builder.findNextDocument(0) < 0
+                        ? List.of()
+                        : List.of(new DeferredStore.Result(builder.getSequence(0), "", builder.finishSegment()));
+                if (isReusable) {
+                    idleBuilders.addFirst(builder);
+                }
+                return results;
+            }
+        };
+    }
+
+    @Override
+    public int getMaxBatchLength() {
+        return MAX_BATCH_LENGTH;
     }
 
     @Override
@@ -45,6 +94,6 @@ public final class IndexStage implements DeferredStage {
 
     @Override
     public DeferredStore openStore() throws IOException {
-        return new IndexStore(directory, memoryBytes);
+        return new IndexStore(directory, memoryBytes / 2);
     }
 }

@@ -2,47 +2,41 @@ package io.stageflow.mail.search;
 
 import io.stageflow.core.graph.DeferredStore;
 import io.stageflow.core.util.SequenceSet;
+import io.stageflow.mail.proto.IndexManifest;
 import io.stageflow.mail.proto.IndexQuery;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.apache.lucene.index.DirectoryReader;
-import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.index.Term;
-import org.apache.lucene.search.PrefixQuery;
-import org.apache.lucene.search.Query;
-import org.apache.lucene.search.TermQuery;
-import org.jspecify.annotations.Nullable;
+import org.apache.lucene.util.FixedBitSet;
 
 /**
- * The index of one node: the committed {@link SegmentIndex} and a {@link DocumentBuffer}. Queries read both, so a
- * document is searchable at once and no query causes a flush. This object's monitor guards the coverage and the
- * buffers.
+ * The index of one node: the {@link CommittedIndex} and the segments received since. Queries read both, so a document
+ * is searchable at once and no query causes a flush. This object's monitor guards the coverage and the buffer.
  */
 final class IndexStore implements DeferredStore {
-    private static final int BYTES_PER_DELETION = 256;
+    /** Each buffered segment costs a query one term lookup, and a flush one read window. */
+    private static final int MAX_BUFFERED_COUNT = 256;
 
-    private final SegmentIndex segments;
+    private final CommittedIndex committed;
     private final long memoryBytes;
     private final Object commitLock = new Object();
-    private final Map<Integer, SequenceSet> coverage;
-    private final Map<Integer, Long> retractionCursors;
-    private final List<Query> deletions = new ArrayList<>();
-    private DocumentBuffer activeBuffer = new DocumentBuffer();
-    /** Kept until the segments' reader has its documents, which after a failed commit is never. */
-    private @Nullable DocumentBuffer committingBuffer;
-
+    private final Map<Integer, SequenceSet> coverage = new TreeMap<>();
+    private final Map<Integer, Long> retractionCursors = new java.util.concurrent.ConcurrentHashMap<>();
+    private final List<SegmentView> buffered = new ArrayList<>();
+    private Deletions deletions = new Deletions();
     private volatile boolean isCommitNeeded;
 
     IndexStore(Path directory, long memoryBytes) throws IOException {
-        this.segments = SegmentIndex.openIndex(directory);
+        this.committed = new CommittedIndex(directory);
         this.memoryBytes = memoryBytes;
-        this.coverage = segments.readCoverage();
-        this.retractionCursors = new java.util.concurrent.ConcurrentHashMap<>(segments.readRetractionCursors());
-        coverage.keySet().forEach(partitionId -> retractionCursors.putIfAbsent(partitionId, 1L));
+        for (IndexManifest.Partition partition : committed.listPartitions()) {
+            coverage.put(partition.getPartitionId(), SequenceSet.fromDeltas(partition.getCoverageList()));
+            retractionCursors.put(partition.getPartitionId(), partition.getRetractionCursor());
+        }
     }
 
     @Override
@@ -53,17 +47,32 @@ final class IndexStore implements DeferredStore {
     @Override
     public synchronized void addResults(
             int partitionId, SequenceSet.Range sequences, List<DeferredStore.Result> results) throws IOException {
-        if (sequences.start() < sequences.end()) {
-            SequenceSet covered = coverage.getOrDefault(partitionId, new SequenceSet());
-            for (DeferredStore.Result result : results) {
-                if (!covered.contains(result.sequence())) {
-                    activeBuffer.addDocument(partitionId, result);
+        SequenceSet covered = coverage.computeIfAbsent(partitionId, _ -> new SequenceSet());
+        for (DeferredStore.Result result : results) {
+            Segment segment = new Segment(MemorySegment.ofArray(result.value()));
+            FixedBitSet duplicates = new FixedBitSet(segment.getDocumentCount());
+            for (int document = 0; document < segment.getDocumentCount(); document++) {
+                if (covered.contains(segment.getSequence(document))) {
+                    duplicates.set(document);
                 }
             }
-            covered.addRange(sequences.start(), sequences.end());
-            coverage.put(partitionId, covered);
-            updateCommitNeed();
+            if (duplicates.cardinality() < segment.getDocumentCount()) {
+                buffered.add(new SegmentView(segment, null).deleteDocuments(duplicates));
+            }
         }
+        covered.addRange(sequences.start(), sequences.end());
+        updateCommitNeed();
+    }
+
+    @Override
+    public synchronized void removeResults(int partitionId, List<DeferredStore.Retraction> retractions) {
+        SequenceSet covered = coverage.getOrDefault(partitionId, new SequenceSet());
+        for (DeferredStore.Retraction retraction : retractions) {
+            if (covered.contains(retraction.sequence())) {
+                deletions.addRetraction(partitionId, retraction);
+            }
+        }
+        updateCommitNeed();
     }
 
     @Override
@@ -77,58 +86,51 @@ final class IndexStore implements DeferredStore {
     }
 
     @Override
-    public synchronized void removeResults(int partitionId, List<DeferredStore.Retraction> retractions) {
-        for (DeferredStore.Retraction retraction : retractions) {
-            long sequence = retraction.sequence();
-            deletions.add(new TermQuery(
-                    new Term(IndexSchema.TERMS_FIELD, IndexSchema.createIdentifierTerm(partitionId, sequence))));
-        }
-        updateCommitNeed();
-    }
-
-    @Override
     public void removePartition(int partitionId) throws IOException {
         synchronized (this) {
             coverage.remove(partitionId);
             retractionCursors.remove(partitionId);
-            deletions.add(
-                    new PrefixQuery(new Term(IndexSchema.TERMS_FIELD, IndexSchema.createPartitionPrefix(partitionId))));
+            deletions.addPartition(partitionId);
         }
         // The deletion must not apply to documents that are added later.
         commit();
     }
 
+    /**
+     * Also true after a merge has found a damaged file, so that the failure of the commit makes the runtime reopen the
+     * index.
+     */
     @Override
     public boolean isCommitNeeded() {
-        return isCommitNeeded;
+        return isCommitNeeded || committed.hasFailed();
     }
 
     @Override
     public void commit() throws IOException {
         synchronized (commitLock) {
-            DocumentBuffer documents;
-            List<Query> committedDeletions;
-            Map<Integer, SequenceSet> committedCoverage;
-            Map<Integer, Long> committedCursors;
+            List<SegmentView> segments;
+            Deletions committedDeletions;
+            List<IndexManifest.Partition> partitions = new ArrayList<>();
             synchronized (this) {
-                if (committingBuffer != null) {
-                    throw new IOException(
-                            "an earlier commit failed, so the coverage includes documents that no segment has");
-                }
-                documents = activeBuffer;
-                committingBuffer = documents;
-                activeBuffer = new DocumentBuffer();
-                committedDeletions = List.copyOf(deletions);
-                deletions.clear();
-                committedCoverage = getCoverage();
-                committedCursors = new TreeMap<>(retractionCursors);
+                segments = List.copyOf(buffered);
+                committedDeletions = deletions;
+                deletions = new Deletions();
+                coverage.forEach((partitionId, sequences) -> partitions.add(IndexManifest.Partition.newBuilder()
+                        .setPartitionId(partitionId)
+                        .addAllCoverage(sequences.toDeltas())
+                        .setRetractionCursor(getRetractionCursor(partitionId))
+                        .build()));
             }
-            segments.commitChanges(documents, committedDeletions, committedCoverage, committedCursors);
+            committed.commitChanges(segments, committedDeletions, partitions);
             synchronized (this) {
-                committingBuffer = null;
+                buffered.subList(0, segments.size()).clear();
                 updateCommitNeed();
             }
         }
+    }
+
+    void awaitMerges() {
+        committed.awaitMerges();
     }
 
     @Override
@@ -139,41 +141,35 @@ final class IndexStore implements DeferredStore {
             return new DeferredStore.Answer(new SequenceSet(), query.encodeAnswer());
         }
         SequenceSet covered;
-        DocumentBuffer activeDocuments;
-        DocumentBuffer committing;
-        DirectoryReader reader;
+        List<SegmentView> views;
+        List<CommittedIndex.Member> members;
         synchronized (this) {
             covered = coverage.getOrDefault(partitionId, new SequenceSet()).copy();
-            activeDocuments = activeBuffer.selectDocuments(key, query::usesTerm);
-            committing = committingBuffer;
-            reader = segments.acquireReader();
+            views = new ArrayList<>(buffered);
+            members = committed.acquireMembers();
         }
         try {
-            for (LeafReaderContext leaf : reader.leaves()) {
-                query.searchSegment(leaf.reader());
-            }
+            members.forEach(member -> views.add(member.view()));
+            views.forEach(query::searchSegment);
         } catch (RuntimeException failure) {
             // Reads do not verify checksums, so a damaged segment may cause any exception.
             throw new IOException("the query failed: " + failure, failure);
         } finally {
-            reader.decRef();
+            CommittedIndex.releaseMembers(members);
         }
-        if (committing != null) {
-            query.searchSegment(new BufferReader(committing.selectDocuments(key, query::usesTerm)));
-        }
-        query.searchSegment(new BufferReader(activeDocuments));
         return new DeferredStore.Answer(covered, query.encodeAnswer());
     }
 
     @Override
-    public void close() throws IOException {
-        segments.close();
+    public void close() {
+        committed.close();
     }
 
     private void updateCommitNeed() {
-        long committingBytes = committingBuffer == null ? 0 : committingBuffer.getSizeBytes();
-        isCommitNeeded = activeBuffer.getSizeBytes() + committingBytes + (long) BYTES_PER_DELETION * deletions.size()
-                        > memoryBytes
-                || activeBuffer.dictionary.getTermCount() > TermDictionary.MAX_TERM_COUNT / 2;
+        long bufferedBytes = buffered.stream()
+                .mapToLong(view -> view.segment().getSizeBytes())
+                .sum();
+        isCommitNeeded =
+                bufferedBytes + deletions.getSizeBytes() > memoryBytes || buffered.size() >= MAX_BUFFERED_COUNT;
     }
 }

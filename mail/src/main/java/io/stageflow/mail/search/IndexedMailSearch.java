@@ -11,7 +11,6 @@ import io.stageflow.core.util.SequenceSets;
 import io.stageflow.mail.proto.IndexAnswer;
 import io.stageflow.mail.proto.IndexHits;
 import io.stageflow.mail.proto.IndexQuery;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -35,7 +34,7 @@ public final class IndexedMailSearch implements MailSearch {
     }
 
     @Override
-    public List<long[]> findMatches(
+    public List<SequenceBitmap> findMatches(
             String mailbox, List<TextCondition> conditions, long lastSequence, MailSearch.CandidateSource source) {
         IndexQuery query = IndexQuery.newBuilder()
                 .setAnalyzerVersion(IndexSchema.ANALYZER_VERSION)
@@ -43,27 +42,23 @@ public final class IndexedMailSearch implements MailSearch {
                         .map(CompiledCondition::encodeCondition)
                         .toList())
                 .build();
-        List<LongArrayList> matches =
-                conditions.stream().map(_ -> new LongArrayList()).toList();
+        List<SequenceBitmap> matches =
+                conditions.stream().map(_ -> new SequenceBitmap()).toList();
         try {
             SequenceSet uncovered = SequenceSets.createRange(1, Math.min(lastSequence, Long.MAX_VALUE - 1) + 1);
-            LongArrayList candidates = new LongArrayList();
+            SequenceBitmap candidates = new SequenceBitmap();
             for (DeferredStore.Answer answer :
                     index.runQuery(mailbox, query.toByteArray(), lastSequence).join()) {
                 uncovered = SequenceSets.computeDifference(uncovered, answer.coverage());
                 List<IndexHits> hits = IndexAnswer.parseFrom(answer.value()).getHitsList();
                 for (int conditionIndex = 0; conditionIndex < hits.size(); conditionIndex++) {
                     IndexHits conditionHits = hits.get(conditionIndex);
-                    addSequences(
-                            matches.get(conditionIndex),
-                            conditionHits.getMatchDeltasCount(),
-                            conditionHits::getMatchDeltas);
-                    addSequences(
-                            candidates, conditionHits.getCandidateDeltasCount(), conditionHits::getCandidateDeltas);
+                    matches.get(conditionIndex).addEncoded(conditionHits.getMatches());
+                    candidates.addEncoded(conditionHits.getCandidates());
                 }
             }
             SequenceSet undecided = new SequenceSet();
-            Arrays.stream(sortDistinct(candidates)).forEach(undecided::add);
+            Arrays.stream(candidates.toArray()).forEach(undecided::add);
             undecided.addAll(uncovered);
             if (!undecided.isEmpty() && !conditions.isEmpty()) {
                 scanMessages(source, undecided, query, matches);
@@ -73,7 +68,7 @@ public final class IndexedMailSearch implements MailSearch {
         } catch (java.util.concurrent.CompletionException failure) {
             throw failure.getCause() instanceof UnavailableException unavailable ? unavailable : failure;
         }
-        return matches.stream().map(IndexedMailSearch::sortDistinct).toList();
+        return matches;
     }
 
     /** Whether a member's index covers the output {@code sequence} of {@code mailbox}. Blocks. */
@@ -86,7 +81,7 @@ public final class IndexedMailSearch implements MailSearch {
     }
 
     private void scanMessages(
-            MailSearch.CandidateSource source, SequenceSet sequences, IndexQuery query, List<LongArrayList> matches)
+            MailSearch.CandidateSource source, SequenceSet sequences, IndexQuery query, List<SequenceBitmap> matches)
             throws IOException {
         java.util.Iterator<MailSearch.Candidate> candidates = source.listCandidates(sequences);
         List<CompiledCondition> conditions = query.getConditionsList().stream()
@@ -120,27 +115,6 @@ public final class IndexedMailSearch implements MailSearch {
             }
             source.onMissingBody(scan.candidate());
             return MessageScanner.scanMessage(conditions, headerPrefix, Body.wrap(new byte[0]));
-        }
-    }
-
-    private static long[] sortDistinct(LongArrayList sequences) {
-        long[] values = sequences.elements();
-        Arrays.sort(values, 0, sequences.size());
-        int count = 0;
-        for (int index = 0; index < sequences.size(); index++) {
-            if (count == 0 || values[index] != values[count - 1]) {
-                values[count++] = values[index];
-            }
-        }
-        return Arrays.copyOf(values, count);
-    }
-
-    private static void addSequences(LongArrayList sequences, int count, java.util.function.IntToLongFunction deltas) {
-        sequences.ensureCapacity(sequences.size() + count);
-        long sequence = 0;
-        for (int index = 0; index < count; index++) {
-            sequence += deltas.applyAsLong(index);
-            sequences.add(sequence);
         }
     }
 }

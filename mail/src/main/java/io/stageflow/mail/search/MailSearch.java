@@ -23,8 +23,8 @@ public interface MailSearch {
     }
 
     /**
-     * Returns, for each condition, the ascending output sequences of the matching messages. They may include expunged
-     * messages and those of other folders, so the caller intersects them with its snapshot.
+     * Returns, for each condition, the output sequences of the matching messages. They may include expunged messages
+     * and those of other folders, so the caller intersects them with its snapshot.
      *
      * <p>Blocks. {@code source} is asked only for messages that the index cannot decide. Throws
      * {@link UnavailableException} if the body of such a message is temporarily unreadable.
@@ -32,5 +32,6 @@ public interface MailSearch {
      * @param mailbox the key of the keyed stage
      * @param lastSequence the highest output sequence in the snapshot
      */
-    List<long[]> findMatches(String mailbox, List<TextCondition> conditions, long lastSequence, CandidateSource source);
+    List<SequenceBitmap> findMatches(
+            String mailbox, List<TextCondition> conditions, long lastSequence, CandidateSource source);
 }

@@ -22,7 +22,7 @@ abstract class WordTokenizer {
     }
 
     /** The unfinished word, and behind it room for one block of folded text. */
-    private final byte[] word = new byte[MAX_WORD_BYTES + BLOCK_LENGTH + TermDictionary.PADDING_BYTES];
+    private final byte[] word = new byte[MAX_WORD_BYTES + BLOCK_LENGTH + TermBytes.PADDING_BYTES];
 
     private final int[] wordBounds = new int[BLOCK_LENGTH + 2];
     private int wordLength;
@@ -30,7 +30,7 @@ abstract class WordTokenizer {
     /** In an unspaced run, the offset of the second character in {@code word}, or 0 if there is only one. */
     private int secondOffset;
 
-    /** Receives a word, which is valid during the call and padded for a {@link TermDictionary}. */
+    /** Receives a word, which is valid during the call and padded for {@link TermBytes}. */
     abstract void onWord(byte[] word, int offset, int length);
 
     /** Receives the last character of an unspaced run, after the pair that ends with it. */

@@ -1,6 +1,7 @@
 package io.stageflow.mail.search;
 
 import io.stageflow.core.graph.Body;
+import io.stageflow.core.graph.DeferredBatch;
 import io.stageflow.core.graph.DeferredClient;
 import io.stageflow.core.graph.DeferredStore;
 import io.stageflow.core.graph.KeyedOutput;
@@ -25,7 +26,7 @@ import java.util.stream.Stream;
  */
 final class IndexBenchmark {
     private static final int WARM_UP_COUNT = 60_000;
-    private static final int RANGE_LENGTH = 64;
+    private static final int RANGE_LENGTH = Integer.getInteger("rangeLength", 256);
 
     private final List<byte[]> messages = new ArrayList<>();
     private final java.util.Random random = new java.util.Random(1);
@@ -65,26 +66,25 @@ final class IndexBenchmark {
                         .mapToObj(this::createOutput)
                         .toList();
                 long analysisStart = getThreadCpuNanos();
-                List<DeferredStore.Result> results = new ArrayList<>();
+                DeferredBatch batch = stage.startBatch(0);
                 for (KeyedOutput output : outputs) {
-                    results.add(new DeferredStore.Result(
-                            output.sequence(),
-                            output.key(),
-                            stage.processOutput(output, Body.wrap(output.body().encoded()))));
-                    resultBytes += results.getLast().value().length;
+                    batch.addOutput(output, Body.wrap(output.body().encoded()));
                 }
+                List<DeferredStore.Result> results = batch.finishBatch();
+                resultBytes += results.getFirst().value().length;
                 long additionStart = getThreadCpuNanos();
                 store.addResults(0, new SequenceSet.Range(start, start + RANGE_LENGTH), results);
                 generationNanos += analysisStart - generationStart;
                 analysisNanos += additionStart - analysisStart;
-                additionNanos += getThreadCpuNanos() - additionStart;
                 if (store.isCommitNeeded()) {
                     store.commit();
                 }
+                additionNanos += getThreadCpuNanos() - additionStart;
             }
             store.commit();
+            ((IndexStore) store).awaitMerges();
             double divisor = 1000.0 * messageCount;
-            return "per message: analysis %.1f us, addition %.1f us, flushes, merges and GC %.1f us, result %d B, written %d B"
+            return "per message: analysis %.1f us, flushes %.1f us, merges and GC %.1f us, result %d B, written %d B"
                             .formatted(
                                     analysisNanos / divisor,
                                     additionNanos / divisor,
@@ -155,11 +155,11 @@ final class IndexBenchmark {
             int matchCount = 0;
             for (int index = 0; index < durations.length; index++) {
                 long startNanos = getThreadCpuNanos();
-                matchCount = search.findMatches(
+                SequenceBitmap matches = search.findMatches(
                                 "user0", List.of(condition), messageCount, _ -> java.util.Collections.emptyIterator())
-                        .getFirst()
-                        .length;
+                        .getFirst();
                 durations[index] = getThreadCpuNanos() - startNanos;
+                matchCount = matches.toArray().length;
             }
             Arrays.sort(durations);
             report.append("%n%s: %d matches, median %.1f ms"

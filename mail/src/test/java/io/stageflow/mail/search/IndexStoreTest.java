@@ -3,7 +3,9 @@ package io.stageflow.mail.search;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.stageflow.core.graph.Body;
+import io.stageflow.core.graph.DeferredBatch;
 import io.stageflow.core.graph.DeferredStore;
 import io.stageflow.core.graph.KeyedOutput;
 import io.stageflow.core.util.SequenceSet;
@@ -40,7 +42,7 @@ class IndexStoreTest {
         }
         try (DeferredStore store = openStore()) {
             assertThat(store.getCoverage()).isEqualTo(Map.of(0, SequenceSets.createRange(1, 2)));
-            assertThat(findHits(store, 0).getMatchDeltasList()).containsExactly(1L);
+            assertThat(decodeSequences(findHits(store, 0).getMatches())).containsExactly(1L);
         }
     }
 
@@ -50,11 +52,11 @@ class IndexStoreTest {
             addMessage(store, 0, 1);
             store.commit();
         }
-        Files.write(directory.resolve("segments_1"), new byte[100]);
+        Files.write(directory.resolve("manifest"), new byte[100]);
         try (DeferredStore store = openStore()) {
             assertThat(store.getCoverage()).isEmpty();
             addMessage(store, 0, 1);
-            assertThat(findHits(store, 0).getMatchDeltasList()).containsExactly(1L);
+            assertThat(decodeSequences(findHits(store, 0).getMatches())).containsExactly(1L);
         }
     }
 
@@ -64,7 +66,7 @@ class IndexStoreTest {
             addMessage(store, 0, 1);
             store.commit();
         }
-        try (var termFiles = Files.newDirectoryStream(directory, "*.tim")) {
+        try (var termFiles = Files.newDirectoryStream(directory, "[0-9]*")) {
             Path file = termFiles.iterator().next();
             Files.writeString(
                     file,
@@ -91,23 +93,21 @@ class IndexStoreTest {
         }
         try (DeferredStore store = openStore()) {
             assertThat(store.getCoverage()).containsOnlyKeys(1);
-            assertThat(findHits(store, 0).getMatchDeltasList()).isEmpty();
-            assertThat(findHits(store, 1).getMatchDeltasList()).containsExactly(2L);
+            assertThat(decodeSequences(findHits(store, 0).getMatches())).isEmpty();
+            assertThat(decodeSequences(findHits(store, 1).getMatches())).containsExactly(2L);
         }
     }
 
     @Test
     void namesAFallbackAsACandidate() throws IOException {
         try (DeferredStore store = openStore()) {
-            store.addResults(
-                    0,
-                    new SequenceSet.Range(1, 3),
-                    List.of(
-                            new DeferredStore.Result(1, "user0", new byte[0]),
-                            new DeferredStore.Result(2, "user7", new byte[0])));
-            assertThat(findHits(store, 0).getCandidateDeltasList()).containsExactly(1L);
+            DeferredBatch batch = new IndexStage(directory, 0).startBatch(0);
+            batch.addFallback(SearchFixture.createOutput(1, "user0", new byte[0]));
+            batch.addFallback(SearchFixture.createOutput(2, "user7", new byte[0]));
+            store.addResults(0, new SequenceSet.Range(1, 3), batch.finishBatch());
+            assertThat(decodeSequences(findHits(store, 0).getCandidates())).containsExactly(1L);
             store.commit();
-            assertThat(findHits(store, 0).getCandidateDeltasList()).containsExactly(1L);
+            assertThat(decodeSequences(findHits(store, 0).getCandidates())).containsExactly(1L);
         }
     }
 
@@ -131,10 +131,8 @@ class IndexStoreTest {
             do {
                 DeferredStore.Answer answer = store.runQuery(0, "user0", QUERY);
                 SequenceSet missing = answer.coverage();
-                long sequence = 0;
-                for (long delta :
-                        IndexAnswer.parseFrom(answer.value()).getHits(0).getMatchDeltasList()) {
-                    sequence += delta;
+                for (long sequence : decodeSequences(
+                        IndexAnswer.parseFrom(answer.value()).getHits(0).getMatches())) {
                     missing.removeRange(sequence, sequence + 1);
                 }
                 assertThat(missing.listRanges()).isEmpty();
@@ -149,12 +147,15 @@ class IndexStoreTest {
 
     private void addMessage(DeferredStore store, int partitionId, long sequence) throws IOException {
         KeyedOutput output = SearchFixture.createOutput(sequence, "user" + partitionId, "\r\ninvoice".getBytes(UTF_8));
-        byte[] result = new IndexStage(directory, 0)
-                .processOutput(output, Body.wrap(output.body().encoded()));
-        store.addResults(
-                partitionId,
-                new SequenceSet.Range(sequence, sequence + 1),
-                List.of(new DeferredStore.Result(sequence, output.key(), result)));
+        DeferredBatch batch = new IndexStage(directory, 0).startBatch(partitionId);
+        batch.addOutput(output, Body.wrap(output.body().encoded()));
+        store.addResults(partitionId, new SequenceSet.Range(sequence, sequence + 1), batch.finishBatch());
+    }
+
+    private static long[] decodeSequences(ByteString encoded) throws IOException {
+        SequenceBitmap sequences = new SequenceBitmap();
+        sequences.addEncoded(encoded);
+        return sequences.toArray();
     }
 
     private static IndexHits findHits(DeferredStore store, int partitionId) throws IOException {

@@ -86,7 +86,8 @@ final class SearchFixture implements AutoCloseable {
                                                 .getHeaderPrefix()
                                                 .toByteArray()))
                                 .iterator())
-                .getFirst();
+                .getFirst()
+                .toArray();
     }
 
     /** Checks the result with no message indexed, with all of them buffered and with all of them committed. */

@@ -1,0 +1,25 @@
+package io.stageflow.core.graph;
+
+import java.io.IOException;
+import java.util.List;
+
+/** Collects the results of one range of outputs. Threads use it one at a time. After a failure it may be abandoned. */
+public interface DeferredBatch {
+    /** The most outputs that one batch receives. */
+    int MAX_OUTPUT_COUNT = 1024;
+
+    /** Processes {@code output}. Exceptions have the same effect as those of {@link DeferredStage#processOutput}. */
+    void addOutput(KeyedOutput output, Body body) throws IOException;
+
+    /** Adds an output whose body no longer exists, or for which {@link #addOutput} has just failed. */
+    void addFallback(KeyedOutput output);
+
+    /**
+     * Returns the batch's memory divided by its intended size. From 1 no more bodies are read for it, and from 2 it
+     * gets no more outputs.
+     */
+    double getFillRatio();
+
+    /** Returns what the stores of two members receive. One result may stand for all outputs of the batch. */
+    List<DeferredStore.Result> finishBatch() throws IOException;
+}

@@ -1,0 +1,213 @@
+package io.stageflow.mail.search;
+
+import io.stageflow.core.graph.DeferredBatch;
+import java.io.IOException;
+import java.util.Arrays;
+import org.apache.lucene.util.ArrayUtil;
+
+/**
+ * Inverts one field of a batch of documents. Not thread-safe.
+ *
+ * <p>Each word costs one hash lookup, which finds the term and also tells whether the document already has it.
+ */
+final class FieldInverter {
+    private static final int INLINE_BYTES = 12;
+    private static final int STAMP_BITS = 11;
+    private static final long STAMP_MASK = (1 << STAMP_BITS) - 1;
+    private static final int ID_MASK = TermSorter.MAX_TERM_COUNT - 1;
+    private static final long TAG_MASK = -1L << 31;
+    private static final int BYTES_PER_TERM = 88;
+    private static final int BYTES_PER_POSTING = 7;
+
+    /** Random, so that a sender cannot choose terms that collide. */
+    private final long hashMultiplier =
+            java.util.concurrent.ThreadLocalRandom.current().nextLong() | 1;
+
+    /**
+     * Pairs of longs. The first has bytes 0 to 7 of a term, or 0 in a free slot. The second has the tag (bytes 8 to 11,
+     * and a bit for a longer term), the term's id (20 bits) and the last document that had it.
+     */
+    private long[] slots = new long[2 * 1024];
+
+    private byte[] termBytes = new byte[1024];
+    private int[] termOffsets = new int[128];
+    private int termCount;
+
+    /** The ids of each document's distinct terms. */
+    private int[] postings = new int[1024];
+
+    private int postingCount;
+    private final int[] documentStarts = new int[DeferredBatch.MAX_OUTPUT_COUNT + 1];
+    private int document;
+    private int[] postingEnds = new int[0];
+    private short[] sortedDocuments = new short[0];
+
+    /** Adds a padded term to the current document. */
+    void addTerm(byte[] source, int offset, int length) {
+        long head = TermBytes.readHead(source, offset, length);
+        long tag = createTag(source, offset, length);
+        long[] table = slots;
+        int slot = computeHash(head, tag, source, offset, length) & (table.length - 2);
+        while (((table[slot] ^ head) | ((table[slot + 1] & TAG_MASK) ^ tag)) != 0
+                || (length > INLINE_BYTES && !hasBytes(table[slot + 1], source, offset, length))) {
+            if (table[slot] == 0) {
+                table[slot] = head;
+                table[slot + 1] = tag | ((long) termCount << STAMP_BITS) | document;
+                appendTerm(source, offset, length);
+                return;
+            }
+            slot = (slot + 2) & (table.length - 2);
+        }
+        long entry = table[slot + 1];
+        long stampDifference = (entry ^ document) & STAMP_MASK;
+        table[slot + 1] = entry ^ stampDifference;
+        appendPosting(getTermId(entry), (int) (-stampDifference >>> 63));
+    }
+
+    int countDocumentTerms() {
+        return postingCount - documentStarts[document];
+    }
+
+    /** Discards the terms of the current document, which must get no others before it ends. */
+    void discardDocumentTerms() {
+        postingCount = documentStarts[document];
+    }
+
+    void endDocument() {
+        documentStarts[++document] = postingCount;
+    }
+
+    long getSizeBytes() {
+        return (long) BYTES_PER_TERM * termCount + (long) BYTES_PER_POSTING * postingCount;
+    }
+
+    /** Writes the field, and then empties it. */
+    void flushField(TermSorter sorter, SegmentWriter writer) throws IOException {
+        sortPostings();
+        long[] sortedTerms = sorter.sortTerms(termBytes, termOffsets, termCount);
+        TermEntry entry = new TermEntry(SegmentWriter.MAX_ENTRY_BYTES);
+        for (int rank = 0; rank < termCount; rank++) {
+            writeTerm((int) sortedTerms[rank] & ID_MASK, entry, writer);
+        }
+        writer.endField();
+        // Clearing the table of a large batch would dominate the cost of a small one.
+        if (slots.length > 2048 + 64 * termCount) {
+            slots = new long[slots.length / 2];
+        } else {
+            Arrays.fill(slots, 0);
+        }
+        termCount = 0;
+        postingCount = 0;
+        document = 0;
+    }
+
+    private void writeTerm(int termId, TermEntry entry, SegmentWriter writer) throws IOException {
+        int start = postingEnds[termId];
+        int end = postingEnds[termId + 1];
+        if (start < end) {
+            entry.startEntry(
+                    termBytes,
+                    termOffsets[termId],
+                    termOffsets[termId + 1] - termOffsets[termId],
+                    sortedDocuments[start]);
+            entry.addDocuments(sortedDocuments, start + 1, end);
+            writer.writeEntry(entry);
+        }
+    }
+
+    /** A counting sort, after which term n has {@code sortedDocuments[postingEnds[n], postingEnds[n + 1])}. */
+    private void sortPostings() {
+        postingEnds = ArrayUtil.growNoCopy(postingEnds, termCount + 2);
+        sortedDocuments = ArrayUtil.grow(sortedDocuments, postingCount);
+        int[] ends = postingEnds;
+        Arrays.fill(ends, 0, termCount + 2, 0);
+        for (int index = 0; index < postingCount; index++) {
+            ends[postings[index] + 2]++;
+        }
+        for (int index = 2; index < termCount + 2; index++) {
+            ends[index] += ends[index - 1];
+        }
+        for (short current = 0; current < document; current++) {
+            scatterPostings(current);
+        }
+    }
+
+    private void scatterPostings(short current) {
+        for (int index = documentStarts[current], end = documentStarts[current + 1]; index < end; index++) {
+            sortedDocuments[postingEnds[postings[index] + 1]++] = current;
+        }
+    }
+
+    /** Appends {@code count} postings, which is 0 or 1. A branch would be mispredicted for every third word. */
+    private void appendPosting(int termId, int count) {
+        if (postingCount == postings.length) {
+            postings = ArrayUtil.grow(postings);
+        }
+        postings[postingCount] = termId;
+        postingCount += count;
+    }
+
+    private void appendTerm(byte[] source, int offset, int length) {
+        int termId = termCount++;
+        int end = termOffsets[termId] + length;
+        if (termCount == termOffsets.length || end + 2 * TermBytes.PADDING_BYTES > termBytes.length) {
+            termOffsets = ArrayUtil.grow(termOffsets, termCount + 1);
+            termBytes = ArrayUtil.grow(termBytes, end + 2 * TermBytes.PADDING_BYTES);
+        }
+        termOffsets[termCount] = end;
+        TermBytes.copyBytes(source, offset, termBytes, termOffsets[termId], length);
+        appendPosting(termId, 1);
+        if (4 * termCount > slots.length) {
+            growTable();
+        }
+    }
+
+    private void growTable() {
+        long[] oldSlots = slots;
+        slots = new long[2 * slots.length];
+        for (int oldSlot = 0; oldSlot < oldSlots.length; oldSlot += 2) {
+            if (oldSlots[oldSlot] != 0) {
+                long entry = oldSlots[oldSlot + 1];
+                int termId = getTermId(entry);
+                int slot = computeHash(
+                                oldSlots[oldSlot],
+                                entry & TAG_MASK,
+                                termBytes,
+                                termOffsets[termId],
+                                termOffsets[termId + 1] - termOffsets[termId])
+                        & (slots.length - 2);
+                while (slots[slot] != 0) {
+                    slot = (slot + 2) & (slots.length - 2);
+                }
+                slots[slot] = oldSlots[oldSlot];
+                slots[slot + 1] = entry;
+            }
+        }
+    }
+
+    private boolean hasBytes(long entry, byte[] source, int offset, int length) {
+        int termId = getTermId(entry);
+        return Arrays.equals(termBytes, termOffsets[termId], termOffsets[termId + 1], source, offset, offset + length);
+    }
+
+    private int computeHash(long head, long tag, byte[] source, int offset, int length) {
+        long hash = mixBits(head ^ Long.rotateLeft(tag * hashMultiplier, 16));
+        for (int position = INLINE_BYTES; position < length; position += Long.BYTES) {
+            hash = mixBits(hash ^ TermBytes.readHead(source, offset + position, length - position));
+        }
+        return (int) ((hash * 0x9e3779b97f4a7c15L) >>> 40);
+    }
+
+    private long mixBits(long value) {
+        return Math.multiplyHigh(value, hashMultiplier) ^ (value * hashMultiplier);
+    }
+
+    private static long createTag(byte[] source, int offset, int length) {
+        return (TermBytes.readHead(source, offset + Long.BYTES, length - Long.BYTES) & (-1L << 32))
+                | ((INLINE_BYTES - length) & (1L << 31));
+    }
+
+    private static int getTermId(long entry) {
+        return (int) (entry >>> STAMP_BITS) & ID_MASK;
+    }
+}

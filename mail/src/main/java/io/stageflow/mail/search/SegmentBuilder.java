@@ -1,0 +1,127 @@
+package io.stageflow.mail.search;
+
+import io.stageflow.core.graph.Body;
+import io.stageflow.core.graph.DeferredBatch;
+import io.stageflow.core.graph.KeyedOutput;
+import io.stageflow.mail.proto.SegmentTrailer;
+import java.io.IOException;
+import java.util.List;
+import org.apache.lucene.util.BytesRef;
+
+/** Turns the messages of one range into a {@link Segment}. It keeps its arrays for the next range. Not thread-safe. */
+final class SegmentBuilder extends MessageTokenizer implements DocumentTable {
+    /** A message with this many distinct words in its body or in its header is scanned by each search instead. */
+    private static final int MAX_WORD_COUNT = 40_000;
+
+    private final FieldInverter keys = new FieldInverter();
+    private final FieldInverter headerWords = new FieldInverter();
+    private final FieldInverter bodyWords = new FieldInverter();
+
+    /** In the order of {@link IndexSchema.Field}. */
+    private final List<FieldInverter> fields = List.of(keys, headerWords, bodyWords);
+
+    private final TermSorter sorter = new TermSorter();
+    private final DocumentSummary summaries = new DocumentSummary();
+    private final int[] summaryOffsets = new int[DeferredBatch.MAX_OUTPUT_COUNT + 1];
+    private final long[] sequences = new long[DeferredBatch.MAX_OUTPUT_COUNT];
+    private final java.io.ByteArrayOutputStream encoded = new java.io.ByteArrayOutputStream();
+    private int partitionId;
+    private byte[] partitionTerm = new byte[0];
+    private int documentCount;
+
+    void startSegment(int partitionId) {
+        this.partitionId = partitionId;
+        partitionTerm = IndexSchema.createPartitionTerm(partitionId);
+        documentCount = 0;
+        summaries.truncate(0);
+    }
+
+    /** Adds a message; sequences must ascend. After an exception, the next call must be {@link #addUnanalyzed}. */
+    void addMessage(KeyedOutput output, Body body) throws IOException {
+        tokenizeMessage(IndexOutputs.decodeOutput(output).getHeaderPrefix().toByteArray(), body);
+        if (Math.max(headerWords.countDocumentTerms(), bodyWords.countDocumentTerms()) < MAX_WORD_COUNT) {
+            endDocument(output);
+        } else {
+            addUnanalyzed(output);
+        }
+    }
+
+    void addUnanalyzed(KeyedOutput output) {
+        headerWords.discardDocumentTerms();
+        bodyWords.discardDocumentTerms();
+        summaries.truncate(summaryOffsets[documentCount]);
+        addKey(IndexSchema.createUnanalyzedTerm());
+        endDocument(output);
+    }
+
+    /** Returns the estimated heap size of the documents so far. */
+    long getSizeBytes() {
+        return keys.getSizeBytes()
+                + headerWords.getSizeBytes()
+                + bodyWords.getSizeBytes()
+                + 2L * summaryOffsets[documentCount];
+    }
+
+    byte[] finishSegment() throws IOException {
+        encoded.reset();
+        SegmentWriter writer = new SegmentWriter(encoded);
+        for (FieldInverter field : fields) {
+            field.flushField(sorter, writer);
+        }
+        writer.finishSegment(
+                List.of(this),
+                List.of(SegmentTrailer.Span.newBuilder()
+                        .setPartitionId(partitionId)
+                        .setFirstSequence(sequences[0])
+                        .setLastSequence(sequences[documentCount - 1])
+                        .build()));
+        return encoded.toByteArray();
+    }
+
+    @Override
+    void onMessageField(String name, String value) {
+        summaries.addField(name, value);
+    }
+
+    @Override
+    void onWord(byte[] word, int offset, int length) {
+        FieldInverter field = isInBody ? bodyWords : headerWords;
+        if (field.countDocumentTerms() < MAX_WORD_COUNT) {
+            field.addTerm(word, offset, Math.min(length, IndexSchema.MAX_TERM_BYTES));
+        }
+    }
+
+    @Override
+    public int findNextDocument(int document) {
+        return document < documentCount ? document : -1;
+    }
+
+    @Override
+    public long getSequence(int document) {
+        return sequences[document];
+    }
+
+    @Override
+    public int getSummaryLength(int document) {
+        return summaryOffsets[document + 1] - summaryOffsets[document];
+    }
+
+    @Override
+    public void readSummary(int document, BytesRef summary) {
+        summary.bytes = summaries.getBytes();
+        summary.offset = summaryOffsets[document];
+        summary.length = getSummaryLength(document);
+    }
+
+    private void endDocument(KeyedOutput output) {
+        addKey(IndexSchema.createMailboxTerm(output.key()));
+        addKey(partitionTerm);
+        fields.forEach(FieldInverter::endDocument);
+        sequences[documentCount++] = output.sequence();
+        summaryOffsets[documentCount] = summaries.endSummary();
+    }
+
+    private void addKey(byte[] term) {
+        keys.addTerm(TermBytes.addPadding(term), 0, term.length);
+    }
+}
