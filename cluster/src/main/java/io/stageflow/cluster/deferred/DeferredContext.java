@@ -14,6 +14,7 @@ record DeferredContext(
         Rpc rpc,
         Membership membership,
         PartitionOutputs outputs,
+        java.util.function.BooleanSupplier isDiskExhausted,
         Graph.DeferredVertex vertex) {
     long getNanoTime() {
         return environment.getEventLoop().getNanoTime();

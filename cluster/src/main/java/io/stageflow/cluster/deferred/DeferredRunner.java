@@ -32,10 +32,12 @@ public final class DeferredRunner {
             RaftGroups groups,
             PartitionOutputs outputs,
             BodyReader bodyReader,
+            java.util.function.BooleanSupplier isDiskExhausted,
             DoubleSupplier sourceLoad,
             List<Graph.DeferredVertex> vertices) {
         for (Graph.DeferredVertex vertex : vertices) {
-            DeferredContext context = new DeferredContext(environment, rpc, membership, outputs, vertex);
+            DeferredContext context =
+                    new DeferredContext(environment, rpc, membership, outputs, isDiskExhausted, vertex);
             long memoryBytes = MemoryShare.DEFERRED_STAGES.getBytes(environment) / vertices.size();
             drivers.put(vertex.name(), new StageDriver(context, groups, bodyReader, sourceLoad, memoryBytes));
         }

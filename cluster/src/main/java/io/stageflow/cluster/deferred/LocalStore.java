@@ -127,6 +127,7 @@ final class LocalStore {
     }
 
     CoverageStatus getStatus(DeferredTarget target) {
+        requireDiskSpace();
         Session session = requireGeneration(target);
         int partitionId = target.getPartitionId();
         return CoverageStatus.newBuilder()
@@ -140,6 +141,7 @@ final class LocalStore {
     }
 
     CompletableFuture<StoreResultsResponse> storeResults(StoreResultsRequest request, List<byte[]> values) {
+        requireDiskSpace();
         Session session = requireGeneration(request.getTarget());
         if (pendingBytes > maxPendingBytes) {
             throw new UnavailableException(
@@ -299,6 +301,13 @@ final class LocalStore {
                     session.isChangingGeneration = false;
                 },
                 _ -> {});
+    }
+
+    /** To the schedulers, a member without disk space is down. It still answers queries and applies retractions. */
+    private void requireDiskSpace() {
+        if (context.isDiskExhausted().getAsBoolean()) {
+            throw new UnavailableException("the remaining disk space is reserved for accepted items");
+        }
     }
 
     private Session requireSession() {

@@ -215,7 +215,7 @@ final class RangeProcessor {
 
         private boolean mayBlock(Item item) {
             Body body = item.body();
-            return stage.isBlocking() || (body != null && body.getBytesIfInMemory() == null);
+            return stage.isBlocking() || (body != null && body.getSizeBytes() > Body.CHUNK_SIZE_BYTES);
         }
 
         /** Runs off the event loop, and returns its duration. */

@@ -7,8 +7,8 @@ import io.stageflow.mail.proto.FolderState;
 import io.stageflow.mail.proto.SequenceBlock;
 import io.stageflow.mail.proto.StoredMessage;
 import io.stageflow.mail.search.MailSearch;
+import io.stageflow.mail.search.SequenceBitmap;
 import io.stageflow.mail.search.TextCondition;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
@@ -42,7 +42,7 @@ public record FolderSearch(
     }
 
     public SequenceSet filterByText(SequenceSet uids, TextCondition condition) {
-        long[] hits = search.findMatches(
+        SequenceBitmap hits = search.findMatches(
                         client.mailbox(),
                         List.of(condition),
                         state.getLastSequence(),
@@ -50,7 +50,7 @@ public record FolderSearch(
                                 .map(MailboxStage::createSearchCandidate)
                                 .iterator())
                 .getFirst();
-        return hits.length == 0 ? new SequenceSet() : filterBySequence(uids, new HitCursor(hits));
+        return hits.isEmpty() ? new SequenceSet() : filterBySequence(uids, hits::contains);
     }
 
     /** Reads the records of only those blocks that have values both inside and outside {@code [start, end)}. */
@@ -110,27 +110,5 @@ public record FolderSearch(
             }
         }
         matches.addRange(runStart, uid);
-    }
-
-    /** Tests membership in a sorted array, in constant time while the tested values ascend through it. */
-    private static final class HitCursor implements LongPredicate {
-        private final long[] hits;
-        private int position;
-
-        HitCursor(long[] hits) {
-            this.hits = hits;
-        }
-
-        @Override
-        public boolean test(long sequence) {
-            if ((position < hits.length && hits[position] < sequence)
-                    || (position > 0 && hits[position - 1] >= sequence)) {
-                int index = Arrays.binarySearch(hits, sequence);
-                position = index >= 0 ? index : -index - 1;
-            }
-            boolean isHit = position < hits.length && hits[position] == sequence;
-            position += isHit ? 1 : 0;
-            return isHit;
-        }
     }
 }

@@ -50,6 +50,7 @@ final class DeferredFixture {
     long lastSequence;
     long lossGeneration;
     int leaderId;
+    int fullDiskNodeId = -1;
     double sourceLoad;
 
     DeferredFixture(long seed) {
@@ -109,6 +110,7 @@ final class DeferredFixture {
                 replica,
                 replica,
                 replica,
+                () -> environment.getNodeId() == fullDiskNodeId,
                 () -> sourceLoad,
                 List.of(new Graph.DeferredVertex("export", replica)));
         runner.start();

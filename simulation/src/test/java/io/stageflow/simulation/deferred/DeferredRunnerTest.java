@@ -45,6 +45,16 @@ class DeferredRunnerTest {
     }
 
     @Test
+    void storesNothingOnAMemberWithoutDiskSpace() {
+        fixture.fullDiskNodeId = 1;
+        fixture.emitOutputs(500, 3);
+        fixture.awaitTwoCopies(Duration.ofSeconds(3));
+        fixture.cluster.getMachine(0).pause();
+        fixture.cluster.getMachine(2).pause();
+        assertThat(fixture.findQueryGaps(1)).containsExactly(new SequenceSet.Range(1, 1501));
+    }
+
+    @Test
     void keepsUpWhileAMemberIsPaused() {
         fixture.emitOutputs(500, 3);
         fixture.cluster.getMachine(1).pause();
