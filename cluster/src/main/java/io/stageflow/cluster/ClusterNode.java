@@ -80,6 +80,7 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
                 groups,
                 new LocalPartitionOutputs(groups),
                 log,
+                log::isDiskExhausted,
                 executor::getOfferedLoad,
                 graph.deferredVertices());
         administration =

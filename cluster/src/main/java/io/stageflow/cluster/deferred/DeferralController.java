@@ -51,7 +51,7 @@ final class DeferralController {
         isOverloaded = smoothedLoad > (isOverloaded ? OVERLOAD_END_LOAD : OVERLOAD_START_LOAD);
         outputsPerNano += (newOutputCount - outputsPerNano * intervalNanos) / INTAKE_TIME_CONSTANT_NANOS;
         double capCount = Math.min(MAX_WORK_NANOS / getCostNanos(), MAX_INTAKE_NANOS * outputsPerNano);
-        fillRatio = Math.min(1, backlogCount / Math.max(RangeScheduler.RANGE_LENGTH, capCount));
+        fillRatio = Math.min(1, backlogCount / Math.max(RangeScheduler.MIN_RANGE_LENGTH, capCount));
         budgetCount = Math.min((double) backlogCount, budgetCount + Math.max(0, 2 * fillRatio - 1) * newOutputCount);
     }
 

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * fragmented coverage are repaired one range at a time, and not under overload.
  */
 final class RangeScheduler {
-    private static final int MIN_RANGE_LENGTH = 32;
+    static final int MIN_RANGE_LENGTH = 64;
 
     static final Duration PROCESS_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
