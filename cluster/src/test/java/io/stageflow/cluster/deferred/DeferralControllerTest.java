@@ -32,9 +32,9 @@ class DeferralControllerTest {
             backlogCount += 200;
             controller.updateState(TICK_NANOS, 1, backlogCount, 200);
             while (isProcessing && backlogCount > 0 && controller.canStartRange()) {
-                controller.chargeBudget(controller.getUrgency(), RangeScheduler.RANGE_LENGTH);
-                controller.recordCost(RangeScheduler.RANGE_LENGTH, RangeScheduler.RANGE_LENGTH * costNanos);
-                backlogCount -= RangeScheduler.RANGE_LENGTH;
+                controller.chargeBudget(controller.getUrgency(), RangeScheduler.MIN_RANGE_LENGTH);
+                controller.recordCost(RangeScheduler.MIN_RANGE_LENGTH, RangeScheduler.MIN_RANGE_LENGTH * costNanos);
+                backlogCount -= RangeScheduler.MIN_RANGE_LENGTH;
             }
         }
     }

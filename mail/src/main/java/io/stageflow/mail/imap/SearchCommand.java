@@ -181,6 +181,6 @@ final class SearchCommand {
     }
 
     private Key matchText(TextCondition condition) {
-        return new Key(Cost.INDEX, uids -> filters.filterByText(uids, condition));
+        return new Key(Cost.INDEX, uids -> filters.filterByText(uids, condition, sequencesWithoutBody::add));
     }
 }

@@ -41,14 +41,23 @@ public record FolderSearch(
                 MailboxStage::getReceivedEpochDay);
     }
 
-    public SequenceSet filterByText(SequenceSet uids, TextCondition condition) {
-        SequenceBitmap hits = search.findMatches(
-                        client.mailbox(),
-                        List.of(condition),
-                        state.getLastSequence(),
-                        sequences -> readMessages(filterBySequence(uids, sequences::contains))
-                                .map(MailboxStage::createSearchCandidate)
-                                .iterator())
+    /** Passes the sequence of each message whose body no longer exists to {@code onMissingBody}. */
+    public SequenceSet filterByText(
+            SequenceSet uids, TextCondition condition, java.util.function.LongConsumer onMissingBody) {
+        MailSearch.CandidateSource source = new MailSearch.CandidateSource() {
+            @Override
+            public java.util.Iterator<MailSearch.Candidate> listCandidates(SequenceSet sequences) {
+                return readMessages(filterBySequence(uids, sequences::contains))
+                        .map(MailboxStage::createSearchCandidate)
+                        .iterator();
+            }
+
+            @Override
+            public void onMissingBody(MailSearch.Candidate candidate) {
+                onMissingBody.accept(candidate.sequence());
+            }
+        };
+        SequenceBitmap hits = search.findMatches(client.mailbox(), List.of(condition), state.getLastSequence(), source)
                 .getFirst();
         return hits.isEmpty() ? new SequenceSet() : filterBySequence(uids, hits::contains);
     }

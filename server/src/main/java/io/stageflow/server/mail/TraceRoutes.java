@@ -121,8 +121,8 @@ final class TraceRoutes {
         TextCondition condition = new TextCondition.HeaderText(
                 "Message-ID", messageId.startsWith("<") ? messageId : "<" + messageId + ">");
         return accounts.stream()
-                .flatMap(account ->
-                        findMessages(account.mailbox(), (folder, uids) -> folder.filterByText(uids, condition)))
+                .flatMap(account -> findMessages(
+                        account.mailbox(), (folder, uids) -> folder.filterByText(uids, condition, _ -> {})))
                 .map(TraceRoutes::getQueueId);
     }
 
