@@ -7,6 +7,7 @@ import io.stageflow.cluster.raft.proto.LogPosition;
 import io.stageflow.cluster.raft.proto.RaftEntry;
 import io.stageflow.cluster.raft.proto.StateChunk;
 import io.stageflow.core.graph.KeyValueReader;
+import io.stageflow.core.util.OverlayTransaction;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -94,9 +95,13 @@ final class GroupState {
             stateMachine.applyPossibleLoss(
                     groupId, transaction, entry.getTermStart().getHasLostMajority());
         }
-        writeBatch(transaction.listMutations(reader::addPrefix), next.build());
+        List<KeyValueStore.Mutation> mutations = new ArrayList<>();
+transaction.visitWrites((key, value) -> mutations.add(new KeyValueStore.Mutation(key, value)));
+List<KeyValueStore.Mutation> prefixedMutations = new ArrayList<>(mutations);
+prefixedMutations.replaceAll(mutation -> new KeyValueStore.Mutation(reader.addPrefix(mutation.key()), mutation.value()));
+writeBatch(prefixedMutations, next.build());
         changeListeners.forEach(
-                listener -> listener.onEntryApplied(entry.getIndex(), transaction.listMutations(key -> key)));
+                listener -> listener.onEntryApplied(entry.getIndex(), mutations));
         return result;
     }
 

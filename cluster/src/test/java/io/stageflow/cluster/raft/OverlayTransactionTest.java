@@ -1,9 +1,9 @@
 package io.stageflow.cluster.raft;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
+import io.stageflow.cluster.io.KeyValueStore;
 import io.stageflow.cluster.io.RocksDbStore;
 import io.stageflow.core.graph.KeyValueReader;
+import io.stageflow.core.util.OverlayTransaction;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import static org.assertj.core.api.Assertions.assertThat;
 
 class OverlayTransactionTest {
     private static final int KEY_COUNT = 12;
@@ -31,7 +32,7 @@ class OverlayTransactionTest {
                     }
                 }
                 List<String> bufferedReads = readRandomly(transaction, round);
-                store.write(transaction.listMutations(base::addPrefix));
+                transaction.visitWrites((key, value) -> store.write(List.of(new KeyValueStore.Mutation(base.addPrefix(key), value))));
                 assertThat(bufferedReads).isEqualTo(readRandomly(base, round));
             }
         }

@@ -1,7 +1,5 @@
 package io.stageflow.mail.mailbox;
 
-import static io.stageflow.mail.proto.MailboxReply.Status.NO_SUCH_FOLDER;
-
 import com.google.protobuf.ByteString;
 import io.stageflow.core.graph.BodyReference;
 import io.stageflow.core.graph.KeyedStage;
@@ -15,6 +13,7 @@ import io.stageflow.mail.proto.FolderEntry;
 import io.stageflow.mail.proto.FolderState;
 import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.mail.proto.MailboxReply;
+import io.stageflow.mail.proto.SequenceBlock;
 import io.stageflow.mail.proto.StateQuery;
 import io.stageflow.mail.proto.StoredMessage;
 import io.stageflow.mail.search.IndexOutputs;
@@ -24,8 +23,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongBinaryOperator;
+import static io.stageflow.mail.proto.MailboxReply.Status.NO_SUCH_FOLDER;
 
-/** The keyed stage that holds mailboxes. A delivery reads one entry and writes two. */
+/** The keyed stage that holds mailboxes. A delivery writes one entry and reads none: see {@link PendingDeliveries}. */
 public final class MailboxStage implements KeyedStage<Delivery> {
     /** The most messages that one command or query names. It is also the stored length of a SequenceBlock. */
     public static final int BATCH_SIZE = 256;
@@ -35,24 +35,22 @@ public final class MailboxStage implements KeyedStage<Delivery> {
     @Override
     public void applyItem(KeyedState state, Delivery delivery, BodyReference body) {
         if (delivery.hasMailboxCommand()) {
-            applyUpload(state, delivery.getMailboxCommand().toBuilder(), body);
+            PendingDeliveries.applyDeliveries(state);
+applyUpload(state, delivery.getMailboxCommand().toBuilder(), body);
             return;
         }
-        FolderWriter writer = new FolderWriter(
-                state, (delivery.getIsJunk() ? Folders.JUNK : Folders.INBOX).getFolderId(), NO_SUCH_FOLDER);
-        writer.addMessage(StoredMessage.newBuilder()
+        PendingDeliveries.addDelivery(state, delivery.getIsJunk() ? Folders.JUNK : Folders.INBOX, StoredMessage.newBuilder()
                 .setSequence(state.emitOutput(IndexOutputs.encodeStored(delivery.getHeaderPrefix()), body))
                 .setBodyReference(ByteString.copyFrom(body.encoded()))
                 .setHeaderPrefix(delivery.getHeaderPrefix())
                 .setSizeBytes(delivery.getHeaderPrefix().size() + delivery.getBodySizeBytes())
-                .setReceivedEpochSeconds(delivery.getReceivedEpochMillis() / 1000)
-                .build());
-        writer.saveFolder();
+                .setReceivedEpochSeconds(delivery.getReceivedEpochMillis() / 1000).build());
     }
 
     @Override
     public byte[] applyCommand(KeyedState state, byte[] encodedCommand) {
         MailboxCommand command = MailboxLayout.parseValue(MailboxCommand.parser(), encodedCommand);
+PendingDeliveries.applyDeliveries(state);
         return buildReply(reply -> {
             if (command.getFolderId() == 0) {
                 state.put(CATALOG_KEY, changeCatalog(state, command).toByteArray());
@@ -63,7 +61,8 @@ public final class MailboxStage implements KeyedStage<Delivery> {
     }
 
     @Override
-    public byte[] runQuery(KeyedView state, byte[] encodedQuery) {
+    public byte[] runQuery(KeyedView storedState, byte[] encodedQuery) {
+KeyedView state = PendingDeliveries.createAppliedView(storedState);
         StateQuery query = MailboxLayout.parseValue(StateQuery.parser(), encodedQuery);
         return buildReply(reply -> {
             switch (query.getSubjectCase()) {

@@ -1,6 +1,5 @@
-package io.stageflow.cluster.raft;
+package io.stageflow.core.util;
 
-import io.stageflow.cluster.io.KeyValueStore;
 import io.stageflow.core.graph.KeyValueReader;
 import io.stageflow.core.graph.KeyValueTransaction;
 import java.util.ArrayList;
@@ -11,26 +10,24 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.Function;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Buffers writes over a reader. Reads merge both, and only the last write of a key reaches the store. */
-final class OverlayTransaction implements KeyValueTransaction {
+public final class OverlayTransaction implements KeyValueTransaction {
     private static final Comparator<byte[]> KEY_ORDER = Arrays::compareUnsigned;
 
     private final KeyValueReader base;
     /** A null value is a deletion. */
     private final NavigableMap<byte[], byte @Nullable []> writes = new TreeMap<>(KEY_ORDER);
 
-    OverlayTransaction(KeyValueReader base) {
+    public OverlayTransaction(KeyValueReader base) {
         this.base = base;
     }
 
-    /** Returns the writes in key order, with {@code keyMapper} applied to their keys. */
-    List<KeyValueStore.Mutation> listMutations(Function<byte[], byte[]> keyMapper) {
-        List<KeyValueStore.Mutation> mutations = new ArrayList<>(writes.size() + 1);
-        writes.forEach((key, value) -> mutations.add(new KeyValueStore.Mutation(keyMapper.apply(key), value)));
-        return mutations;
+    /** Visits the writes in key order. A null value is a deletion. */
+    public void visitWrites(BiConsumer<byte[], byte @Nullable []> visitor) {
+        writes.forEach(visitor);
     }
 
     @Override
