@@ -3,7 +3,8 @@ package io.stageflow.cluster.io;
 /** The division of a node's memory budget (I1). The percentages add up to 100. */
 public enum MemoryShare {
     SOURCE_BODIES(30),
-    STAGE_QUEUES(8),
+    STAGE_QUEUES(6),
+    STORE_CACHE(2),
     MESSAGE_LOG(15),
     RAFT_LOGS(10),
     TRANSPORT(10),

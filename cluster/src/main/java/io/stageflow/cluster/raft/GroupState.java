@@ -96,12 +96,12 @@ final class GroupState {
                     groupId, transaction, entry.getTermStart().getHasLostMajority());
         }
         List<KeyValueStore.Mutation> mutations = new ArrayList<>();
-transaction.visitWrites((key, value) -> mutations.add(new KeyValueStore.Mutation(key, value)));
-List<KeyValueStore.Mutation> prefixedMutations = new ArrayList<>(mutations);
-prefixedMutations.replaceAll(mutation -> new KeyValueStore.Mutation(reader.addPrefix(mutation.key()), mutation.value()));
-writeBatch(prefixedMutations, next.build());
-        changeListeners.forEach(
-                listener -> listener.onEntryApplied(entry.getIndex(), mutations));
+        transaction.visitWrites((key, value) -> mutations.add(new KeyValueStore.Mutation(key, value)));
+        List<KeyValueStore.Mutation> prefixedMutations = new ArrayList<>(mutations);
+        prefixedMutations.replaceAll(
+                mutation -> new KeyValueStore.Mutation(reader.addPrefix(mutation.key()), mutation.value()));
+        writeBatch(prefixedMutations, next.build());
+        changeListeners.forEach(listener -> listener.onEntryApplied(entry.getIndex(), mutations));
         return result;
     }
 

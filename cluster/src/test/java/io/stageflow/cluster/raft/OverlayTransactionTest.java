@@ -1,5 +1,7 @@
 package io.stageflow.cluster.raft;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.stageflow.cluster.io.KeyValueStore;
 import io.stageflow.cluster.io.RocksDbStore;
 import io.stageflow.core.graph.KeyValueReader;
@@ -12,7 +14,6 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class OverlayTransactionTest {
     private static final int KEY_COUNT = 12;
@@ -32,7 +33,8 @@ class OverlayTransactionTest {
                     }
                 }
                 List<String> bufferedReads = readRandomly(transaction, round);
-                transaction.visitWrites((key, value) -> store.write(List.of(new KeyValueStore.Mutation(base.addPrefix(key), value))));
+                transaction.visitWrites(
+                        (key, value) -> store.write(List.of(new KeyValueStore.Mutation(base.addPrefix(key), value))));
                 assertThat(bufferedReads).isEqualTo(readRandomly(base, round));
             }
         }

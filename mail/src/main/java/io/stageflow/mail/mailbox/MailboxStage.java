@@ -1,5 +1,7 @@
 package io.stageflow.mail.mailbox;
 
+import static io.stageflow.mail.proto.MailboxReply.Status.NO_SUCH_FOLDER;
+
 import com.google.protobuf.ByteString;
 import io.stageflow.core.graph.BodyReference;
 import io.stageflow.core.graph.KeyedStage;
@@ -13,7 +15,6 @@ import io.stageflow.mail.proto.FolderEntry;
 import io.stageflow.mail.proto.FolderState;
 import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.mail.proto.MailboxReply;
-import io.stageflow.mail.proto.SequenceBlock;
 import io.stageflow.mail.proto.StateQuery;
 import io.stageflow.mail.proto.StoredMessage;
 import io.stageflow.mail.search.IndexOutputs;
@@ -23,7 +24,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongBinaryOperator;
-import static io.stageflow.mail.proto.MailboxReply.Status.NO_SUCH_FOLDER;
 
 /** The keyed stage that holds mailboxes. A delivery writes one entry and reads none: see {@link PendingDeliveries}. */
 public final class MailboxStage implements KeyedStage<Delivery> {
@@ -36,21 +36,25 @@ public final class MailboxStage implements KeyedStage<Delivery> {
     public void applyItem(KeyedState state, Delivery delivery, BodyReference body) {
         if (delivery.hasMailboxCommand()) {
             PendingDeliveries.applyDeliveries(state);
-applyUpload(state, delivery.getMailboxCommand().toBuilder(), body);
+            applyUpload(state, delivery.getMailboxCommand().toBuilder(), body);
             return;
         }
-        PendingDeliveries.addDelivery(state, delivery.getIsJunk() ? Folders.JUNK : Folders.INBOX, StoredMessage.newBuilder()
-                .setSequence(state.emitOutput(IndexOutputs.encodeStored(delivery.getHeaderPrefix()), body))
-                .setBodyReference(ByteString.copyFrom(body.encoded()))
-                .setHeaderPrefix(delivery.getHeaderPrefix())
-                .setSizeBytes(delivery.getHeaderPrefix().size() + delivery.getBodySizeBytes())
-                .setReceivedEpochSeconds(delivery.getReceivedEpochMillis() / 1000).build());
+        PendingDeliveries.addDelivery(
+                state,
+                delivery.getIsJunk() ? Folders.JUNK : Folders.INBOX,
+                StoredMessage.newBuilder()
+                        .setSequence(state.emitOutput(IndexOutputs.encodeStored(delivery.getHeaderPrefix()), body))
+                        .setBodyReference(ByteString.copyFrom(body.encoded()))
+                        .setHeaderPrefix(delivery.getHeaderPrefix())
+                        .setSizeBytes(delivery.getHeaderPrefix().size() + delivery.getBodySizeBytes())
+                        .setReceivedEpochSeconds(delivery.getReceivedEpochMillis() / 1000)
+                        .build());
     }
 
     @Override
     public byte[] applyCommand(KeyedState state, byte[] encodedCommand) {
         MailboxCommand command = MailboxLayout.parseValue(MailboxCommand.parser(), encodedCommand);
-PendingDeliveries.applyDeliveries(state);
+        PendingDeliveries.applyDeliveries(state);
         return buildReply(reply -> {
             if (command.getFolderId() == 0) {
                 state.put(CATALOG_KEY, changeCatalog(state, command).toByteArray());
@@ -62,7 +66,7 @@ PendingDeliveries.applyDeliveries(state);
 
     @Override
     public byte[] runQuery(KeyedView storedState, byte[] encodedQuery) {
-KeyedView state = PendingDeliveries.createAppliedView(storedState);
+        KeyedView state = PendingDeliveries.createAppliedView(storedState);
         StateQuery query = MailboxLayout.parseValue(StateQuery.parser(), encodedQuery);
         return buildReply(reply -> {
             switch (query.getSubjectCase()) {

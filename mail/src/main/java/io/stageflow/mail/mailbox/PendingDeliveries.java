@@ -31,7 +31,11 @@ final class PendingDeliveries {
     private PendingDeliveries() {}
 
     static void addDelivery(KeyedState state, FolderEntry folder, StoredMessage message) {
-        PendingDelivery delivery = PendingDelivery.newBuilder().setFolderId(folder.getFolderId()).setMessage(message).setReplayCount(state.getReplayCount()).build();
+        PendingDelivery delivery = PendingDelivery.newBuilder()
+                .setFolderId(folder.getFolderId())
+                .setMessage(message)
+                .setReplayCount(state.getReplayCount())
+                .build();
         state.put(MailboxLayout.PENDING.createKey(0, message.getSequence()), delivery.toByteArray());
         if (HashCommon.murmurHash3(message.getSequence()) % MEAN_PENDING_COUNT == 0) {
             applyDeliveries(state);
@@ -43,7 +47,9 @@ final class PendingDeliveries {
             long sequence = delivery.getMessage().getSequence();
             applyDelivery(state, state, delivery);
             state.delete(MailboxLayout.PENDING.createKey(0, sequence));
-            state.put(CURSOR_KEY, ByteBuffer.allocate(Long.BYTES).putLong(sequence).array());
+            state.put(
+                    CURSOR_KEY,
+                    ByteBuffer.allocate(Long.BYTES).putLong(sequence).array());
         }
     }
 
@@ -57,37 +63,75 @@ final class PendingDeliveries {
     private static List<PendingDelivery> readDeliveries(KeyedView state) {
         byte[] cursor = state.get(CURSOR_KEY);
         List<PendingDelivery> deliveries = new ArrayList<>();
-        MailboxLayout.PENDING.scanEntries(state, 0, cursor == null ? 1 : ByteBuffer.wrap(cursor).getLong() + 1, Long.MAX_VALUE,
+        MailboxLayout.PENDING.scanEntries(
+                state,
+                0,
+                cursor == null ? 1 : ByteBuffer.wrap(cursor).getLong() + 1,
+                Long.MAX_VALUE,
                 (_, value) -> deliveries.add(MailboxLayout.parseValue(PendingDelivery.parser(), value)));
         return deliveries;
     }
 
     private static void applyDelivery(KeyedView mailbox, KeyValueTransaction entries, PendingDelivery delivery) {
-        FolderWriter writer = new FolderWriter(new DeliveryState(mailbox, entries, delivery.getReplayCount()), delivery.getFolderId(), MailboxReply.Status.NO_SUCH_FOLDER);
+        FolderWriter writer = new FolderWriter(
+                new DeliveryState(mailbox, entries, delivery.getReplayCount()),
+                delivery.getFolderId(),
+                MailboxReply.Status.NO_SUCH_FOLDER);
         writer.addMessage(delivery.getMessage());
         writer.saveFolder();
     }
 
     /** A mailbox with other entries and another replay count. A delivery has emitted its output already. */
-    private record DeliveryState(KeyedView mailbox, KeyValueTransaction entries, long replayCount) implements KeyedState {
-        @Override public String getKey() { return mailbox.getKey(); }
+    private record DeliveryState(KeyedView mailbox, KeyValueTransaction entries, long replayCount)
+            implements KeyedState {
+        @Override
+        public String getKey() {
+            return mailbox.getKey();
+        }
 
-        @Override public long getLossGeneration() { return mailbox.getLossGeneration(); }
+        @Override
+        public long getLossGeneration() {
+            return mailbox.getLossGeneration();
+        }
 
-        @Override public long getReplayCount() { return replayCount; }
+        @Override
+        public long getReplayCount() {
+            return replayCount;
+        }
 
-        @Override public byte @Nullable [] get(byte[] entryKey) { return entries.get(entryKey); }
+        @Override
+        public byte @Nullable [] get(byte[] entryKey) {
+            return entries.get(entryKey);
+        }
 
-        @Override public void scan(byte[] startKey, byte[] endKey, EntryVisitor visitor) { entries.scan(startKey, endKey, visitor); }
+        @Override
+        public void scan(byte[] startKey, byte[] endKey, EntryVisitor visitor) {
+            entries.scan(startKey, endKey, visitor);
+        }
 
-        @Override public void scanBackward(byte[] startKey, byte[] endKey, EntryVisitor visitor) { entries.scanBackward(startKey, endKey, visitor); }
+        @Override
+        public void scanBackward(byte[] startKey, byte[] endKey, EntryVisitor visitor) {
+            entries.scanBackward(startKey, endKey, visitor);
+        }
 
-        @Override public void put(byte[] entryKey, byte[] value) { entries.put(entryKey, value); }
+        @Override
+        public void put(byte[] entryKey, byte[] value) {
+            entries.put(entryKey, value);
+        }
 
-        @Override public void delete(byte[] entryKey) { entries.delete(entryKey); }
+        @Override
+        public void delete(byte[] entryKey) {
+            entries.delete(entryKey);
+        }
 
-        @Override public long emitOutput(byte[] value, BodyReference body) { throw new UnsupportedOperationException("a pending delivery emits no output"); }
+        @Override
+        public long emitOutput(byte[] value, BodyReference body) {
+            throw new UnsupportedOperationException("a pending delivery emits no output");
+        }
 
-        @Override public void releaseBody(BodyReference body) { throw new UnsupportedOperationException("a pending delivery releases no body"); }
+        @Override
+        public void releaseBody(BodyReference body) {
+            throw new UnsupportedOperationException("a pending delivery releases no body");
+        }
     }
 }

@@ -7,6 +7,7 @@ import io.stageflow.cluster.io.Mechanism;
 import io.stageflow.cluster.io.MemoryShare;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.io.RocksDbStore;
+import io.stageflow.cluster.io.WriteBackStore;
 import io.stageflow.cluster.membership.NodeExcludedException;
 import io.stageflow.cluster.transport.NettyEventLoop;
 import io.stageflow.cluster.transport.NettyTransport;
@@ -43,7 +44,9 @@ final class ProductionEnvironment implements NodeEnvironment {
     ProductionEnvironment(NodeSettings settings) throws IOException {
         this.settings = settings;
         // RocksDB's lock keeps a second process out of the data directory.
-        store = RocksDbStore.open(settings.dataDirectory().resolve("state"), settings.memoryBudgetBytes() / 4);
+        store = new WriteBackStore(
+                RocksDbStore.open(settings.dataDirectory().resolve("state"), settings.memoryBudgetBytes() / 4),
+                MemoryShare.STORE_CACHE.getBytes(this));
         disk = new FileDisk(settings.dataDirectory());
         disk.registerMetrics(metrics);
         Supplier<NodeCredentials> credentials = settings.credentials();

@@ -1,0 +1,146 @@
+package io.stageflow.cluster.io;
+
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenCustomHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A write-back cache in front of a {@link KeyValueStore}. Every Raft operation reads and rewrites the same few entries,
+ * which then never leave the heap, and RocksDB inserts one large sorted batch faster than many small ones.
+ *
+ * <p>All dirty entries go to the target in one batch, so a crash still leaves a prefix of the batches. Callers do not
+ * modify the arrays that they pass or receive.
+ */
+public final class WriteBackStore implements KeyValueStore {
+    /** The event loop writes this much back in about a millisecond. */
+    private static final int MAX_DIRTY_BYTES = 256 * 1024;
+
+    private static final int ENTRY_OVERHEAD_BYTES = 64;
+
+    private final KeyValueStore target;
+    private final long maxDirtyBytes;
+    private final long maxCachedBytes;
+
+    /** A null value is a deletion. */
+    private final NavigableMap<byte[], byte @Nullable []> dirtyEntries = new TreeMap<>(Arrays::compareUnsigned);
+
+    /** The current values of the keys that were read, least recently used first. A null value is an absent key. */
+    private final Object2ObjectLinkedOpenCustomHashMap<byte[], Mutation> cachedEntries =
+            new Object2ObjectLinkedOpenCustomHashMap<>(ByteArrays.HASH_STRATEGY);
+
+    private long dirtyBytes;
+    private long cachedBytes;
+    private long changeCount;
+
+    public WriteBackStore(KeyValueStore target, long memoryBytes) {
+        this.target = target;
+        this.maxDirtyBytes = Math.min(MAX_DIRTY_BYTES, memoryBytes / 2);
+        this.maxCachedBytes = memoryBytes - maxDirtyBytes;
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] entryKey) {
+        long startChangeCount;
+        synchronized (this) {
+            Mutation cached = cachedEntries.getAndMoveToLast(entryKey);
+            if (cached != null) {
+                return cached.value();
+            }
+            if (dirtyEntries.containsKey(entryKey)) {
+                return dirtyEntries.get(entryKey);
+            }
+            startChangeCount = changeCount;
+        }
+        // Without the lock, so that one thread's disk read does not block another thread.
+        byte[] value = target.get(entryKey);
+        synchronized (this) {
+            if (changeCount == startChangeCount) {
+                cacheEntry(new Mutation(entryKey, value));
+            }
+        }
+        return value;
+    }
+
+    @Override
+    public void scan(byte[] startKey, byte[] endKey, EntryVisitor visitor) {
+        writeBackIfDirty(startKey, endKey);
+        target.scan(startKey, endKey, visitor);
+    }
+
+    @Override
+    public void scanBackward(byte[] startKey, byte[] endKey, EntryVisitor visitor) {
+        writeBackIfDirty(startKey, endKey);
+        target.scanBackward(startKey, endKey, visitor);
+    }
+
+    @Override
+    public synchronized void write(List<Mutation> batch) {
+        // Before the batch, so that a failed call has applied none of it.
+        if (dirtyBytes >= maxDirtyBytes) {
+            writeBack();
+        }
+        changeCount++;
+        for (Mutation mutation : batch) {
+            dirtyEntries.put(mutation.key(), mutation.value());
+            dirtyBytes += computeSizeBytes(mutation);
+            if (cachedEntries.containsKey(mutation.key())) {
+                cacheEntry(mutation);
+            }
+        }
+    }
+
+    @Override
+    public synchronized void deleteRange(byte[] startKey, byte[] endKey) {
+        writeBack();
+        changeCount++;
+        cachedEntries.clear();
+        cachedBytes = 0;
+        target.deleteRange(startKey, endKey);
+    }
+
+    @Override
+    public Snapshot openSnapshot() {
+        writeBack();
+        return target.openSnapshot();
+    }
+
+    @Override
+    public void flush() {
+        writeBack();
+        target.flush();
+    }
+
+    private void cacheEntry(Mutation entry) {
+        Mutation replaced = cachedEntries.put(entry.key(), entry);
+        cachedBytes += computeSizeBytes(entry) - (replaced == null ? 0 : computeSizeBytes(replaced));
+        while (cachedBytes > maxCachedBytes) {
+            cachedBytes -= computeSizeBytes(cachedEntries.removeFirst());
+        }
+    }
+
+    private synchronized void writeBackIfDirty(byte[] startKey, byte[] endKey) {
+        byte[] dirtyKey = dirtyEntries.ceilingKey(startKey);
+        if (dirtyKey != null && Arrays.compareUnsigned(dirtyKey, endKey) < 0) {
+            writeBack();
+        }
+    }
+
+    private synchronized void writeBack() {
+        if (!dirtyEntries.isEmpty()) {
+            List<Mutation> batch = new ArrayList<>(dirtyEntries.size());
+            dirtyEntries.forEach((key, value) -> batch.add(new Mutation(key, value)));
+            target.write(batch);
+            dirtyEntries.clear();
+            dirtyBytes = 0;
+        }
+    }
+
+    private static long computeSizeBytes(Mutation entry) {
+        return ENTRY_OVERHEAD_BYTES + 2L * entry.key().length + (entry.value() == null ? 0 : entry.value().length);
+    }
+}

@@ -1,0 +1,69 @@
+package io.stageflow.cluster.io;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stageflow.core.graph.KeyValueReader;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class WriteBackStoreTest {
+    private static final int KEY_COUNT = 60;
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void readsLikeItsTargetWhichHoldsAPrefixOfTheBatches() throws IOException {
+        try (RocksDbStore target = RocksDbStore.open(directory.resolve("target"), 16 << 20);
+                RocksDbStore expected = RocksDbStore.open(directory.resolve("expected"), 16 << 20)) {
+            WriteBackStore store = new WriteBackStore(target, 4000);
+            Random random = new Random(1);
+            List<List<String>> statesSinceFlush = new ArrayList<>(List.of(List.of()));
+            for (int step = 0; step < 3000; step++) {
+                int start = random.nextInt(KEY_COUNT);
+                switch (random.nextInt(40)) {
+                    case 0 ->
+                        List.of(store, expected)
+                                .forEach(each -> each.deleteRange(createKey(start), createKey(start + 5)));
+                    case 1 -> {
+                        store.flush();
+                        statesSinceFlush.clear();
+                    }
+                    case 2 -> {
+                        try (KeyValueStore.Snapshot snapshot = store.openSnapshot()) {
+                            assertThat(listEntries(snapshot, 0, KEY_COUNT)).isEqualTo(statesSinceFlush.getLast());
+                        }
+                    }
+                    case 3, 4, 5 ->
+                        assertThat(listEntries(store, start, start + 2))
+                                .isEqualTo(listEntries(expected, start, start + 2));
+                    default -> {
+                        List<KeyValueStore.Mutation> batch = random.ints(3, 0, KEY_COUNT)
+                                .mapToObj(key -> new KeyValueStore.Mutation(
+                                        createKey(key), random.nextInt(4) == 0 ? null : createKey(random.nextInt())))
+                                .toList();
+                        List.of(store, expected).forEach(each -> each.write(batch));
+                    }
+                }
+                assertThat(store.get(createKey(start))).isEqualTo(expected.get(createKey(start)));
+                statesSinceFlush.add(listEntries(expected, 0, KEY_COUNT));
+                assertThat(statesSinceFlush).contains(listEntries(target, 0, KEY_COUNT));
+            }
+        }
+    }
+
+    private static byte[] createKey(int value) {
+        return new byte[] {(byte) value};
+    }
+
+    private static List<String> listEntries(KeyValueReader reader, int start, int end) {
+        List<String> entries = new ArrayList<>();
+        reader.scan(createKey(start), createKey(end), (key, value) -> entries.add(key[0] + "=" + value[0]));
+        return entries;
+    }
+}
