@@ -3,12 +3,6 @@ package io.stageflow.mail.mailbox;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import io.stageflow.core.graph.KeyValueReader;
-import io.stageflow.mail.proto.FolderCatalog;
-import io.stageflow.mail.proto.FolderChange;
-import io.stageflow.mail.proto.FolderState;
-import io.stageflow.mail.proto.PendingDelivery;
-import io.stageflow.mail.proto.SequenceBlock;
-import io.stageflow.mail.proto.StoredMessage;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +15,7 @@ enum MailboxLayout {
     /** A StoredMessage, by UID. */
     MESSAGE('M'),
     /** A PendingDelivery, by output sequence. Number 0 holds the last sequence that is no longer pending (8 bytes). */
-PENDING('P'),
+    PENDING('P'),
     /** A bitmap of the {@link FlagIndex}. */
     FLAG_BITMAP('B'),
     /** A FolderChange with all expunged UIDs of a block, by block number. */
