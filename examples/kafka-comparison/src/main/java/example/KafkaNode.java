@@ -7,6 +7,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.stageflow.cluster.transport.NettyTransport;
 import io.stageflow.core.graph.Body;
+import io.stageflow.server.config.Settings;
 import io.stageflow.server.http.HttpFrontEnd;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
