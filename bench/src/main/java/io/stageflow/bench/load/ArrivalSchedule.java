@@ -30,7 +30,7 @@ final class ArrivalSchedule {
     private static final int MAX_RETRY_COUNT = 20_000;
 
     private static final long RETRY_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
-    private static final long MIN_TICK_NANOS = 500_000;
+    private static final long MIN_TICK_NANOS = 2_000_000;
     private static final long MAX_TICK_NANOS = 20_000_000;
     /** A loop that is behind its schedule still has to serve its sockets. */
     private static final int MAX_ARRIVALS_PER_TICK = 256;

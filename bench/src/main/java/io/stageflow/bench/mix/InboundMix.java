@@ -137,9 +137,13 @@ public record InboundMix(long seed, double spamShare, double sizeFactor) impleme
     private static void appendAttachment(TextGenerator text, SplittableRandom random, int sizeBytes) {
         byte[] attachment = new byte[sizeBytes];
         random.nextBytes(attachment);
-        text.appendText(
-                "--=_part\r\nContent-Type: application/octet-stream\r\nContent-Disposition: attachment; filename=\"document.pdf\"\r\n"
-                        + "Content-Transfer-Encoding: base64\r\n\r\n");
+        text.appendText("""
+                --=_part\r
+                Content-Type: application/octet-stream\r
+                Content-Disposition: attachment; filename="document.pdf"\r
+                Content-Transfer-Encoding: base64\r
+                \r
+                """);
         text.appendBytes(Base64.getMimeEncoder().encode(attachment));
         text.appendText("\r\n--=_part--\r\n");
     }
