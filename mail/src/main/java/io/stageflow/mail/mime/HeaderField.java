@@ -14,13 +14,15 @@ public final class HeaderField {
 
     private final String name;
     private final byte[] bytes;
+    private final int nameStart;
     private final int valueStart;
     private final int valueEnd;
     private final boolean isTopLevel;
 
-    HeaderField(String name, byte[] bytes, int valueStart, int valueEnd, boolean isTopLevel) {
+    HeaderField(String name, byte[] bytes, int nameStart, int valueStart, int valueEnd, boolean isTopLevel) {
         this.name = name;
         this.bytes = bytes;
+        this.nameStart = nameStart;
         this.valueStart = valueStart;
         this.valueEnd = valueEnd;
         this.isTopLevel = isTopLevel;
@@ -34,6 +36,20 @@ public final class HeaderField {
     /** Whether the field belongs to the message itself, not to a part or an attached message. */
     public boolean isTopLevel() {
         return isTopLevel;
+    }
+
+    /** Returns the length of the whole field as it was sent. */
+    public int getRawLength() {
+        return valueEnd - nameStart;
+    }
+
+    public void copyRawBytes(byte[] target, int offset) {
+        System.arraycopy(bytes, nameStart, target, offset, getRawLength());
+    }
+
+    /** Whether the field has no 8-bit byte and no encoded word, so that decoding changes only its white space. */
+    public boolean isPlainAscii() {
+        return InputWindow.isPlainAscii(bytes, nameStart, valueEnd);
     }
 
     public String decodeValue() {

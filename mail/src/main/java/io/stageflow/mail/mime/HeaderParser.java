@@ -24,7 +24,7 @@ final class HeaderParser {
             if (nameLength > 0 && colonIndex < maxEnd && input.bytes[colonIndex] == ':') {
                 int end = findFieldEnd(input, colonIndex, maxEnd);
                 String name = new String(nameBuffer, 0, nameLength, StandardCharsets.ISO_8859_1);
-                HeaderField field = new HeaderField(name, input.bytes, colonIndex + 1, end, isTopLevel);
+                HeaderField field = new HeaderField(name, input.bytes, input.position, colonIndex + 1, end, isTopLevel);
                 contentFields.addField(field);
                 handler.onHeader(field);
                 input.position = end;

@@ -133,7 +133,9 @@ final class HtmlScanner implements MimeHandler {
             case INLINE -> {}
             case BLOCK -> output[outputLength++] = '\n';
             case LINK, IMAGE -> {
-                String url = HtmlTag.findAttribute(markup, markupLength, tag == HtmlTag.LINK ? "href" : "src");
+                String url = handler.usesOnlyText()
+                        ? ""
+                        : HtmlTag.findAttribute(markup, markupLength, tag == HtmlTag.LINK ? "href" : "src");
                 if (!url.isEmpty()) {
                     flushOutput();
                     handler.onLink(url.replace("&amp;", "&"));

@@ -97,6 +97,25 @@ final class InputWindow {
                 && Arrays.equals(bytes, position, position + prefix.length, prefix, 0, prefix.length);
     }
 
+    /** Whether {@code bytes[start, end)} has at least 9 bytes, no 8-bit byte and no {@code =?}. */
+    static boolean isPlainAscii(byte[] bytes, int start, int end) {
+        int lastIndex = end - 1 - Long.BYTES;
+        if (lastIndex < start) {
+            return false;
+        }
+        long marks = markEncodings(bytes, lastIndex);
+        for (int index = start; index < lastIndex; index += Long.BYTES) {
+            marks |= markEncodings(bytes, index);
+        }
+        return (marks & (LOW_BITS << 7)) == 0;
+    }
+
+    private static long markEncodings(byte[] bytes, int index) {
+        long word = (long) LONG_VIEW.get(bytes, index);
+        long shiftedWord = (long) LONG_VIEW.get(bytes, index + 1);
+        return word | shiftedWord | markZeroBytes((word ^ (LOW_BITS * '=')) | (shiftedWord ^ (LOW_BITS * '?')));
+    }
+
     static boolean isWhitespace(byte value) {
         return value == ' ' || value == '\t' || value == '\r' || value == '\n';
     }

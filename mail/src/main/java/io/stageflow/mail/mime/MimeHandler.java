@@ -19,6 +19,11 @@ public interface MimeHandler {
 
     default void endPart() {}
 
+    /** Whether the extraction may omit links and the content of parts that are not text. */
+    default boolean usesOnlyText() {
+        return false;
+    }
+
     /** Whether the extraction may stop, because the handler ignores the rest of the message. */
     default boolean isFinished() {
         return false;

@@ -33,6 +33,9 @@ final class PartDecoder {
     }
 
     void decodeContent(byte[] bytes, int start, int end) {
+        if (textHandler == null && handler.usesOnlyText()) {
+            return;
+        }
         for (int offset = start; offset < end; offset += CHUNK_SIZE) {
             int length = Math.min(CHUNK_SIZE, end - offset);
             if (transferDecoder == null) {

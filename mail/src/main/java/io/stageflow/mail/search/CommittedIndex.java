@@ -29,6 +29,8 @@ final class CommittedIndex implements java.io.Closeable {
 
     private final IndexDirectory directory;
     private final Object membersLock = new Object();
+
+    @SuppressWarnings("ThreadPriorityCheck") // The priority affects latency only.
     private final java.util.concurrent.ExecutorService mergeThread =
             java.util.concurrent.Executors.newSingleThreadExecutor(Thread.ofPlatform()
                     .name("index-merge")

@@ -1,6 +1,8 @@
 package io.stageflow.mail.search;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
@@ -11,6 +13,7 @@ import org.apache.lucene.util.BytesRefBuilder;
  */
 final class DocumentSummary {
     static final List<String> FIELD_NAMES = List.of("from", "to", "cc", "bcc", "subject", "date", "message-id");
+    private static final Set<String> FIELD_SET = new HashSet<>(FIELD_NAMES);
     private static final int MAX_VALUE_BYTES = 4096;
     /** The length of an entry without a value: the field's remaining values did not fit. */
     private static final int OMITTED = 0xffff;
@@ -37,6 +40,10 @@ final class DocumentSummary {
     int endSummary() {
         truncate(entries.length());
         return summaryStart;
+    }
+
+    static boolean hasField(String name) {
+        return FIELD_SET.contains(name);
     }
 
     void addField(String name, String value) {

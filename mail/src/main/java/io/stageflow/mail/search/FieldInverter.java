@@ -15,7 +15,8 @@ final class FieldInverter {
     private static final int STAMP_BITS = 11;
     private static final long STAMP_MASK = (1 << STAMP_BITS) - 1;
     private static final int ID_MASK = TermSorter.MAX_TERM_COUNT - 1;
-    private static final long TAG_MASK = -1L << 31;
+    private static final long LONG_TERM_BIT = 1L << 31;
+    private static final long TAG_MASK = -LONG_TERM_BIT;
     private static final int BYTES_PER_TERM = 88;
     private static final int BYTES_PER_POSTING = 7;
 
@@ -42,26 +43,45 @@ final class FieldInverter {
     private int[] postingEnds = new int[0];
     private short[] sortedDocuments = new short[0];
 
-    /** Adds a padded term to the current document. */
-    void addTerm(byte[] source, int offset, int length) {
-        long head = TermBytes.readHead(source, offset, length);
-        long tag = createTag(source, offset, length);
-        long[] table = slots;
-        int slot = computeHash(head, tag, source, offset, length) & (table.length - 2);
-        while (((table[slot] ^ head) | ((table[slot + 1] & TAG_MASK) ^ tag)) != 0
-                || (length > INLINE_BYTES && !hasBytes(table[slot + 1], source, offset, length))) {
-            if (table[slot] == 0) {
-                table[slot] = head;
-                table[slot + 1] = tag | ((long) termCount << STAMP_BITS) | document;
-                appendTerm(source, offset, length);
-                return;
-            }
-            slot = (slot + 2) & (table.length - 2);
+    /** By index in the current call of {@link #addTerms}. */
+    private int[] firstSlots = new int[0];
+
+    private long[] heads = new long[0];
+    private long[] tags = new long[0];
+
+    @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads.
+    private long prefetchSum;
+
+    /** Adds the padded terms {@code text[bounds[2n], bounds[2n + 1])} to the current document, truncated. */
+    void addTerms(byte[] text, int[] bounds, int count) {
+        if (count > firstSlots.length
+                || 4 * (termCount + count) > slots.length
+                || postingCount + count > postings.length) {
+            reserveCapacity(count);
         }
-        long entry = table[slot + 1];
-        long stampDifference = (entry ^ document) & STAMP_MASK;
-        table[slot + 1] = entry ^ stampDifference;
-        appendPosting(getTermId(entry), (int) (-stampDifference >>> 63));
+        hashTerms(text, bounds, count);
+        long[] table = slots;
+        // In this short loop the cache misses overlap. In the next one, each mispredicted branch would wait for one.
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            sum += table[firstSlots[index]];
+        }
+        prefetchSum = sum;
+        int newPostingCount = postingCount;
+        for (int index = 0; index < count; index++) {
+            int slot = firstSlots[index];
+            long tag = tags[index];
+            if (((table[slot] ^ heads[index]) | ((table[slot + 1] & TAG_MASK) ^ tag) | (tag & LONG_TERM_BIT)) != 0) {
+                slot = findOrAddTerm(slot, heads[index], tag, text, bounds[2 * index], getLength(bounds, index));
+            }
+            long entry = table[slot + 1];
+            long stampDifference = (entry ^ document) & STAMP_MASK;
+            table[slot + 1] = entry ^ stampDifference;
+            postings[newPostingCount] = getTermId(entry);
+            // A branch would be mispredicted for every third word.
+            newPostingCount += (int) (-stampDifference >>> 63);
+        }
+        postingCount = newPostingCount;
     }
 
     int countDocumentTerms() {
@@ -138,13 +158,48 @@ final class FieldInverter {
         }
     }
 
-    /** Appends {@code count} postings, which is 0 or 1. A branch would be mispredicted for every third word. */
-    private void appendPosting(int termId, int count) {
-        if (postingCount == postings.length) {
-            postings = ArrayUtil.grow(postings);
+    private void reserveCapacity(int count) {
+        firstSlots = ArrayUtil.growNoCopy(firstSlots, count);
+        heads = ArrayUtil.growNoCopy(heads, firstSlots.length);
+        tags = ArrayUtil.growNoCopy(tags, firstSlots.length);
+        postings = ArrayUtil.grow(postings, postingCount + count);
+        while (4 * (termCount + count) > slots.length) {
+            growTable();
         }
-        postings[postingCount] = termId;
-        postingCount += count;
+    }
+
+    private void hashTerms(byte[] text, int[] bounds, int count) {
+        int mask = slots.length - 2;
+        for (int index = 0; index < count; index++) {
+            int offset = bounds[2 * index];
+            int length = getLength(bounds, index);
+            long head = TermBytes.readHead(text, offset, length);
+            long tag = createTag(text, offset, length);
+            heads[index] = head;
+            tags[index] = tag;
+            firstSlots[index] = computeHash(head, tag, text, offset, length) & mask;
+        }
+    }
+
+    private static int getLength(int[] bounds, int index) {
+        return Math.min(bounds[2 * index + 1] - bounds[2 * index], IndexSchema.MAX_TERM_BYTES);
+    }
+
+    /** Returns the slot of a term. A new one has the stamp of no document. */
+    private int findOrAddTerm(int firstSlot, long head, long tag, byte[] source, int offset, int length) {
+        long[] table = slots;
+        for (int slot = firstSlot; ; slot = (slot + 2) & (table.length - 2)) {
+            if (table[slot] == 0) {
+                table[slot] = head;
+                table[slot + 1] = tag | ((long) termCount << STAMP_BITS) | STAMP_MASK;
+                appendTerm(source, offset, length);
+                return slot;
+            }
+            if (((table[slot] ^ head) | ((table[slot + 1] & TAG_MASK) ^ tag)) == 0
+                    && (length <= INLINE_BYTES || hasBytes(table[slot + 1], source, offset, length))) {
+                return slot;
+            }
+        }
     }
 
     private void appendTerm(byte[] source, int offset, int length) {
@@ -156,10 +211,6 @@ final class FieldInverter {
         }
         termOffsets[termCount] = end;
         TermBytes.copyBytes(source, offset, termBytes, termOffsets[termId], length);
-        appendPosting(termId, 1);
-        if (4 * termCount > slots.length) {
-            growTable();
-        }
     }
 
     private void growTable() {
@@ -204,7 +255,7 @@ final class FieldInverter {
 
     private static long createTag(byte[] source, int offset, int length) {
         return (TermBytes.readHead(source, offset + Long.BYTES, length - Long.BYTES) & (-1L << 32))
-                | ((INLINE_BYTES - length) & (1L << 31));
+                | ((INLINE_BYTES - length) & LONG_TERM_BIT);
     }
 
     private static int getTermId(long entry) {

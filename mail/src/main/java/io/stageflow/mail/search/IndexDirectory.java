@@ -133,6 +133,7 @@ final class IndexDirectory {
         return readContent(Long.toString(fileId));
     }
 
+    @SuppressWarnings("MustBeClosedChecker") // The last release of the file closes its arena.
     SegmentFile openSegment(long fileId) throws IOException {
         Arena arena = Arena.ofShared();
         try (FileChannel channel = FileChannel.open(resolveFile(fileId))) {

@@ -30,22 +30,34 @@ abstract class MessageTokenizer extends WordTokenizer implements MimeHandler {
     void endSection() {}
 
     @Override
-    public final void onHeader(HeaderField field) {
+    public void onHeader(HeaderField field) {
         String value = field.decodeValue();
         isInBody = false;
         addWords(field.getName());
-        isInBody = !field.isTopLevel() && DISPLAYED_FIELDS.contains(field.getName());
+        isInBody = isDisplayed(field);
         addWords(value);
         endSection();
         if (field.isTopLevel()) {
-            onMessageField(field.getName(), value);
-            if (ADDRESS_FIELDS.contains(field.getName())
-                    && value.endsWith(">")
-                    && value.lastIndexOf('(') > value.lastIndexOf('<')) {
-                // IMAP searches the addresses of the envelope, which have no comments.
-                onMessageField(field.getName(), value.replaceAll(" ?\\([^()]*+\\) ?", ""));
-            }
+            addMessageField(field.getName(), value);
         }
+    }
+
+    /** Whether the value of {@code field} belongs to the body. */
+    static boolean isDisplayed(HeaderField field) {
+        return !field.isTopLevel() && DISPLAYED_FIELDS.contains(field.getName());
+    }
+
+    final void addMessageField(String name, String value) {
+        onMessageField(name, value);
+        if (ADDRESS_FIELDS.contains(name) && value.endsWith(">") && value.lastIndexOf('(') > value.lastIndexOf('<')) {
+            // IMAP searches the addresses of the envelope, which have no comments.
+            onMessageField(name, value.replaceAll(" ?\\([^()]*+\\) ?", ""));
+        }
+    }
+
+    @Override
+    public final boolean usesOnlyText() {
+        return true;
     }
 
     @Override

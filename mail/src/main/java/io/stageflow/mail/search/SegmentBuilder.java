@@ -3,6 +3,7 @@ package io.stageflow.mail.search;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.DeferredBatch;
 import io.stageflow.core.graph.KeyedOutput;
+import io.stageflow.mail.mime.HeaderField;
 import io.stageflow.mail.proto.SegmentTrailer;
 import java.io.IOException;
 import java.util.List;
@@ -25,6 +26,11 @@ final class SegmentBuilder extends MessageTokenizer implements DocumentTable {
     private final int[] summaryOffsets = new int[DeferredBatch.MAX_OUTPUT_COUNT + 1];
     private final long[] sequences = new long[DeferredBatch.MAX_OUTPUT_COUNT];
     private final java.io.ByteArrayOutputStream encoded = new java.io.ByteArrayOutputStream();
+
+    /** Header fields that need no decoding. Tokenizing them together is faster than one at a time. */
+    private final byte[] plainFields = new byte[4 * BLOCK_LENGTH];
+
+    private int plainFieldsLength;
     private int partitionId;
     private byte[] partitionTerm = new byte[0];
     private int documentCount;
@@ -38,7 +44,9 @@ final class SegmentBuilder extends MessageTokenizer implements DocumentTable {
 
     /** Adds a message; sequences must ascend. After an exception, the next call must be {@link #addUnanalyzed}. */
     void addMessage(KeyedOutput output, Body body) throws IOException {
+        plainFieldsLength = 0;
         tokenizeMessage(IndexOutputs.decodeOutput(output).getHeaderPrefix().toByteArray(), body);
+        flushPlainFields();
         if (Math.max(headerWords.countDocumentTerms(), bodyWords.countDocumentTerms()) < MAX_WORD_COUNT) {
             endDocument(output);
         } else {
@@ -79,16 +87,38 @@ final class SegmentBuilder extends MessageTokenizer implements DocumentTable {
     }
 
     @Override
+    public void onHeader(HeaderField field) {
+        if (field.getRawLength() >= plainFields.length || isDisplayed(field) || !field.isPlainAscii()) {
+            super.onHeader(field);
+            return;
+        }
+        if (plainFieldsLength + field.getRawLength() >= plainFields.length) {
+            flushPlainFields();
+        }
+        field.copyRawBytes(plainFields, plainFieldsLength);
+        plainFieldsLength += field.getRawLength();
+        plainFields[plainFieldsLength++] = ' ';
+        if (field.isTopLevel() && DocumentSummary.hasField(field.getName())) {
+            addMessageField(field.getName(), field.decodeValue());
+        }
+    }
+
+    @Override
+    void onWords(byte[] text, int[] bounds, int wordCount) {
+        FieldInverter field = isInBody ? bodyWords : headerWords;
+        if (field.countDocumentTerms() < MAX_WORD_COUNT) {
+            field.addTerms(text, bounds, wordCount);
+        }
+    }
+
+    @Override
     void onMessageField(String name, String value) {
         summaries.addField(name, value);
     }
 
     @Override
     void onWord(byte[] word, int offset, int length) {
-        FieldInverter field = isInBody ? bodyWords : headerWords;
-        if (field.countDocumentTerms() < MAX_WORD_COUNT) {
-            field.addTerm(word, offset, Math.min(length, IndexSchema.MAX_TERM_BYTES));
-        }
+        onWords(word, new int[] {offset, offset + length}, 1);
     }
 
     @Override
@@ -113,6 +143,13 @@ final class SegmentBuilder extends MessageTokenizer implements DocumentTable {
         summary.length = getSummaryLength(document);
     }
 
+    private void flushPlainFields() {
+        isInBody = false;
+        addAsciiText(plainFields, plainFieldsLength);
+        endWord();
+        plainFieldsLength = 0;
+    }
+
     private void endDocument(KeyedOutput output) {
         addKey(IndexSchema.createMailboxTerm(output.key()));
         addKey(partitionTerm);
@@ -122,6 +159,6 @@ final class SegmentBuilder extends MessageTokenizer implements DocumentTable {
     }
 
     private void addKey(byte[] term) {
-        keys.addTerm(TermBytes.addPadding(term), 0, term.length);
+        keys.addTerms(TermBytes.addPadding(term), new int[] {0, term.length}, 1);
     }
 }

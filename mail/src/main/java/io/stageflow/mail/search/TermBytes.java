@@ -44,12 +44,12 @@ final class TermBytes {
     static int writeVarint(byte[] target, int offset, int value) {
         int hasSecond = (0x7f - value) >>> 31;
         int hasThird = (0x3fff - value) >>> 31;
-        long encoded = ((value & 0x7f) << 16)
+        int encoded = ((value & 0x7f) << 16)
                 | (hasSecond << 23)
                 | ((value << 1) & 0x7f00)
                 | (hasThird << 15)
                 | (value >>> 14);
-        LONG_VIEW.set(target, offset, encoded << 40);
+        LONG_VIEW.set(target, offset, (long) encoded << 40);
         return offset + 1 + hasSecond + hasThird;
     }
 

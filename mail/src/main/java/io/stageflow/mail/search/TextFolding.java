@@ -51,6 +51,14 @@ final class TextFolding {
     /** Filled on demand. A race computes an entry twice, and final fields publish it safely. */
     private static final @Nullable Folded[] CACHE = new Folded[0x20000];
 
+    private static final byte[] ASCII_FOLDING = new byte[0x80];
+
+    static {
+        for (int character = 0; character < ASCII_FOLDING.length; character++) {
+            ASCII_FOLDING[character] = (byte) Character.toLowerCase(Math.max(character, ' '));
+        }
+    }
+
     private TextFolding() {}
 
     static Folded foldCodePoint(int codePoint) {
@@ -70,6 +78,13 @@ final class TextFolding {
         byte[] folded = new byte[text.length()];
         int length = 0;
         for (int index = 0; index < text.length(); ) {
+            char character = text.charAt(index);
+            if (character < ASCII_FOLDING.length && length < folded.length) {
+                index++;
+                folded[length] = ASCII_FOLDING[character];
+                length += length > 0 && ((folded[length - 1] ^ ' ') | (folded[length] ^ ' ')) == 0 ? 0 : 1;
+                continue;
+            }
             int codePoint = text.codePointAt(index);
             index += Character.charCount(codePoint);
             byte[] bytes = foldCodePoint(Math.max(codePoint, ' ')).bytes();

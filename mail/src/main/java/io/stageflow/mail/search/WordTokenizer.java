@@ -1,5 +1,7 @@
 package io.stageflow.mail.search;
 
+import java.nio.ByteBuffer;
+
 /**
  * Splits a stream of text into folded words in UTF-8, without allocation.
  *
@@ -10,19 +12,21 @@ abstract class WordTokenizer {
     /** The remainder of a longer word is ignored. */
     private static final int MAX_WORD_BYTES = 256;
 
-    private static final int BLOCK_LENGTH = 1024;
-    /** The folded form of each ASCII letter and digit, and 0 for separators. */
-    private static final byte[] ASCII_LETTERS = new byte[128];
+    static final int BLOCK_LENGTH = 2048;
 
-    static {
-        for (char character = 0; character < ASCII_LETTERS.length; character++) {
-            ASCII_LETTERS[character] =
-                    Character.isLetterOrDigit(character) ? (byte) Character.toLowerCase(character) : 0;
-        }
-    }
+    private static final java.lang.invoke.VarHandle LONG_VIEW =
+            java.lang.invoke.MethodHandles.byteArrayViewVarHandle(long[].class, java.nio.ByteOrder.LITTLE_ENDIAN);
+    private static final long LOW_BITS = 0x0101010101010101L;
 
-    /** The unfinished word, and behind it room for one block of folded text. */
+    /** The unfinished word, and behind it room for one block of text. */
     private final byte[] word = new byte[MAX_WORD_BYTES + BLOCK_LENGTH + TermBytes.PADDING_BYTES];
+
+    private final ByteBuffer wordView = ByteBuffer.wrap(word);
+    private final java.nio.charset.CharsetEncoder asciiEncoder =
+            java.nio.charset.StandardCharsets.US_ASCII.newEncoder();
+
+    /** Bit n is set if byte n of the block is a letter or digit. */
+    private final byte[] letterBits = new byte[BLOCK_LENGTH / Byte.SIZE];
 
     private final int[] wordBounds = new int[BLOCK_LENGTH + 2];
     private int wordLength;
@@ -32,6 +36,13 @@ abstract class WordTokenizer {
 
     /** Receives a word, which is valid during the call and padded for {@link TermBytes}. */
     abstract void onWord(byte[] word, int offset, int length);
+
+    /** Receives the words {@code text[bounds[2n], bounds[2n + 1])}, which are not yet truncated. */
+    void onWords(byte[] text, int[] bounds, int wordCount) {
+        for (int bound = 0; bound < 2 * wordCount; bound += 2) {
+            onWord(text, bounds[bound], Math.min(bounds[bound + 1] - bounds[bound], MAX_WORD_BYTES));
+        }
+    }
 
     /** Receives the last character of an unspaced run, after the pair that ends with it. */
     void onPairTail(byte[] word, int offset, int length) {
@@ -43,14 +54,28 @@ abstract class WordTokenizer {
         int end = offset + length;
         int index = offset;
         while (index < end) {
-            if (!isUnspaced) {
-                index = addAsciiText(text, index, end);
-            }
-            if (index < end) {
+            if (!isUnspaced && index + 1 < end && (text[index] | text[index + 1]) < 0x80) {
+                // The encoder is vectorized, and stops at the first character that is not ASCII.
+                asciiEncoder.encode(
+                        java.nio.CharBuffer.wrap(text, index, Math.min(end - index, BLOCK_LENGTH)),
+                        wordView.position(wordLength),
+                        false);
+                index += wordView.position() - wordLength;
+                splitBlock(wordView.position() - wordLength);
+            } else {
                 int codePoint = Character.codePointAt(text, index, end);
                 index += Character.charCount(codePoint);
                 addCodePoint(codePoint);
             }
+        }
+    }
+
+    /** Adds text that is all ASCII, after a call of {@link #endWord}. */
+    final void addAsciiText(byte[] text, int length) {
+        for (int offset = 0; offset < length; offset += BLOCK_LENGTH) {
+            int blockLength = Math.min(BLOCK_LENGTH, length - offset);
+            System.arraycopy(text, offset, word, wordLength, blockLength);
+            splitBlock(blockLength);
         }
     }
 
@@ -71,33 +96,47 @@ abstract class WordTokenizer {
     }
 
     /**
-     * Consumes up to a block of ASCII characters and returns the next index. It finds the bounds of the words without a
-     * branch, because the processor would mispredict about one for each word.
+     * Splits the {@code length} ASCII bytes after the unfinished word. No branch depends on a byte, because the
+     * processor would mispredict one for each word.
      */
-    private int addAsciiText(char[] text, int start, int end) {
-        int blockEnd = Math.min(end, start + BLOCK_LENGTH);
-        int shift = wordLength - start;
-        int previousLetterBit = Integer.signum(wordLength);
-        int boundCount = previousLetterBit;
+    private void splitBlock(int length) {
+        int start = wordLength;
+        foldBlock(start, length);
+        long previousBit = Integer.signum(start);
+        int boundCount = (int) previousBit;
         wordBounds[0] = 0;
-        int index = start;
-        for (; index < blockEnd && text[index] < ASCII_LETTERS.length; index++) {
-            byte letter = ASCII_LETTERS[text[index]];
-            int letterBit = -letter >>> 31;
-            word[index + shift] = letter;
-            wordBounds[boundCount] = index + shift;
-            boundCount += letterBit ^ previousLetterBit;
-            previousLetterBit = letterBit;
+        for (int offset = 0; offset < length; offset += Long.SIZE) {
+            long letters = (long) LONG_VIEW.get(letterBits, offset >>> 3);
+            long changes =
+                    (letters ^ ((letters << 1) | previousBit)) & (-1L >>> Math.max(0, offset + Long.SIZE - length));
+            previousBit = letters >>> 63;
+            for (; changes != 0; changes &= changes - 1) {
+                wordBounds[boundCount++] = start + offset + Long.numberOfTrailingZeros(changes);
+            }
         }
-        emitWords(boundCount, index + shift);
-        return index;
+        emitWords(boundCount, start + length);
+    }
+
+    /** Converts a block to lower case and fills {@link #letterBits}, eight bytes per step. */
+    private void foldBlock(int start, int length) {
+        for (int index = 0; index < (length + 7) >>> 3; index++) {
+            long bytes = (long) LONG_VIEW.get(word, start + Long.BYTES * index);
+            long lowerCase = bytes | (0x20 * LOW_BITS);
+            LONG_VIEW.set(word, start + Long.BYTES * index, lowerCase);
+            long marks = (markRange(lowerCase, 'a', 'z') | markRange(bytes, '0', '9')) & (LOW_BITS << 7);
+            // The product gathers the eight high bits in its highest byte.
+            letterBits[index] = (byte) ((marks * 0x0002040810204081L) >>> 56);
+        }
+    }
+
+    /** Sets the high bit of exactly those ASCII {@code bytes} that are in {@code [first, last]}. */
+    private static long markRange(long bytes, int first, int last) {
+        return (bytes + (0x80 - first) * LOW_BITS) & ~(bytes + (0x7f - last) * LOW_BITS);
     }
 
     /** Emits the complete words of a block that ends at {@code blockEnd}, and keeps the unfinished one. */
     private void emitWords(int boundCount, int blockEnd) {
-        for (int bound = 0; bound + 1 < boundCount; bound += 2) {
-            onWord(word, wordBounds[bound], Math.min(wordBounds[bound + 1] - wordBounds[bound], MAX_WORD_BYTES));
-        }
+        onWords(word, wordBounds, boundCount / 2);
         int unfinishedStart = boundCount % 2 == 1 ? wordBounds[boundCount - 1] : blockEnd;
         wordLength = Math.min(blockEnd - unfinishedStart, MAX_WORD_BYTES);
         System.arraycopy(word, unfinishedStart, word, 0, wordLength);

@@ -141,6 +141,19 @@ class IndexedMailSearchTest {
     }
 
     @Test
+    void splitsWordsAtEveryAsciiSeparatorAndAcrossBlocks() throws IOException {
+        StringBuilder text = new StringBuilder("\n" + " ".repeat(WordTokenizer.BLOCK_LENGTH - 3) + "Straddle ");
+        StringBuilder phrase = new StringBuilder("straddle ");
+        for (char character = 0; character < 0x80; character++) {
+            text.append('q').append(character);
+            // Full-width forms fold to the same letters without the tokenizer's ASCII path.
+            phrase.append('ｑ').append(Character.isLetterOrDigit(character) ? (char) (character + 0xfee0) : ' ');
+        }
+        fixture.addMessages(text.toString());
+        fixture.assertMatches(new BodyText(phrase.toString()), 1);
+    }
+
+    @Test
     void verifiesWhatTheIndexTruncates() throws IOException {
         String prefix = "a".repeat(40);
         fixture.addMessages(
