@@ -27,3 +27,5 @@ run_maven() {
 }
 
 select_jdk
+# The JVM decodes arguments and file names with the locale, which is ASCII under systemd and cron.
+export LC_ALL=C.UTF-8

@@ -122,11 +122,6 @@ final class KafkaSource implements Source<Event> {
         }
 
         @Override
-        public CompletableFuture<BodyReference> storeBody(String key) {
-            throw new UnsupportedOperationException("the HTTP front end only commits");
-        }
-
-        @Override
         public void abort() {}
     }
 }

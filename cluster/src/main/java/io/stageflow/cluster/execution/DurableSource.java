@@ -1,6 +1,5 @@
 package io.stageflow.cluster.execution;
 
-import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.Mechanism;
 import io.stageflow.cluster.io.MemoryShare;
 import io.stageflow.cluster.io.NodeEnvironment;
@@ -8,7 +7,6 @@ import io.stageflow.cluster.keyed.DeliveryRouter;
 import io.stageflow.cluster.keyed.PartitionClient;
 import io.stageflow.core.control.AdmissionController;
 import io.stageflow.core.graph.Admission;
-import io.stageflow.core.graph.BodyReference;
 import io.stageflow.core.graph.OverloadReason;
 import io.stageflow.core.graph.Source;
 import io.stageflow.core.graph.SourceSession;
@@ -193,19 +191,6 @@ final class DurableSource<I> implements Source<I> {
                     .finishBody(body -> session.commitRequest(new RequestWriter.Commit<>(
                             distinctKeys, input, encodedInput, body, acknowledgment, onApplied)));
             return acknowledgment;
-        }
-
-        @Override
-        public CompletableFuture<BodyReference> storeBody(String key) {
-            PartitionClient.checkKeyLength(key);
-            CompletableFuture<BodyReference> stored = new CompletableFuture<>();
-            endUpload()
-                    .finishBody(body -> Futures.handleResult(
-                            context.environment(),
-                            body.thenCompose(complete -> writer.storeBody(key, complete)),
-                            stored::complete,
-                            stored::completeExceptionally));
-            return stored;
         }
 
         @Override

@@ -83,14 +83,6 @@ final class RequestWriter<I> {
         return new Session();
     }
 
-    CompletableFuture<BodyReference> storeBody(String key, CompleteBody body) {
-        CompletableFuture<BodyReference> durable = log.getCurrentStream() == null
-                ? CompletableFuture.failedFuture(createNoStreamException())
-                : log.append(new RecordContent(0, List.of(key), null, body.chunks(), body.tail()))
-                        .durable();
-        return durable.whenComplete((_, _) -> memory.addBytes(-body.tail().length));
-    }
-
     Stream<UndeliveredRequest> streamUndeliveredRequests() {
         return undeliveredRequests.stream().map(OwnRequest::describeRequest);
     }

@@ -28,12 +28,6 @@ public interface Upload<I> {
      */
     CompletableFuture<String> commit(List<String> keys, I input, Runnable onApplied);
 
-    /**
-     * Stores the body on two machines for {@code key} without running the graph. The caller passes the reference to a
-     * command of that key.
-     */
-    CompletableFuture<BodyReference> storeBody(String key);
-
-    /** Discards the request. Has no effect after a commit, a store or an abort. */
+    /** Discards the request. Has no effect after a commit or an abort. */
     void abort();
 }

@@ -90,7 +90,7 @@ public final class InMemoryRuntime<I> implements GraphRuntime<I> {
         return List.copyOf(requests);
     }
 
-    synchronized BodyReference storeBody(byte[] body) {
+    private BodyReference storeBody(byte[] body) {
         bodies.add(Body.wrap(body));
         return new BodyReference(
                 ByteBuffer.allocate(Integer.BYTES).putInt(bodies.size() - 1).array());

@@ -1,7 +1,6 @@
 package io.stageflow.core.testing;
 
 import io.stageflow.core.graph.Admission;
-import io.stageflow.core.graph.BodyReference;
 import io.stageflow.core.graph.OverloadReason;
 import io.stageflow.core.graph.Source;
 import io.stageflow.core.graph.SourceSession;
@@ -64,7 +63,7 @@ public final class InMemorySource<I> implements Source<I> {
         this.writeResult = writeResult;
     }
 
-    /** Returns the number of admitted uploads that have not been committed, stored or aborted. */
+    /** Returns the number of admitted uploads that have not been committed or aborted. */
     public int getOpenUploadCount() {
         return openUploadCount.get();
     }
@@ -154,11 +153,6 @@ public final class InMemorySource<I> implements Source<I> {
                 onApplied.run();
                 return id;
             });
-        }
-
-        @Override
-        public CompletableFuture<BodyReference> storeBody(String key) {
-            return CompletableFuture.completedFuture(runtime.storeBody(endUpload()));
         }
 
         @Override

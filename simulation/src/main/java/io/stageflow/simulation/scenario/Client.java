@@ -2,10 +2,14 @@ package io.stageflow.simulation.scenario;
 
 import io.stageflow.cluster.ClusterNode;
 import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.log.MessageLog;
+import io.stageflow.cluster.log.RecordContent;
 import io.stageflow.core.graph.Admission;
+import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.BodyReclaimedException;
 import io.stageflow.core.graph.BodyReference;
 import io.stageflow.core.graph.DeferredStore;
+import io.stageflow.core.graph.GraphRuntime;
 import io.stageflow.core.graph.SourceSession;
 import io.stageflow.core.graph.Upload;
 import io.stageflow.core.scheduler.Priority;
@@ -13,6 +17,7 @@ import io.stageflow.core.util.SequenceSet;
 import io.stageflow.simulation.SimulatedProcess;
 import io.stageflow.simulation.Simulation;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -68,12 +73,23 @@ final class Client {
     }
 
     void attachBody(Operation operation) {
-        uploadBody(
-                openSession(),
-                operation,
-                upload -> handleSuccess(
-                        upload.storeBody(operation.keys.getFirst()),
-                        reference -> executeCommand(operation, reference)));
+        MessageLog log = node.getLog();
+        if (log.checkWritable() != null) {
+            return;
+        }
+        operation.nodeId = environment.getNodeId();
+        List<CompletableFuture<BodyReference>> chunks = new ArrayList<>();
+        int offset = 0;
+        for (; operation.body.length - offset > Body.CHUNK_SIZE_BYTES; offset += Body.CHUNK_SIZE_BYTES) {
+            chunks.add(log.appendChunk(Arrays.copyOfRange(operation.body, offset, offset + Body.CHUNK_SIZE_BYTES)));
+        }
+        byte[] tail = Arrays.copyOfRange(operation.body, offset, operation.body.length);
+        handleSuccess(Futures.collectResults(chunks), references -> {
+            if (log.getCurrentStream() != null) {
+                RecordContent content = new RecordContent(0, operation.keys, null, references, tail);
+                handleSuccess(log.append(content).durable(), reference -> executeCommand(operation, reference));
+            }
+        });
     }
 
     void releaseBody(String key, Operation target) {

@@ -2,10 +2,11 @@ package io.stageflow.simulation.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stageflow.core.graph.Admission;
+import io.stageflow.cluster.log.RecordContent;
 import io.stageflow.core.graph.BodyReference;
 import io.stageflow.core.scheduler.Priority;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -20,10 +21,9 @@ class DeclusteringTest {
     void saturatedReadsUseBothCopiesInProportionToSpeed() {
         fixture.cluster.getMachine(2).pause();
         fixture.simulation.advanceTime(Duration.ofSeconds(1));
-        var admitted = (Admission.Admitted<Integer>)
-                fixture.cluster.getNode(0).getSource().openSession().admitRequest(0, 1);
-        BodyReference reference =
-                fixture.simulation.awaitResult(admitted.upload().storeBody("key"));
+        RecordContent content = new RecordContent(0, List.of("key"), null, List.of(), new byte[0]);
+        BodyReference reference = fixture.simulation.awaitResult(
+                fixture.cluster.getNode(0).getLog().append(content).durable());
         fixture.cluster.getMachine(2).resume();
         fixture.cluster.getMachine(0).getDisk().setSlowdown(SLOWDOWN);
         fixture.cluster.getMachine(1).getDisk().setSlowdown(4 * SLOWDOWN);
