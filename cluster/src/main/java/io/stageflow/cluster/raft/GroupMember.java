@@ -46,6 +46,7 @@ final class GroupMember {
     private final GroupLog log;
     private final GroupState state;
     private final VoteRestriction restriction;
+    private final MicroRaftScheduler scheduler;
     private final RaftNodeImpl node;
     private @Nullable Leadership leadership;
     private @Nullable UncheckedIOException storageFailure;
@@ -60,7 +61,7 @@ final class GroupMember {
         this.state = state;
         this.restriction = restriction;
         List<RaftEntry> entries = log.listUnappliedEntries();
-        MicroRaftScheduler scheduler = new MicroRaftScheduler(context.environment.getEventLoop());
+        this.scheduler = new MicroRaftScheduler(context.environment.getEventLoop());
         Callbacks callbacks = new Callbacks();
         this.node = (RaftNodeImpl) RaftNode.newBuilder()
                 .setGroupId(groupId)
@@ -198,6 +199,13 @@ final class GroupMember {
             restriction.clearLossSuspicion();
         }
         releaseMemory();
+    }
+
+    /** Campaigns without waiting for the timeout. If the leader is alive, the other members refuse the pre-vote. */
+    void expireLeader() {
+        scheduler.skipHeartbeatTimeout();
+        node.toFollower(log.getCurrentTerm());
+        ticksUntilElection = 0;
     }
 
     /** Members whose ticks coincide would split their votes, so each waits for a random part of a tick. */

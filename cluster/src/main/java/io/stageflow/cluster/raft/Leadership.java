@@ -12,6 +12,7 @@ import io.stageflow.cluster.raft.proto.GroupMembers;
 import io.stageflow.cluster.raft.proto.GroupMessage;
 import io.stageflow.cluster.raft.proto.LogPosition;
 import io.stageflow.cluster.raft.proto.RaftEntry;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -30,14 +31,21 @@ import org.jspecify.annotations.Nullable;
  */
 final class Leadership {
     private static final int QUORUM_TIMEOUT_TICKS = 12;
-    private static final int TRANSFER_TIMEOUT_TICKS = 5;
-    /** Bounds the share of time for which failing transfers block operations. */
-    private static final int TRANSFER_RETRY_TICKS = 50;
+    private static final int LIVE_FOLLOWER_TICKS = 5;
 
+    // Transfers count time and not ticks, which a slow node has few of.
+    private static final Duration TRANSFER_TIMEOUT = Duration.ofMillis(500);
+    /** Bounds the share of time for which failing transfers block operations. */
+    private static final Duration TRANSFER_RETRY_DELAY = Duration.ofSeconds(3);
+
+    private static final int THROTTLE_TIMEOUT_TICKS = 6;
+    private static final int MAX_CREDIT_TICKS = 4;
     private static final int MAX_BATCH_SIZE_BYTES = 256 << 10;
 
     private static final class Contact {
-        int ticksSinceBatch;
+        /** What the follower's {@link FollowerBudget} still allows. A batch may overdraw it. */
+        long creditBytes;
+
         int silentTicks;
         /**
          * Set until the follower answers. Meanwhile requests are empty, so a paused follower costs no memory or disk
@@ -60,8 +68,8 @@ final class Leadership {
     private final Map<Integer, Contact> contacts = new HashMap<>();
     private long uncommittedBytes;
     private @Nullable Integer transferTargetId;
-    private int transferTicksLeft;
-    private int ticksUntilNextTransfer = TRANSFER_TIMEOUT_TICKS;
+    private long transferDeadlineNanos;
+    private long nextTransferNanos;
 
     Leadership(RaftContext context, int groupId, GroupLog log, RaftNodeImpl node) {
         this.context = context;
@@ -69,6 +77,8 @@ final class Leadership {
         this.log = log;
         this.node = node;
         this.leaderState = node.state().leaderState();
+        this.transferDeadlineNanos = getNanoTime();
+        this.nextTransferNanos = transferDeadlineNanos + TRANSFER_TIMEOUT.toNanos();
     }
 
     boolean isCurrent() {
@@ -76,7 +86,7 @@ final class Leadership {
     }
 
     boolean reserveCapacity(int operationSizeBytes) {
-        if (transferTicksLeft > 0
+        if (isTransferring()
                 || uncommittedBytes > context.getGroupBudgetBytes()
                 || log.getLastIndex() - getCommitIndex() >= GroupLog.MAX_BATCH_ENTRY_COUNT) {
             return false;
@@ -137,12 +147,14 @@ final class Leadership {
     void sendEntries(int followerId, long querySequence, long flowSequence) {
         long nextIndex = Objects.requireNonNull(findFollower(followerId)).nextIndex();
         Contact contact = getContact(followerId);
-        int throttleLevel = getThrottleLevel(followerId);
-        if (contact.ticksSinceBatch < throttleLevel) {
+        boolean isThrottled = isThrottled(followerId);
+        if (isThrottled && contact.creditBytes <= 0) {
             // MicroRaft repeats the request when its backoff ends.
             return;
         }
-        int maxSizeBytes = MAX_BATCH_SIZE_BYTES >> throttleLevel;
+        int maxSizeBytes = Math.min(
+                isThrottled ? (int) contact.creditBytes : MAX_BATCH_SIZE_BYTES,
+                context.slowNodes.getMaxBatchSizeBytes(followerId));
         AppendEntries.Builder request = AppendEntries.newBuilder()
                 .setPrevious(log.getPosition(Math.max(nextIndex - 1, log.getBaseIndex())))
                 .setIsLogStart(nextIndex <= log.getBaseIndex())
@@ -170,23 +182,35 @@ final class Leadership {
         }
     }
 
-    /** Lets a congested follower lag, but only while the other voters commit without it. */
-    private int getThrottleLevel(int followerId) {
-        int level = context.slowNodes.getThrottleLevel(followerId);
-        return level > 0
-                        && hasMajority(id -> context.slowNodes.getThrottleLevel(id) == 0
-                                && getContact(id).silentTicks < TRANSFER_TIMEOUT_TICKS)
-                ? level
-                : 0;
+    /**
+     * Lets a congested follower lag while the other voters commit without it. Of two such followers, the one behind
+     * lags.
+     */
+    private boolean isThrottled(int followerId) {
+        return context.slowNodes.getBudgetBytesPerSecond(followerId) > 0
+                && hasMajority(id -> getContact(id).silentTicks < THROTTLE_TIMEOUT_TICKS
+                        && (context.slowNodes.getBudgetBytesPerSecond(id) == 0 || isAhead(id, followerId)));
+    }
+
+    /** A tie goes to the follower with the larger budget, which has fewer groups that need it. */
+    private boolean isAhead(int followerId, int otherId) {
+        return Comparator.<Integer>comparingLong(
+                                id -> Objects.requireNonNull(findFollower(id)).matchIndex())
+                        .thenComparingLong(context.slowNodes::getBudgetBytesPerSecond)
+                        .compare(followerId, otherId)
+                > 0;
     }
 
     private void sendBatch(int followerId, AppendEntries.Builder request, List<RaftEntry> entries) {
         Contact contact = getContact(followerId);
         contact.hasEntriesInFlight = true;
-        contact.ticksSinceBatch = 0;
+        if (isThrottled(followerId)) {
+            contact.creditBytes -=
+                    entries.stream().mapToInt(RaftEntry::getSerializedSize).sum();
+        }
         if (contact.timedIndex == 0) {
             contact.timedIndex = entries.getLast().getIndex();
-            contact.timedSinceNanos = context.environment.getEventLoop().getNanoTime();
+            contact.timedSinceNanos = getNanoTime();
         }
         context.sendMessage(followerId, createRequest(request.addAllEntries(entries)));
     }
@@ -213,8 +237,7 @@ final class Leadership {
         if (result.getIsSuccess()) {
             if (contact.timedIndex != 0 && result.getIndex() >= contact.timedIndex) {
                 contact.timedIndex = 0;
-                context.slowNodes.recordRoundTrip(
-                        followerId, context.environment.getEventLoop().getNanoTime() - contact.timedSinceNanos);
+                context.slowNodes.recordRoundTrip(followerId, getNanoTime() - contact.timedSinceNanos);
             }
             node.handle(MicroRaftCodec.decodeMessage(followerId, message));
         } else {
@@ -252,21 +275,21 @@ final class Leadership {
     }
 
     void onTick() {
-        for (Contact contact : contacts.values()) {
+        contacts.forEach((followerId, contact) -> {
             contact.silentTicks++;
-            contact.ticksSinceBatch++;
-        }
-        ticksUntilNextTransfer = Math.max(0, ticksUntilNextTransfer - 1);
-        if (transferTicksLeft > 0) {
-            transferTicksLeft--;
-        } else if (isSettled()) {
+            long tickBytes = Math.ceilDiv(
+                    context.slowNodes.getBudgetBytesPerSecond(followerId) * RaftContext.TICK_INTERVAL.toMillis(), 1000);
+            contact.creditBytes = Math.min(
+                    contact.creditBytes + tickBytes, Math.min(MAX_CREDIT_TICKS * tickBytes, MAX_BATCH_SIZE_BYTES));
+        });
+        if (!isTransferring() && isSettled()) {
             changeMembers();
         }
     }
 
     /** Whether {@code followerId} is a live voter that could take over without a long catch-up. */
     boolean canTransferTo(int followerId) {
-        return ticksUntilNextTransfer == 0
+        return getNanoTime() - nextTransferNanos >= 0
                 && isSettled()
                 && node.state().isVotingMember(new Endpoint(followerId))
                 && isCaughtUp(followerId);
@@ -275,13 +298,13 @@ final class Leadership {
     /** Refuses operations for a short time, and tells {@code followerId} to campaign once it has the whole log. */
     void transferTo(int followerId) {
         transferTargetId = followerId;
-        transferTicksLeft = TRANSFER_TIMEOUT_TICKS;
-        ticksUntilNextTransfer = TRANSFER_RETRY_TICKS;
+        transferDeadlineNanos = getNanoTime() + TRANSFER_TIMEOUT.toNanos();
+        nextTransferNanos = getNanoTime() + TRANSFER_RETRY_DELAY.toNanos();
         continueTransfer();
     }
 
     private void continueTransfer() {
-        if (transferTicksLeft == 0 || transferTargetId == null || getCommitIndex() < log.getLastIndex()) {
+        if (transferTargetId == null || !isTransferring() || getCommitIndex() < log.getLastIndex()) {
             return;
         }
         FollowerState target = findFollower(transferTargetId);
@@ -340,7 +363,15 @@ final class Leadership {
         FollowerState follower = findFollower(followerId);
         return follower != null
                 && follower.matchIndex() > Math.max(0, getCommitIndex() - GroupLog.MAX_BATCH_ENTRY_COUNT)
-                && getContact(followerId).silentTicks < TRANSFER_TIMEOUT_TICKS;
+                && getContact(followerId).silentTicks < LIVE_FOLLOWER_TICKS;
+    }
+
+    private boolean isTransferring() {
+        return getNanoTime() - transferDeadlineNanos < 0;
+    }
+
+    private long getNanoTime() {
+        return context.environment.getEventLoop().getNanoTime();
     }
 
     private long getCommitIndex() {

@@ -48,6 +48,7 @@ public final class MicroRaftGroups implements RaftGroups {
     private final RequestRouter router;
     private final StateSender stateSender;
     private final LeadershipBalancer balancer;
+    private final FollowerBudget followerBudget = new FollowerBudget();
     private final NavigableMap<Integer, Replica> replicas = new TreeMap<>();
     private List<Integer> partnerIds = List.of();
     private long lastTickNanos;
@@ -106,6 +107,7 @@ public final class MicroRaftGroups implements RaftGroups {
         rpc.registerHandler(
                 RaftMethods.PROBE, (_, request) -> answerProbe(request.message().getGroupId()));
         rpc.registerHandler(RaftMethods.READ_STATE, (senderId, request) -> readState(senderId, request.message()));
+        rpc.addDisconnectListener(nodeId -> replicas.values().forEach(replica -> replica.onDisconnect(nodeId)));
         context.membership.registerHeartbeatExtension(Membership.HeartbeatTopic.RAFT, new Heartbeats());
         context.membership.addMapListener(this::updateMap);
         lastTickNanos = context.environment.getEventLoop().getNanoTime();
@@ -203,6 +205,7 @@ public final class MicroRaftGroups implements RaftGroups {
         }
         // A replica that stored members whom its map lacks would make others' probes take them for removed nodes.
         boolean isMapStale = batch.getMapEpoch() > context.membership.getMap().epoch();
+        long startNanos = context.environment.getEventLoop().getNanoTime();
         for (GroupMessage message : batch.getMessagesList()) {
             Replica replica = replicas.get(message.getGroupId());
             if (replica != null
@@ -211,6 +214,8 @@ public final class MicroRaftGroups implements RaftGroups {
                 replica.handleMessage(senderId, message);
             }
         }
+        followerBudget.recordMessages(
+                batch.getSerializedSize(), context.environment.getEventLoop().getNanoTime() - startNanos);
     }
 
     private CompletableFuture<Packet<LeaderHint>> serveRequest(
@@ -264,7 +269,8 @@ public final class MicroRaftGroups implements RaftGroups {
 
     private void onTick() {
         long nowNanos = context.environment.getEventLoop().getNanoTime();
-        context.slowNodes.onTick(nowNanos - lastTickNanos - RaftContext.TICK_INTERVAL.toNanos());
+        context.slowNodes.onTick(followerBudget.isCongested());
+        followerBudget.onTick(nowNanos - lastTickNanos, context.slowNodes.isLocalNodeSlow(), replicas.size());
         lastTickNanos = nowNanos;
         balancer.onTick();
         if (replicas.values().removeIf(Replica::isRemoved)) {
@@ -325,7 +331,7 @@ public final class MicroRaftGroups implements RaftGroups {
                     batch.addMessages(heartbeat);
                 }
             }
-            return batch.setSpeed(context.slowNodes.createReport(partnerNodeId))
+            return batch.setSpeed(followerBudget.addLimits(context.slowNodes.createReport(partnerNodeId)))
                     .build()
                     .toByteString();
         }

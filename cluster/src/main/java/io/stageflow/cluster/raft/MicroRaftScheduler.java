@@ -5,6 +5,7 @@ import io.microraft.executor.RaftNodeExecutor;
 import io.microraft.impl.task.FlushTask;
 import io.microraft.impl.task.LeaderBackoffResetTask;
 import io.stageflow.core.scheduler.EventLoop;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.concurrent.TimeUnit;
@@ -15,11 +16,12 @@ import java.util.concurrent.TimeUnit;
  */
 final class MicroRaftScheduler implements RaftNodeExecutor, InstantSource {
     private static final int TIME_FACTOR = 5;
+    private static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(3);
     /** MicroRaft takes time 0 for the last heartbeat before the start, so the clock starts well after it. */
     private static final Instant START_TIME = Instant.ofEpochSecond(1_000);
 
     private final EventLoop eventLoop;
-    private final long originNanos;
+    private long originNanos;
 
     MicroRaftScheduler(EventLoop eventLoop) {
         this.eventLoop = eventLoop;
@@ -33,7 +35,7 @@ final class MicroRaftScheduler implements RaftNodeExecutor, InstantSource {
     static RaftConfig createConfig(int restoredEntryCount) {
         return RaftConfig.newBuilder()
                 .setLeaderHeartbeatPeriodSecs(1)
-                .setLeaderHeartbeatTimeoutSecs(3)
+                .setLeaderHeartbeatTimeoutSecs(HEARTBEAT_TIMEOUT.toSeconds())
                 .setMaxPendingLogEntryCount(8 * GroupLog.MAX_BATCH_ENTRY_COUNT + restoredEntryCount)
                 .setAppendEntriesRequestBatchSize(1)
                 // A snapshot keeps a tenth of this count. From 20 on, the first snapshot after a restart can
@@ -41,6 +43,11 @@ final class MicroRaftScheduler implements RaftNodeExecutor, InstantSource {
                 .setCommitCountToTakeSnapshot(19)
                 .setTransferSnapshotsFromFollowersEnabled(false)
                 .build();
+    }
+
+    /** Advances the clock so far that the member no longer refuses votes. */
+    void skipHeartbeatTimeout() {
+        originNanos -= HEARTBEAT_TIMEOUT.toNanos() / TIME_FACTOR;
     }
 
     @Override

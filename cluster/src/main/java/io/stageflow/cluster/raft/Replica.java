@@ -98,6 +98,12 @@ final class Replica {
         }
     }
 
+    void onDisconnect(int nodeId) {
+        if (member != null && Objects.equals(getLeaderId(), nodeId)) {
+            member.expireLeader();
+        }
+    }
+
     /** Returns this group's part of the next heartbeat to {@code partnerId}, if it has one. */
     @Nullable
     GroupMessage createHeartbeat(int partnerId) {

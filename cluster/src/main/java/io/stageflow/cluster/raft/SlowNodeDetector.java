@@ -24,14 +24,12 @@ final class SlowNodeDetector {
     private static final double SLOW_MARGIN_NANOS = 5e6;
 
     private static final int MIN_HOLD_TICKS = 50;
+    /** A throttled follower answers quickly, so the verdicts end although it is still slow. */
+    private static final int MIN_CONGESTED_HOLD_TICKS = 300;
+
     private static final int MAX_HOLD_TICKS = 3_000;
 
-    private static final double CONGESTED_LOOP_DELAY_NANOS = 80e6;
-    private static final int MAX_THROTTLE_LEVEL = 7;
-    private static final int THROTTLE_DECAY_TICKS = 10;
-
     private static final class Peer {
-        int throttleLevel;
         double roundTripSum;
         double squaredRoundTripSum;
         int slowWindowCount;
@@ -52,7 +50,6 @@ final class SlowNodeDetector {
     private long tick;
     private long slowUntilTick = -MAX_HOLD_TICKS;
     private int holdTicks;
-    private double meanLoopDelayNanos;
 
     void recordRoundTrip(int followerId, long roundTripNanos) {
         Peer peer = getPeer(followerId);
@@ -60,23 +57,18 @@ final class SlowNodeDetector {
         peer.squaredRoundTripSum += Math.pow((double) roundTripNanos, 2);
     }
 
-    SpeedReport createReport(int partnerId) {
+    SpeedReport.Builder createReport(int partnerId) {
         Peer peer = getPeer(partnerId);
-        SpeedReport.Builder report = SpeedReport.newBuilder()
-                .setIsSenderSlow(isLocalNodeSlow())
-                .setIsSenderCongested(isLocalNodeSlow() && meanLoopDelayNanos > CONGESTED_LOOP_DELAY_NANOS);
+        SpeedReport.Builder report = SpeedReport.newBuilder().setIsSenderSlow(isLocalNodeSlow());
         if (tick < peer.measurementExpiryTick) {
             report.setIsReceiverSlow(peer.slowWindowCount >= SLOW_WINDOW_COUNT);
         }
-        return report.build();
+        return report;
     }
 
     void onReport(int partnerId, SpeedReport report) {
         Peer peer = getPeer(partnerId);
         peer.report = report;
-        if (report.getIsSenderCongested()) {
-            peer.throttleLevel = Math.min(MAX_THROTTLE_LEVEL, peer.throttleLevel + 3);
-        }
         peer.reportExpiryTick = tick + VERDICT_LIFETIME_TICKS;
     }
 
@@ -91,26 +83,24 @@ final class SlowNodeDetector {
                 || (!isLocalNodeSlow() && tick < peer.measurementExpiryTick && peer.slowWindowCount > 0);
     }
 
-    /**
-     * Returns how much to reduce the entries sent to a follower that lacks the CPU for them; 0 means not at all. The
-     * level rises quickly while the follower reports congestion, and falls slowly.
-     */
-    int getThrottleLevel(int followerId) {
-        return getPeer(followerId).throttleLevel;
+    /** Returns the follower's {@link FollowerBudget} per group, or 0 for no limit. */
+    long getBudgetBytesPerSecond(int followerId) {
+        return getPeer(followerId).report.getBudgetBytesPerSecond();
     }
 
-    /** {@code loopDelayNanos} is how late this tick is. */
-    void onTick(long loopDelayNanos) {
-        meanLoopDelayNanos += ((double) loopDelayNanos - meanLoopDelayNanos) / 4;
+    int getMaxBatchSizeBytes(int followerId) {
+        return getBudgetBytesPerSecond(followerId) == 0
+                ? Integer.MAX_VALUE
+                : getPeer(followerId).report.getMaxBatchSizeBytes();
+    }
+
+    void onTick(boolean isCongested) {
         if (++tick % WINDOW_TICKS == 0) {
             closeWindow();
         }
         int verdictCount = 0;
         int slowVerdictCount = 0;
         for (Peer peer : peers.values()) {
-            if (tick % THROTTLE_DECAY_TICKS == 0 && peer.throttleLevel > 0 && !peer.report.getIsSenderCongested()) {
-                peer.throttleLevel--;
-            }
             if (tick < peer.reportExpiryTick && peer.report.hasIsReceiverSlow()) {
                 verdictCount++;
                 slowVerdictCount += peer.report.getIsReceiverSlow() ? 1 : 0;
@@ -122,6 +112,7 @@ final class SlowNodeDetector {
                         ? MIN_HOLD_TICKS
                         : Math.min(2 * holdTicks, MAX_HOLD_TICKS);
             }
+            holdTicks = Math.max(holdTicks, isCongested ? MIN_CONGESTED_HOLD_TICKS : 0);
             slowUntilTick = tick + holdTicks;
         }
     }

@@ -10,6 +10,7 @@ import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.EventLoop;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -54,6 +56,7 @@ public final class Rpc implements Transport.Receiver {
     private final EventLoop eventLoop;
     private final Map<Integer, Registration<?, ?>> registrations = new HashMap<>();
     private final Map<Long, PendingCall<?>> pendingCalls = new LinkedHashMap<>();
+    private final List<IntConsumer> disconnectListeners = new ArrayList<>();
     private long nextRequestId;
 
     public Rpc(NodeEnvironment environment) {
@@ -78,6 +81,11 @@ public final class Rpc implements Transport.Receiver {
             listener.onRequest(senderNodeId, request);
             return new CompletableFuture<>();
         });
+    }
+
+    /** Calls {@code listener} with the node id whenever a connection is closed or refused. */
+    public void addDisconnectListener(IntConsumer listener) {
+        disconnectListeners.add(listener);
     }
 
     /** Sends a request that has no response. Returns false if the transport dropped it. */
@@ -157,6 +165,7 @@ public final class Rpc implements Transport.Receiver {
                 .map(Map.Entry::getKey)
                 .toList()
                 .forEach(requestId -> failCall(requestId, "the connection was closed"));
+        disconnectListeners.forEach(listener -> listener.accept(nodeId));
     }
 
     private boolean sendRequest(int nodeId, RpcMethod<?, ?> method, long requestId, Packet<?> request) {

@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Random faults under load. {@code -Draft.firstSeed=N -Draft.seedCount=M} runs other seeds. */
 class RaftFaultTest {
-    private static final int NODE_COUNT = 4;
+    private static final int CLUSTER_SIZE = 4;
     private static final int ROUND_COUNT = 4;
     private static final int FAULTS_PER_ROUND = 8;
 
@@ -41,20 +41,20 @@ class RaftFaultTest {
     static long runFaults(long seed) {
         // A small budget makes segments roll and lagging followers need state transfers.
         RaftCluster cluster = new RaftCluster(
-                seed, NODE_COUNT, machine -> machine.setMemoryBudgetBytes(seed % 2 == 0 ? 200_000 : 4_000_000));
+                seed, CLUSTER_SIZE, machine -> machine.setMemoryBudgetBytes(seed % 2 == 0 ? 200_000 : 4_000_000));
         SplittableRandom random = cluster.simulation.getRandom();
         List<SimulatedMachine<RaftCluster.Node>> machines = cluster.nodes.listMachines();
         List<SimulatedMachine.StorageImage> images = new ArrayList<>(
                 machines.stream().map(SimulatedMachine::snapshotStorage).toList());
         cluster.startLoad(Duration.ofMillis(10), 200);
         for (int round = 0; round < ROUND_COUNT; round++) {
-            SimulatedMachine<RaftCluster.Node> damagedMachine = machines.get(random.nextInt(NODE_COUNT));
+            SimulatedMachine<RaftCluster.Node> damagedMachine = machines.get(random.nextInt(CLUSTER_SIZE));
             for (int fault = 0; fault < FAULTS_PER_ROUND; fault++) {
                 cluster.simulation.advanceTime(Duration.ofMillis(random.nextInt(random.nextBoolean() ? 200 : 2_500)));
                 if (random.nextInt(4) == 0) {
                     damageStorage(damagedMachine, images, random);
                 } else {
-                    injectFault(cluster, machines.get(random.nextInt(NODE_COUNT)), random);
+                    injectFault(cluster, machines.get(random.nextInt(CLUSTER_SIZE)), random);
                 }
             }
             cluster.simulation.advanceTime(Duration.ofSeconds(1));
@@ -86,7 +86,7 @@ class RaftFaultTest {
     private static void injectFault(
             RaftCluster cluster, SimulatedMachine<RaftCluster.Node> machine, SplittableRandom random) {
         SimulatedNetwork network = cluster.nodes.getNetwork();
-        int otherNodeId = (machine.getNodeId() + random.nextInt(1, NODE_COUNT)) % NODE_COUNT;
+        int otherNodeId = (machine.getNodeId() + random.nextInt(1, CLUSTER_SIZE)) % CLUSTER_SIZE;
         startMachine(machine);
         switch (random.nextInt(16)) {
             case 0 -> machine.kill();

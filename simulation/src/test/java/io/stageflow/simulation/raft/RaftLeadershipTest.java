@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** All times are virtual, so the limits do not depend on the machine. */
 class RaftLeadershipTest {
-    private static final int NODE_COUNT = 5;
+    private static final int CLUSTER_SIZE = 5;
     private static final long PARTITIONS_PER_NODE = 3;
 
     enum Resource {
@@ -29,14 +29,14 @@ class RaftLeadershipTest {
     void idleGroupsAreBalancedAndAddNoFrameOrSync() {
         RaftCluster cluster = startCluster(_ -> {});
         cluster.stopLoad();
-        assertThat(IntStream.range(0, NODE_COUNT).mapToLong(cluster::countLedPartitions))
+        assertThat(IntStream.range(0, CLUSTER_SIZE).mapToLong(cluster::countLedPartitions))
                 .containsOnly(PARTITIONS_PER_NODE);
         long frameCount = cluster.nodes.getNetwork().getFrameCount();
         double syncCount = cluster.sumMetric("raft_wal_syncs");
         int heartbeatCount = 50;
         cluster.simulation.advanceTime(Membership.HEARTBEAT_INTERVAL.multipliedBy(heartbeatCount));
         assertThat(cluster.nodes.getNetwork().getFrameCount() - frameCount)
-                .isLessThanOrEqualTo((long) heartbeatCount * NODE_COUNT * (NODE_COUNT - 1));
+                .isLessThanOrEqualTo((long) heartbeatCount * CLUSTER_SIZE * (CLUSTER_SIZE - 1));
         assertThat(cluster.sumMetric("raft_wal_syncs")).isEqualTo(syncCount);
     }
 
@@ -46,6 +46,27 @@ class RaftLeadershipTest {
         cluster.nodes.getMachine(0).pause();
         assertThat(cluster.measureLatency(Duration.ofSeconds(6), 1))
                 .isBetween(Duration.ofMillis(500), Duration.ofMillis(1_500));
+    }
+
+    @Test
+    void killedLeaderIsReplacedBeforeTheElectionTimeout() {
+        RaftCluster cluster = startCluster(_ -> {});
+        cluster.nodes.getMachine(0).kill();
+        assertThat(cluster.measureLatency(Duration.ofSeconds(3), 1)).isLessThan(Duration.ofMillis(500));
+    }
+
+    @Test
+    void groupWithTwoCongestedMembersKeepsCommitting() {
+        RaftCluster cluster = startCluster(_ -> {});
+        cluster.startLoad(Duration.ofMillis(2), 100);
+        cluster.applyCpuNanos = 330_000;
+        cluster.initialMap
+                .getGroupCopyset(0)
+                .nodeIds()
+                .subList(0, 2)
+                .forEach(nodeId -> cluster.nodes.getMachine(nodeId).setCpuSlowdown(12));
+        cluster.simulation.advanceTime(Duration.ofSeconds(12));
+        assertThat(cluster.measureLatency(Duration.ofSeconds(10), 0.99)).isLessThan(Duration.ofSeconds(1));
     }
 
     @ParameterizedTest
@@ -92,7 +113,7 @@ class RaftLeadershipTest {
     void uniformSlownessMovesNoLeader() {
         RaftCluster cluster = startCluster(_ -> {});
         double transferCount = cluster.sumMetric("raft_leadership_transfers");
-        IntStream.range(0, NODE_COUNT).forEach(nodeId -> setSlow(cluster, nodeId, Resource.DISK, true));
+        IntStream.range(0, CLUSTER_SIZE).forEach(nodeId -> setSlow(cluster, nodeId, Resource.DISK, true));
         cluster.simulation.advanceTime(Duration.ofSeconds(20));
         assertThat(cluster.sumMetric("raft_leadership_transfers")).isEqualTo(transferCount);
     }
@@ -106,7 +127,7 @@ class RaftLeadershipTest {
     }
 
     private static RaftCluster startCluster(Consumer<SimulatedMachine<RaftCluster.Node>> configuration) {
-        RaftCluster cluster = new RaftCluster(1, NODE_COUNT, configuration);
+        RaftCluster cluster = new RaftCluster(1, CLUSTER_SIZE, configuration);
         cluster.startLoad(Duration.ofMillis(4), 100);
         cluster.simulation.advanceTime(Duration.ofSeconds(4));
         return cluster;
