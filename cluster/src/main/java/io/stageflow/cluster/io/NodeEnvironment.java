@@ -37,6 +37,10 @@ public interface NodeEnvironment {
 
     Metrics getMetrics();
 
+    default Compression getBodyCompression() {
+        return Compression.DEFAULT;
+    }
+
     default boolean isEnabled(Mechanism mechanism) {
         return true;
     }

@@ -7,14 +7,14 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A body whose chunks are read from the log on demand. Thread-safe. */
-record ChunkedBody(
-        List<BodyReference> chunks, byte[] tail, Function<BodyReference, CompletableFuture<RecordContent>> reader)
+record ChunkedBody(List<BodyReference> chunks, byte[] tail, Function<BodyReference, CompletableFuture<Body>> reader)
         implements Body {
     @Override
     public long getSizeBytes() {
@@ -36,7 +36,8 @@ record ChunkedBody(
             int chunkOffset = (int) ((offset + targetOffset) % CHUNK_SIZE_BYTES);
             int copyLength = Math.min(result.length - targetOffset, CHUNK_SIZE_BYTES - chunkOffset);
             copies.add(readChunk((int) ((offset + targetOffset) / CHUNK_SIZE_BYTES))
-                    .thenAccept(chunk -> System.arraycopy(chunk, chunkOffset, result, targetOffset, copyLength)));
+                    .thenAccept(
+                            chunk -> System.arraycopy(getBytes(chunk), chunkOffset, result, targetOffset, copyLength)));
             copiedLength += copyLength;
         }
         return CompletableFuture.allOf(copies.toArray(CompletableFuture<?>[]::new))
@@ -48,15 +49,19 @@ record ChunkedBody(
         return new ChunkStream();
     }
 
-    private CompletableFuture<byte[]> readChunk(int index) {
+    private CompletableFuture<Body> readChunk(int index) {
         return index >= chunks.size()
-                ? CompletableFuture.completedFuture(tail)
-                : reader.apply(chunks.get(index)).thenApply(RecordContent::tail);
+                ? CompletableFuture.completedFuture(Body.wrap(tail))
+                : reader.apply(chunks.get(index));
+    }
+
+    private static byte[] getBytes(Body chunk) {
+        return Objects.requireNonNull(chunk.getBytesIfInMemory(), "a chunk lists further chunks");
     }
 
     /** Reads one chunk ahead. */
     private final class ChunkStream extends InputStream {
-        private CompletableFuture<byte[]> nextChunk = readChunk(0);
+        private CompletableFuture<Body> nextChunk = readChunk(0);
         private int nextIndex;
         private ByteBuffer chunk = ByteBuffer.allocate(0);
 
@@ -78,7 +83,7 @@ record ChunkedBody(
         private boolean hasBytes() {
             if (!chunk.hasRemaining() && nextIndex <= chunks.size()) {
                 try {
-                    chunk = ByteBuffer.wrap(nextChunk.join());
+                    chunk = ByteBuffer.wrap(getBytes(nextChunk.join()));
                 } catch (CompletionException exception) {
                     throw exception.getCause() instanceof UnavailableException unavailable ? unavailable : exception;
                 }

@@ -21,10 +21,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
-import java.util.function.Function;
 import java.util.stream.IntStream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Brings this node's two pairs of one copyset up to date. Owned by the event loop.
@@ -33,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * then repairs: it compares all batches of each pair and copies the missing ones, at low priority.
  */
 final class CopysetRepair {
-    private static final Logger LOGGER = LoggerFactory.getLogger(CopysetRepair.class);
+
     private static final Duration RETRY_DELAY = Duration.ofMillis(200);
     private static final Duration REPAIR_INTERVAL = Duration.ofHours(6);
     private static final Duration REQUESTED_REPAIR_DELAY = Duration.ofSeconds(5);
@@ -46,7 +43,7 @@ final class CopysetRepair {
     private static final Duration LONG_STEP_PAUSE = Duration.ofMillis(250);
 
     private final LogContext context;
-    private final Function<BatchHeader, CompletableFuture<Void>> batchCopier;
+    private final LogMaintenance maintenance;
     private final int copysetId;
     private final int ownSlot;
     private final PeerTable.Peer self;
@@ -56,9 +53,9 @@ final class CopysetRepair {
     private boolean isIdle;
     private EventLoop.Timer repairTimer = () -> {};
 
-    CopysetRepair(LogContext context, Function<BatchHeader, CompletableFuture<Void>> batchCopier, int copysetId) {
+    CopysetRepair(LogContext context, LogMaintenance maintenance, int copysetId) {
         this.context = context;
-        this.batchCopier = batchCopier;
+        this.maintenance = maintenance;
         this.copysetId = copysetId;
         this.ownSlot = listMembers().indexOf(context.getNodeId());
         this.self = context.peers().getPeer(context.getNodeId());
@@ -285,21 +282,13 @@ final class CopysetRepair {
         }
 
         private CompletableFuture<Void> copyBatches() {
-            List<CompletableFuture<Void>> copies = new ArrayList<>();
-            int sizeBytes = 0;
+            List<BatchHeader> batches = new ArrayList<>();
+            long sizeBytes = 0;
             while (!missingBatches.isEmpty() && sizeBytes < COPY_STEP_SIZE_BYTES) {
-                sizeBytes += missingBatches.element().getRecordSizesList().stream()
-                        .mapToInt(Integer::intValue)
-                        .sum();
-                copies.add(batchCopier.apply(missingBatches.remove()).exceptionallyCompose(failure -> {
-                    if (!(Futures.unwrapFailure(failure) instanceof RecordLostException lost)) {
-                        return CompletableFuture.failedFuture(failure);
-                    }
-                    LOGGER.error("Cannot repair a batch: {}", lost.getMessage());
-                    return CompletableFuture.completedFuture(null);
-                }));
+                batches.add(missingBatches.remove());
+                sizeBytes += Releases.computeLiveBytes(batches.getLast());
             }
-            return CompletableFuture.allOf(copies.toArray(CompletableFuture<?>[]::new));
+            return maintenance.repairBatches(nodeId, batches);
         }
     }
 }

@@ -29,7 +29,10 @@ final class LogIndex {
 
     private final KeyValueStore store;
 
-    LogIndex(KeyValueStore store) {
+    private final RecentBatches recentBatches;
+
+    LogIndex(KeyValueStore store, long cacheSizeBytes) {
+        this.recentBatches = new RecentBatches(cacheSizeBytes);
         this.store = store;
     }
 
@@ -77,6 +80,11 @@ final class LogIndex {
         mutations.add(new Mutation(
                 POSITION_KEY, ByteBuffer.allocate(8).putLong(position).array()));
         store.write(mutations);
+        for (Mutation mutation : mutations) {
+            if (RecordLocation.isIndexKey(mutation.key())) {
+                recentBatches.applyMutation(mutation);
+            }
+        }
     }
 
     List<StreamState> listStreams() {
@@ -102,14 +110,13 @@ final class LogIndex {
     /** Returns the batch that contains {@code location}. */
     @Nullable
     IndexedBatch findBatch(RecordLocation location) {
+        byte[] recentValue = recentBatches.findCeilingValue(location.toIndexKey());
+        IndexedBatch recent = recentValue == null ? null : parseValue(IndexedBatch.parser(), recentValue);
+        if (recent != null && location.isIn(recent.getHeader())) {
+            return recent;
+        }
         List<IndexedBatch> batches = listBatchesFrom(location, 1);
-        return batches.isEmpty()
-                        || RecordLocation.getFirst(batches.getFirst().getHeader())
-                                        .messageId()
-                                        .sequence()
-                                > location.messageId().sequence()
-                ? null
-                : batches.getFirst();
+        return batches.isEmpty() || !location.isIn(batches.getFirst().getHeader()) ? null : batches.getFirst();
     }
 
     List<RecordLocation> listFirstOfEachPair() {

@@ -3,12 +3,15 @@ package io.stageflow.cluster.log;
 import com.google.protobuf.ByteString;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.log.proto.BatchHeader;
+import io.stageflow.cluster.log.proto.ReadRequest;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.Copyset;
+import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.core.graph.BodyReclaimedException;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.scheduler.Priority;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -75,6 +78,51 @@ final class LogMaintenance {
         repairs.values().forEach(CopysetRepair::requestRepair);
     }
 
+    /**
+     * Copies batches that {@code nodeId} has listed, with one request. One that arrives incomplete is taken from any
+     * copy.
+     */
+    CompletableFuture<Void> repairBatches(int nodeId, List<BatchHeader> batches) {
+        ReadRequest.Builder request = ReadRequest.newBuilder().setPriority(Priority.REPAIR.name());
+        for (BatchHeader batch : batches) {
+            RecordLocation first = RecordLocation.getFirst(batch);
+            IntStream.range(0, batch.getRecordSizesCount())
+                    .forEach(index ->
+                            request.addLocations(first.addToSequence(index).toByteString()));
+        }
+        return context.rpc()
+                .call(nodeId, LogMethods.READ, Packet.of(request.build()), LogMethods.TIMEOUT)
+                .thenCompose(response -> {
+                    List<CompletableFuture<Void>> copies = new ArrayList<>();
+                    int startIndex = 0;
+                    for (BatchHeader batch : batches) {
+                        int endIndex = startIndex + batch.getRecordSizesCount();
+                        copies.add(
+                                storeRepairedBatch(batch, response.attachments().subList(startIndex, endIndex)));
+                        startIndex = endIndex;
+                    }
+                    return Futures.collectResults(copies).thenRun(() -> {});
+                });
+    }
+
+    private CompletableFuture<Void> storeRepairedBatch(BatchHeader batch, List<byte[]> records) {
+        RecordLocation first = RecordLocation.getFirst(batch);
+        if (IntStream.range(0, records.size())
+                .allMatch(index -> records.get(index).length == batch.getRecordSizes(index)
+                        && RecordCodec.isIntact(first.addToSequence(index).messageId(), records.get(index)))) {
+            return context.store()
+                    .appendBatch(batch, records)
+                    .thenRun(() -> repairedBytes += Releases.computeLiveBytes(batch));
+        }
+        return repairBatch(batch).exceptionallyCompose(failure -> {
+            if (!(Futures.unwrapFailure(failure) instanceof RecordLostException lost)) {
+                return CompletableFuture.failedFuture(failure);
+            }
+            LOGGER.error("Cannot repair a batch: {}", lost.getMessage());
+            return CompletableFuture.completedFuture(null);
+        });
+    }
+
     private CompletableFuture<Void> repairBatch(BatchHeader batch) {
         return copyBatch(batch).thenRun(() -> repairedBytes += Releases.computeLiveBytes(batch));
     }
@@ -83,7 +131,7 @@ final class LogMaintenance {
         repairs.values().removeIf(CopysetRepair::stopIfReplaced);
         for (Copyset copyset : map.listCopysets(context.getNodeId())) {
             if (!repairs.containsKey(copyset.copysetId())) {
-                CopysetRepair repair = new CopysetRepair(context, this::repairBatch, copyset.copysetId());
+                CopysetRepair repair = new CopysetRepair(context, this, copyset.copysetId());
                 repairs.put(copyset.copysetId(), repair);
                 repair.catchUp();
             }

@@ -203,7 +203,9 @@ final class LogReplica {
                                                 MessageId messageId =
                                                         locations.get(index).messageId();
                                                 if (RecordCodec.isIntact(messageId, records.get(index))
-                                                        && RecordCodec.decodeRecord(records.get(index)).keys().stream()
+                                                        && RecordCodec.decodeHeader(records.get(index))
+                                                                .getKeysList()
+                                                                .stream()
                                                                 .noneMatch(key -> context.getMap()
                                                                                 .findPartitionId(key)
                                                                         == partitionId)) {

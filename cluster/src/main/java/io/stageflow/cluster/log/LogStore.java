@@ -1,6 +1,5 @@
 package io.stageflow.cluster.log;
 
-import io.stageflow.cluster.io.DiskFile;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.MemoryShare;
 import io.stageflow.cluster.io.NodeEnvironment;
@@ -13,7 +12,6 @@ import io.stageflow.cluster.log.proto.StreamState;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.Priority;
 import io.stageflow.core.scheduler.TaskExecutor;
-import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -23,13 +21,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.locks.ReadWriteLock;
-import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,6 +44,7 @@ final class LogStore {
     /** Bounds the segment bytes that the next start must index again. */
     private static final int INDEX_FLUSH_INTERVAL_BYTES = 256 << 20;
 
+    private static final int MAX_RECENT_BATCH_BYTES = 16 << 20;
     private static final int READ_THREAD_COUNT = 4;
     private static final Duration SPACE_CHECK_INTERVAL = Duration.ofMillis(250);
     private static final int FAILURE_CHECK_COUNT = 8;
@@ -64,8 +59,7 @@ final class LogStore {
     private final TaskExecutor readExecutor;
     private final ArrayDeque<PendingEntry> pendingEntries = new ArrayDeque<>();
     private Consumer<BatchHeader> corruptionListener = _ -> {};
-    /** Keeps a segment from being deleted between an index lookup and the read that follows it. */
-    private final ReadWriteLock deletionLock = new ReentrantReadWriteLock();
+    private final SegmentReader reader;
 
     private Runnable writeFailureListener = () -> {};
     private CompletableFuture<Void> lastEntryDurable = CompletableFuture.completedFuture(null);
@@ -80,7 +74,11 @@ final class LogStore {
     LogStore(NodeEnvironment environment) {
         this.environment = environment;
         segments = new SegmentFiles(environment.getDisk());
-        index = new LogIndex(environment.getKeyValueStore());
+        index = new LogIndex(
+                environment.getKeyValueStore(),
+                Math.min(MAX_RECENT_BATCH_BYTES, MemoryShare.MESSAGE_LOG.getBytes(environment) / 4));
+        reader = new SegmentReader(
+                segments, index, batch -> environment.getEventLoop().execute(() -> corruptionListener.accept(batch)));
         reserve = new DiskReserve(environment.getDisk(), environment.getMemoryBudgetBytes());
         writeExecutor = environment.createBlockingExecutor("log-write", 1);
         readExecutor = environment.createBlockingExecutor("log-read", READ_THREAD_COUNT);
@@ -196,25 +194,9 @@ final class LogStore {
             environment.getKeyValueStore().flush();
             long sizeBytes = 0;
             for (long segmentId : segmentIds) {
-                deletionLock.writeLock().lock();
-                try {
-                    sizeBytes += segments.deleteSegment(segmentId);
-                } finally {
-                    deletionLock.writeLock().unlock();
-                }
+                sizeBytes += reader.deleteSegment(segmentId);
             }
             return sizeBytes;
-        });
-    }
-
-    private <T> CompletableFuture<T> submitRead(Priority priority, Callable<T> read) {
-        return readExecutor.submit(priority, () -> {
-            deletionLock.readLock().lock();
-            try {
-                return read.call();
-            } finally {
-                deletionLock.readLock().unlock();
-            }
         });
     }
 
@@ -224,15 +206,7 @@ final class LogStore {
 
     /** Returns the record at each location, {@link #RECLAIMED_RECORD} or {@link #NO_RECORD}. */
     CompletableFuture<List<byte[]>> readRecords(List<RecordLocation> locations, Priority priority) {
-        return submitRead(priority, () -> {
-            try (RecordCursor cursor = new RecordCursor()) {
-                List<byte[]> records = new ArrayList<>(locations.size());
-                for (RecordLocation location : locations) {
-                    records.add(cursor.readRecord(location));
-                }
-                return records;
-            }
-        });
+        return readExecutor.submit(priority, () -> reader.readRecords(locations));
     }
 
     /**
@@ -240,18 +214,7 @@ final class LogStore {
      * listener.
      */
     CompletableFuture<List<IndexedBatch>> verifyBatches(byte[] startKey, int maxCount) {
-        return submitRead(Priority.REPAIR, () -> {
-            List<IndexedBatch> batches =
-                    index.listBatches(startKey, RecordLocation.createPairKey(Integer.MAX_VALUE, 0), maxCount);
-            for (IndexedBatch batch : batches) {
-                try (DiskFile file = segments.openSegment(batch.getPosition())) {
-                    if (!SegmentFiles.isBatchIntact(file, batch.getPosition(), batch.getHeader())) {
-                        environment.getEventLoop().execute(() -> corruptionListener.accept(batch.getHeader()));
-                    }
-                }
-            }
-            return batches;
-        });
+        return readExecutor.submit(Priority.REPAIR, () -> reader.verifyBatches(startKey, maxCount));
     }
 
     private CompletableFuture<Void> appendEntry(SegmentFiles.Entry entry) {
@@ -326,45 +289,5 @@ final class LogStore {
             freeBytes = failure == null ? measuredBytes : 0;
             environment.getEventLoop().schedule(SPACE_CHECK_INTERVAL.toNanos(), this::checkFreeSpace);
         });
-    }
-
-    /** Reads records, keeping the last segment open. */
-    private final class RecordCursor implements Closeable {
-        private @Nullable DiskFile file;
-        private long segmentId;
-
-        byte[] readRecord(RecordLocation location) throws IOException {
-            IndexedBatch batch = index.findBatch(location);
-            if (batch == null) {
-                return NO_RECORD;
-            }
-            BatchHeader header = batch.getHeader();
-            int recordIndex = location.getIndexIn(header);
-            if (Releases.isDead(header, recordIndex)) {
-                return RECLAIMED_RECORD;
-            }
-            long position = batch.getPosition();
-            for (int earlierIndex = 0; earlierIndex < recordIndex; earlierIndex++) {
-                position += header.getRecordSizes(earlierIndex);
-            }
-            if (file == null || segmentId != position >>> 32) {
-                close();
-                file = segments.openSegment(position);
-                segmentId = position >>> 32;
-            }
-            byte[] record = SegmentFiles.readBytes(file, position, header.getRecordSizes(recordIndex));
-            if (RecordCodec.isIntact(location.messageId(), record)) {
-                return record;
-            }
-            environment.getEventLoop().execute(() -> corruptionListener.accept(header));
-            return NO_RECORD;
-        }
-
-        @Override
-        public void close() throws IOException {
-            if (file != null) {
-                file.close();
-            }
-        }
     }
 }

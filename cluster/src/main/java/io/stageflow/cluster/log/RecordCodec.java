@@ -1,15 +1,13 @@
 package io.stageflow.cluster.log;
 
-import com.github.luben.zstd.ZstdCompressCtx;
-import com.github.luben.zstd.ZstdDecompressCtx;
-import com.github.luben.zstd.ZstdException;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
+import io.stageflow.cluster.io.Compression;
 import io.stageflow.cluster.log.proto.RecordHeader;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.BodyReference;
+import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32C;
 
@@ -19,13 +17,16 @@ final class RecordCodec {
 
     private static final int MIN_COMPRESSED_SIZE_BYTES = 256;
 
-    private static final ThreadLocal<ZstdCompressCtx> COMPRESSOR =
-            ThreadLocal.withInitial(() -> new ZstdCompressCtx().setLevel(1));
-    private static final ThreadLocal<ZstdDecompressCtx> DECOMPRESSOR = ThreadLocal.withInitial(ZstdDecompressCtx::new);
+    /** A tail stays uncompressed unless compression saves one byte in this many. */
+    private static final int MIN_SAVING_DIVISOR = 16;
+
+    private static final List<Compression> COMPRESSIONS = List.of(Compression.values());
+    private static final ThreadLocal<byte[]> COMPRESSED_TAIL =
+            ThreadLocal.withInitial(() -> new byte[Compression.getMaxCompressedSizeBytes(Body.CHUNK_SIZE_BYTES)]);
 
     private RecordCodec() {}
 
-    static byte[] encodeRecord(MessageId messageId, RecordContent content) {
+    static byte[] encodeRecord(MessageId messageId, RecordContent content, Compression compression) {
         RecordHeader.Builder builder = RecordHeader.newBuilder()
                 .addAllKeys(content.keys())
                 .setPredecessorSequence(content.predecessorSequence())
@@ -35,17 +36,23 @@ final class RecordCodec {
             builder.setInput(UnsafeByteOperations.unsafeWrap(input));
         }
         content.chunks().forEach(chunk -> builder.addChunkReferences(UnsafeByteOperations.unsafeWrap(chunk.encoded())));
-        byte[] compressed = content.tail().length < MIN_COMPRESSED_SIZE_BYTES
-                ? content.tail()
-                : COMPRESSOR.get().compress(content.tail());
-        builder.setIsCompressed(compressed.length < content.tail().length);
-        byte[] tail = builder.getIsCompressed() ? compressed : content.tail();
+        byte[] tail = content.tail();
+        int storedSize = tail.length;
+        if (compression != Compression.NONE && storedSize >= MIN_COMPRESSED_SIZE_BYTES) {
+            byte[] compressed = COMPRESSED_TAIL.get();
+            int compressedSize = compression.compressBytes(tail, compressed);
+            if (compressedSize <= storedSize - storedSize / MIN_SAVING_DIVISOR) {
+                builder.setCompression(COMPRESSIONS.indexOf(compression));
+                tail = compressed;
+                storedSize = compressedSize;
+            }
+        }
         byte[] header = builder.build().toByteArray();
-        ByteBuffer record = ByteBuffer.allocate(PREFIX_SIZE_BYTES + header.length + tail.length)
+        ByteBuffer record = ByteBuffer.allocate(PREFIX_SIZE_BYTES + header.length + storedSize)
                 .putInt(0)
                 .putInt(header.length)
                 .put(header)
-                .put(tail);
+                .put(tail, 0, storedSize);
         return record.putInt(0, computeChecksum(messageId, record.array())).array();
     }
 
@@ -56,33 +63,50 @@ final class RecordCodec {
 
     /** Decodes an intact record. */
     static RecordContent decodeRecord(byte[] record) {
-        int headerSize =
-                record.length < PREFIX_SIZE_BYTES ? -1 : ByteBuffer.wrap(record).getInt(4);
-        checkSize("headerSize", headerSize, record.length - PREFIX_SIZE_BYTES);
+        RecordHeader header = decodeHeader(record);
+        List<BodyReference> chunks = header.getChunkReferencesList().stream()
+                .map(chunk -> new BodyReference(chunk.toByteArray()))
+                .toList();
+        return new RecordContent(
+                header.getPredecessorSequence(),
+                header.getKeysList(),
+                header.hasInput() ? header.getInput().toByteArray() : null,
+                chunks,
+                decodeTail(record));
+    }
+
+    static RecordHeader decodeHeader(byte[] record) {
+        int headerSize = record.length < PREFIX_SIZE_BYTES ? -1 : getHeaderSize(record);
+        checkRange("headerSize", headerSize, record.length - PREFIX_SIZE_BYTES);
         try {
             RecordHeader header = RecordHeader.parser().parseFrom(record, PREFIX_SIZE_BYTES, headerSize);
-            checkSize("tailSize", header.getTailSize(), Body.CHUNK_SIZE_BYTES);
-            List<BodyReference> chunks = header.getChunkReferencesCount() == 0
-                    ? List.of()
-                    : header.getChunkReferencesList().stream()
-                            .map(chunk -> new BodyReference(chunk.toByteArray()))
-                            .toList();
-            byte[] tail = Arrays.copyOfRange(record, PREFIX_SIZE_BYTES + headerSize, record.length);
-            return new RecordContent(
-                    header.getPredecessorSequence(),
-                    header.getKeysList(),
-                    header.hasInput() ? header.getInput().toByteArray() : null,
-                    chunks,
-                    header.getIsCompressed() ? DECOMPRESSOR.get().decompress(tail, header.getTailSize()) : tail);
-        } catch (InvalidProtocolBufferException | ZstdException exception) {
-            throw new IllegalStateException("a record with a correct checksum is malformed", exception);
+            checkRange("tailSize", header.getTailSize(), Body.CHUNK_SIZE_BYTES);
+            checkRange("compression", header.getCompression(), COMPRESSIONS.size() - 1);
+            return header;
+        } catch (InvalidProtocolBufferException exception) {
+            throw new IllegalStateException("a record with a correct checksum has a malformed header", exception);
         }
     }
 
-    private static void checkSize(String name, int sizeBytes, int maxSizeBytes) {
-        if (sizeBytes < 0 || sizeBytes > maxSizeBytes) {
+    static byte[] decodeTail(byte[] record) {
+        RecordHeader header = decodeHeader(record);
+        try {
+            return COMPRESSIONS
+                    .get(header.getCompression())
+                    .decompressBytes(record, PREFIX_SIZE_BYTES + getHeaderSize(record), header.getTailSize());
+        } catch (IOException exception) {
+            throw new IllegalStateException("a record with a correct checksum has a malformed tail", exception);
+        }
+    }
+
+    private static int getHeaderSize(byte[] record) {
+        return ByteBuffer.wrap(record).getInt(4);
+    }
+
+    private static void checkRange(String name, int value, int maxValue) {
+        if (value < 0 || value > maxValue) {
             throw new IllegalStateException(
-                    "a record is malformed: %s=%d, maxSizeBytes=%d".formatted(name, sizeBytes, maxSizeBytes));
+                    "a record is malformed: %s=%d, maxValue=%d".formatted(name, value, maxValue));
         }
     }
 

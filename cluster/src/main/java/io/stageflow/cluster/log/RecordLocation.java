@@ -19,6 +19,7 @@ import java.util.List;
  */
 record RecordLocation(int copysetId, int excludedSlot, boolean isCopy, MessageId messageId) {
     static final byte INDEX_PREFIX = (byte) 0xF0;
+    private static final byte BATCH_TABLE = 1;
     private static final int VARIANT_COUNT = 6;
     private static final int MAX_ENCODED_SIZE_BYTES = 1 + 4 * 10;
 
@@ -61,6 +62,12 @@ record RecordLocation(int copysetId, int excludedSlot, boolean isCopy, MessageId
                 copysetId, excludedSlot, isCopy, new MessageId(messageId.streamId(), messageId.sequence() + offset));
     }
 
+    boolean isIn(BatchHeader batch) {
+        RecordLocation first = getFirst(batch);
+        long offset = messageId.sequence() - first.messageId.sequence();
+        return offset >= 0 && offset < batch.getRecordSizesCount() && equals(first.addToSequence(offset));
+    }
+
     /** Returns the index of this record in {@code batch}, which contains it. */
     int getIndexIn(BatchHeader batch) {
         return Math.toIntExact(
@@ -95,10 +102,15 @@ record RecordLocation(int copysetId, int excludedSlot, boolean isCopy, MessageId
         return UnsafeByteOperations.unsafeWrap(toReference().encoded());
     }
 
+    /** Whether {@code entryKey}, a key of the {@link LogIndex}, is that of a batch. */
+    static boolean isIndexKey(byte[] entryKey) {
+        return entryKey[1] == BATCH_TABLE;
+    }
+
     byte[] toIndexKey() {
         return ByteBuffer.allocate(27)
                 .put(INDEX_PREFIX)
-                .put((byte) 1)
+                .put(BATCH_TABLE)
                 .putInt(copysetId)
                 .put((byte) getVariant())
                 .putInt(messageId.streamId().nodeId())

@@ -7,6 +7,7 @@ import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.log.StreamTable.KnownStream;
 import io.stageflow.cluster.log.proto.InventoryResponse;
 import io.stageflow.cluster.log.proto.LogHeartbeat;
+import io.stageflow.cluster.log.proto.RecordHeader;
 import io.stageflow.cluster.log.proto.RecordReleases;
 import io.stageflow.cluster.log.proto.StreamState;
 import io.stageflow.cluster.membership.Membership;
@@ -186,14 +187,19 @@ public final class ReplicatedLog implements MessageLog {
 
     @Override
     public CompletableFuture<Body> openBody(BodyReference reference, Priority priority) {
-        return readContent(reference, priority).thenApply(content -> createBody(content, priority));
+        return readRecord(reference, priority).thenApply(record -> {
+            RecordHeader header = RecordCodec.decodeHeader(record);
+            return header.getChunkReferencesCount() == 0
+                    ? new StoredBody(record, header.getTailSize())
+                    : createBody(RecordCodec.decodeRecord(record), priority);
+        });
     }
 
     @Override
     public Body createBody(RecordContent content, Priority priority) {
         return content.chunks().isEmpty()
                 ? Body.wrap(content.tail())
-                : new ChunkedBody(content.chunks(), content.tail(), chunk -> readContent(chunk, priority));
+                : new ChunkedBody(content.chunks(), content.tail(), chunk -> openBody(chunk, priority));
     }
 
     /** Returns a reference for each copy of {@code messageId} in this node's index. Thread-safe. */
@@ -206,11 +212,14 @@ public final class ReplicatedLog implements MessageLog {
 
     /** Thread-safe. */
     public CompletableFuture<RecordContent> readContent(BodyReference reference, Priority priority) {
+        return readRecord(reference, priority).thenApply(RecordCodec::decodeRecord);
+    }
+
+    private CompletableFuture<byte[]> readRecord(BodyReference reference, Priority priority) {
         return CompletableFuture.supplyAsync(
                         () -> selector.readRecord(RecordLocation.decode(reference.encoded()), priority),
                         context.environment().getEventLoop())
-                .thenCompose(Function.identity())
-                .thenApply(RecordCodec::decodeRecord);
+                .thenCompose(Function.identity());
     }
 
     private CompletableFuture<Void> readChunks(RecordContent content) {

@@ -29,7 +29,7 @@ final class SegmentFiles {
 
     private static final String DIRECTORY = "log";
     private static final int MAGIC = 0x53464C47;
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
     static final int PREFIX_SIZE_BYTES = 12;
     private static final int MAX_HEADER_SIZE_BYTES = 16 << 20;
     private static final int SEGMENT_SIZE_BYTES = 128 << 20;

@@ -1,14 +1,18 @@
 package io.stageflow.cluster.log;
 
+import io.stageflow.cluster.io.Compression;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.log.StreamTable.KnownStream;
 import io.stageflow.core.control.BatchController;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.scheduler.EventLoop;
+import io.stageflow.core.scheduler.Priority;
+import io.stageflow.core.scheduler.TaskExecutor;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Assigns the sequences of one stream and collects its records into batches. Owned by the event loop.
@@ -19,12 +23,15 @@ import java.util.concurrent.CompletableFuture;
 final class StreamWriter {
     private static final long BATCH_INTERVAL_NANOS = Duration.ofMillis(4).toNanos();
     private static final long MAX_BATCH_INTERVAL_NANOS = Duration.ofMillis(16).toNanos();
-    private static final int MAX_BATCH_SIZE_BYTES = Body.CHUNK_SIZE_BYTES;
+    /** Before compression. */
+    private static final int MAX_BATCH_SIZE_BYTES = 2 * Body.CHUNK_SIZE_BYTES;
+    /** Compressing a smaller batch costs less than passing it to a worker. */
+    private static final int MIN_WORKER_BATCH_SIZE_BYTES = 32 << 10;
 
     private final LogContext context;
     private final PairAppender appender;
     private final KnownStream stream;
-    private final List<byte[]> records = new ArrayList<>();
+    private final List<RecordContent> contents = new ArrayList<>();
     private final List<Long> predecessorDistances = new ArrayList<>();
     private final List<MessageLog.Append> appends = new ArrayList<>();
     private EventLoop.Timer flushTimer = () -> {};
@@ -65,9 +72,10 @@ final class StreamWriter {
                     content.predecessorSequence() == 0 ? 0 : lastSequence - content.predecessorSequence());
         }
         appends.add(append);
-        records.add(RecordCodec.encodeRecord(append.messageId(), content));
-        batchSizeBytes += records.getLast().length;
-        if (batchSizeBytes >= MAX_BATCH_SIZE_BYTES) {
+        contents.add(content);
+        batchSizeBytes += content.tail().length;
+        // An upload waits for its chunks, so they do not linger.
+        if (batchSizeBytes >= MAX_BATCH_SIZE_BYTES || content.tail().length == Body.CHUNK_SIZE_BYTES) {
             flushTimer.cancel();
             flushBatch();
         } else if (appends.size() == 1) {
@@ -83,20 +91,39 @@ final class StreamWriter {
         return append;
     }
 
+    /** Compresses the records together, while the compressor's code and tables are in the processor's cache. */
+    private CompletableFuture<PairAppender.Batch> encodeBatch() {
+        MessageId first = appends.getFirst().messageId();
+        List<RecordContent> batchContents = List.copyOf(contents);
+        List<Long> distances = List.copyOf(predecessorDistances);
+        Compression compression = context.environment().getBodyCompression();
+        Supplier<PairAppender.Batch> encoder = () -> {
+            List<byte[]> records = new ArrayList<>(batchContents.size());
+            for (RecordContent content : batchContents) {
+                records.add(RecordCodec.encodeRecord(
+                        new MessageId(first.streamId(), first.sequence() + records.size()), content, compression));
+            }
+            return new PairAppender.Batch(first, records, distances);
+        };
+        TaskExecutor workers = context.environment().getWorkers();
+        return workers.getThreadCount() > 1 && batchSizeBytes >= MIN_WORKER_BATCH_SIZE_BYTES
+                ? workers.submit(Priority.INTERACTIVE, encoder::get)
+                : CompletableFuture.completedFuture(encoder.get());
+    }
+
     private void flushBatch() {
         List<MessageLog.Append> flushed = List.copyOf(appends);
-        PairAppender.Batch batch = new PairAppender.Batch(
-                flushed.getFirst().messageId(), List.copyOf(records), List.copyOf(predecessorDistances));
+        CompletableFuture<PairAppender.Batch> encoded = encodeBatch();
         flushedBatches =
                 CompletableFuture.allOf(flushedBatches, flushed.getLast().durable());
         appends.clear();
-        records.clear();
+        contents.clear();
         predecessorDistances.clear();
         batchSizeBytes = 0;
         lastFlushNanos = context.getNanoTime();
         Futures.handleResult(
                 context.environment(),
-                appender.appendBatch(batch, stream),
+                encoded.thenCompose(batch -> appender.appendBatch(batch, stream)),
                 first -> {
                     for (int index = 0; index < flushed.size(); index++) {
                         flushed.get(index)

@@ -1,8 +1,12 @@
 package io.stageflow.cluster.log;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stageflow.cluster.io.Compression;
+import io.stageflow.core.graph.Body;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 public class RecordCodecFuzzTest {
@@ -34,6 +38,26 @@ public class RecordCodecFuzzTest {
         fuzzerTestOneInput(java.util.HexFormat.of().parseHex("00000000000000042805300100"));
     }
 
+    @Test
+    void everyCompressionRestoresTextAndRandomBytes() {
+        byte[] randomBytes = new byte[Body.CHUNK_SIZE_BYTES];
+        new SplittableRandom(1).nextBytes(randomBytes);
+        byte[] text = "a line of text\r\n".repeat(500).getBytes(UTF_8);
+        for (Compression compression : Compression.values()) {
+            assertThat(encodeAndVerify(new byte[0], compression)).isLessThan(16);
+            assertThat(encodeAndVerify(randomBytes, compression)).isLessThan(randomBytes.length + 32);
+            assertThat(encodeAndVerify(text, compression) > text.length).isEqualTo(compression == Compression.NONE);
+        }
+    }
+
+    /** Returns the record's size in bytes. */
+    private static int encodeAndVerify(byte[] tail, Compression compression) {
+        byte[] record = RecordCodec.encodeRecord(
+                MESSAGE_ID, new RecordContent(0, List.of("a"), null, List.of(), tail), compression);
+        assertThat(new StoredBody(record, tail.length).getBytesIfInMemory()).isEqualTo(tail);
+        return record.length;
+    }
+
     /** The Jazzer target. {@code input} is rejected as malformed, or its decoded value survives a round trip. */
     public static void fuzzerTestOneInput(byte[] input) {
         try {
@@ -45,7 +69,7 @@ public class RecordCodecFuzzTest {
         }
         try {
             RecordContent content = RecordCodec.decodeRecord(input);
-            byte[] record = RecordCodec.encodeRecord(MESSAGE_ID, content);
+            byte[] record = RecordCodec.encodeRecord(MESSAGE_ID, content, Compression.DEFAULT);
             assertThat(RecordCodec.isIntact(MESSAGE_ID, record)).isTrue();
             assertThat(RecordCodec.decodeRecord(record).tail()).isEqualTo(content.tail());
         } catch (IllegalStateException rejection) {

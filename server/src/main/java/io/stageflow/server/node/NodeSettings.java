@@ -1,5 +1,6 @@
 package io.stageflow.server.node;
 
+import io.stageflow.cluster.io.Compression;
 import io.stageflow.cluster.io.Mechanism;
 import io.stageflow.cluster.keyed.DeliveryForwarder;
 import io.stageflow.cluster.membership.ClusterAdministration;
@@ -24,6 +25,7 @@ public record NodeSettings(
         @Nullable InetSocketAddress agentCheckAddress,
         @Nullable Supplier<NodeCredentials> credentials,
         long memoryBudgetBytes,
+        Compression bodyCompression,
         Duration replacementDelay,
         int minRelayNodeCount,
         Set<Mechanism> disabledMechanisms) {
@@ -62,6 +64,8 @@ public record NodeSettings(
                         .orElse(null),
                 credentials,
                 budgetMib << 20,
+                settings.find("body_compression", Settings.createEnumParser(Compression.class))
+                        .orElse(Compression.DEFAULT),
                 settings.find("replacement_delay_seconds", Settings.createIntegerParser(1, Integer.MAX_VALUE))
                         .map(Duration::ofSeconds)
                         .orElse(ClusterAdministration.DEFAULT_REPLACEMENT_DELAY),

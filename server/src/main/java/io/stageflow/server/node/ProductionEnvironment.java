@@ -1,5 +1,6 @@
 package io.stageflow.server.node;
 
+import io.stageflow.cluster.io.Compression;
 import io.stageflow.cluster.io.Disk;
 import io.stageflow.cluster.io.FileDisk;
 import io.stageflow.cluster.io.KeyValueStore;
@@ -112,6 +113,11 @@ final class ProductionEnvironment implements NodeEnvironment {
     @Override
     public Metrics getMetrics() {
         return metrics;
+    }
+
+    @Override
+    public Compression getBodyCompression() {
+        return settings.bodyCompression();
     }
 
     @Override

@@ -1,0 +1,68 @@
+package io.stageflow.cluster.io;
+
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
+import com.github.luben.zstd.ZstdException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import net.jpountz.lz4.LZ4Exception;
+import net.jpountz.lz4.LZ4Factory;
+
+/**
+ * How a writer compresses bodies. Records store the ordinal, so nodes may differ. Thread-safe.
+ *
+ * <p>{@code journal/body-compression.md} has the measurements.
+ */
+public enum Compression {
+    /** Off by default, because mail then takes 1.4 to 1.8 times the disk space. Use it for encrypted bodies. */
+    NONE,
+    /**
+     * Takes a quarter less disk space than LZ4, for more than twice its CPU time. Use it when disks limit the cluster.
+     */
+    ZSTD,
+    LZ4;
+
+    public static final Compression DEFAULT = LZ4;
+
+    private static final LZ4Factory LZ4_FACTORY = LZ4Factory.nativeInstance();
+    private static final ThreadLocal<ZstdCompressCtx> ZSTD_COMPRESSOR =
+            ThreadLocal.withInitial(() -> new ZstdCompressCtx().setLevel(1));
+    private static final ThreadLocal<ZstdDecompressCtx> ZSTD_DECOMPRESSOR =
+            ThreadLocal.withInitial(ZstdDecompressCtx::new);
+
+    /** Returns a size that holds the result of {@link #compressBytes} for any source of {@code sizeBytes}. */
+    public static int getMaxCompressedSizeBytes(int sizeBytes) {
+        return sizeBytes + sizeBytes / 128 + 128;
+    }
+
+    /** Writes the compressed form of {@code source} to the start of {@code target}, and returns its size in bytes. */
+    public int compressBytes(byte[] source, byte[] target) {
+        return switch (this) {
+            case NONE -> ByteBuffer.wrap(target).put(source).position();
+            case ZSTD -> ZSTD_COMPRESSOR.get().compressByteArray(target, 0, target.length, source, 0, source.length);
+            case LZ4 -> LZ4_FACTORY.fastCompressor().compress(source, target);
+        };
+    }
+
+    /** Decompresses {@code source} from {@code offset} to its end, which must yield {@code sizeBytes}. */
+    public byte[] decompressBytes(byte[] source, int offset, int sizeBytes) throws IOException {
+        byte[] target = new byte[sizeBytes];
+        int length = source.length - offset;
+        try {
+            int actualSizeBytes = switch (this) {
+                case NONE -> {
+                    System.arraycopy(source, offset, target, 0, Math.min(length, sizeBytes));
+                    yield length;
+                }
+                case ZSTD -> ZSTD_DECOMPRESSOR.get().decompressByteArray(target, 0, sizeBytes, source, offset, length);
+                case LZ4 -> LZ4_FACTORY.safeDecompressor().decompress(source, offset, length, target, 0);
+            };
+            if (actualSizeBytes != sizeBytes) {
+                throw new IOException("decompressed sizeBytes=%d, expected %d".formatted(actualSizeBytes, sizeBytes));
+            }
+            return target;
+        } catch (ZstdException | LZ4Exception exception) {
+            throw new IOException("the input is not " + this, exception);
+        }
+    }
+}

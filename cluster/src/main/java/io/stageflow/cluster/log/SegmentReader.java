@@ -1,0 +1,145 @@
+package io.stageflow.cluster.log;
+
+import io.stageflow.cluster.io.DiskFile;
+import io.stageflow.cluster.log.proto.BatchHeader;
+import io.stageflow.cluster.log.proto.IndexedBatch;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and verifies stored records. Every method blocks. Thread-safe. */
+final class SegmentReader {
+    private static final int MAX_IDLE_FILE_COUNT = 64;
+
+    private final SegmentFiles segments;
+    private final LogIndex index;
+    private final Consumer<BatchHeader> corruptionListener;
+    /** Keeps a segment from being deleted between an index lookup and the read that follows it. */
+    private final ReadWriteLock deletionLock = new ReentrantReadWriteLock();
+    /** By segment id, least recently used first. A reader removes the file that it uses. */
+    private final LinkedHashMap<Long, DiskFile> idleFiles = new LinkedHashMap<>();
+
+    SegmentReader(SegmentFiles segments, LogIndex index, Consumer<BatchHeader> corruptionListener) {
+        this.segments = segments;
+        this.index = index;
+        this.corruptionListener = corruptionListener;
+    }
+
+    /** Returns the record at each location, {@link LogStore#RECLAIMED_RECORD} or {@link LogStore#NO_RECORD}. */
+    List<byte[]> readRecords(List<RecordLocation> locations) throws IOException {
+        deletionLock.readLock().lock();
+        try (RecordCursor cursor = new RecordCursor()) {
+            List<byte[]> records = new ArrayList<>(locations.size());
+            for (RecordLocation location : locations) {
+                records.add(cursor.readRecord(location));
+            }
+            return records;
+        } finally {
+            deletionLock.readLock().unlock();
+        }
+    }
+
+    /**
+     * Verifies and returns the first {@code maxCount} batches from {@code startKey}. It opens each file anew, to notice
+     * a deleted one.
+     */
+    List<IndexedBatch> verifyBatches(byte[] startKey, int maxCount) throws IOException {
+        deletionLock.readLock().lock();
+        try {
+            List<IndexedBatch> batches =
+                    index.listBatches(startKey, RecordLocation.createPairKey(Integer.MAX_VALUE, 0), maxCount);
+            for (IndexedBatch batch : batches) {
+                try (DiskFile file = segments.openSegment(batch.getPosition())) {
+                    if (!SegmentFiles.isBatchIntact(file, batch.getPosition(), batch.getHeader())) {
+                        corruptionListener.accept(batch.getHeader());
+                    }
+                }
+            }
+            return batches;
+        } finally {
+            deletionLock.readLock().unlock();
+        }
+    }
+
+    /** Deletes a segment once no read uses it, and returns its size in bytes. */
+    long deleteSegment(long segmentId) throws IOException {
+        deletionLock.writeLock().lock();
+        try {
+            acquireFile(segmentId).close();
+            return segments.deleteSegment(segmentId);
+        } finally {
+            deletionLock.writeLock().unlock();
+        }
+    }
+
+    private DiskFile acquireFile(long segmentId) throws IOException {
+        DiskFile file;
+        synchronized (idleFiles) {
+            file = idleFiles.remove(segmentId);
+        }
+        return file != null ? file : segments.openSegment(segmentId << 32);
+    }
+
+    private void releaseFile(long segmentId, DiskFile file) throws IOException {
+        DiskFile evictedFile;
+        synchronized (idleFiles) {
+            evictedFile = idleFiles.put(segmentId, file);
+            if (idleFiles.size() > MAX_IDLE_FILE_COUNT) {
+                evictedFile = idleFiles.pollFirstEntry().getValue();
+            }
+        }
+        if (evictedFile != null) {
+            evictedFile.close();
+        }
+    }
+
+    /** Reads records, keeping the last batch and the last segment. */
+    private final class RecordCursor implements java.io.Closeable {
+        private @Nullable IndexedBatch lastBatch;
+        private @Nullable DiskFile file;
+        private long segmentId;
+
+        byte[] readRecord(RecordLocation location) throws IOException {
+            IndexedBatch batch =
+                    lastBatch != null && location.isIn(lastBatch.getHeader()) ? lastBatch : index.findBatch(location);
+            lastBatch = batch;
+            if (batch == null) {
+                return LogStore.NO_RECORD;
+            }
+            BatchHeader header = batch.getHeader();
+            int recordIndex = location.getIndexIn(header);
+            if (Releases.isDead(header, recordIndex)) {
+                return LogStore.RECLAIMED_RECORD;
+            }
+            long position = batch.getPosition();
+            for (int earlierIndex = 0; earlierIndex < recordIndex; earlierIndex++) {
+                position += header.getRecordSizes(earlierIndex);
+            }
+            if (file == null || segmentId != position >>> 32) {
+                close();
+                segmentId = position >>> 32;
+                file = acquireFile(segmentId);
+            }
+            byte[] record = SegmentFiles.readBytes(file, position, header.getRecordSizes(recordIndex));
+            if (RecordCodec.isIntact(location.messageId(), record)) {
+                return record;
+            }
+            corruptionListener.accept(header);
+            return LogStore.NO_RECORD;
+        }
+
+        @Override
+        public void close() throws IOException {
+            DiskFile usedFile = file;
+            file = null;
+            if (usedFile != null) {
+                releaseFile(segmentId, usedFile);
+            }
+        }
+    }
+}
