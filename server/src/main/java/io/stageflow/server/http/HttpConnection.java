@@ -97,7 +97,11 @@ final class HttpConnection<I> extends SimpleChannelInboundHandler<FullHttpReques
         isClosing |= !keepsAlive;
         pendingResponses.add(new PendingResponse(future, keepsAlive));
         updateAutoRead(context);
-        future.whenCompleteAsync((_, _) -> writeResponses(context), context.executor());
+        if (future.isDone()) {
+            writeResponses(context);
+        } else {
+            future.whenCompleteAsync((_, _) -> writeResponses(context), context.executor());
+        }
     }
 
     private void writeResponses(ChannelHandlerContext context) {

@@ -66,6 +66,7 @@ public final class HttpFrontEnd<I> {
     private static final int MAX_BODY_SIZE_BYTES = 64 * 1024;
     private static final int MAX_CONNECTION_COUNT = 1024;
     private static final int IDLE_TIMEOUT_SECONDS = 60;
+    private static final Map<OverloadReason, Response> REFUSALS = new ConcurrentHashMap<>();
 
     private final Source<I> source;
     private final Map<String, SessionRoute<I>> routes = new ConcurrentHashMap<>();
@@ -80,10 +81,7 @@ public final class HttpFrontEnd<I> {
      * {@code Retry-After}.
      */
     public HttpFrontEnd<I> addSourceRoute(String path, Route<I> parser, Function<I, String> keyFunction) {
-        routes.put("POST " + path, (session, request) -> {
-            I input = parser.handleRequest(request);
-            return submitRequest(session, keyFunction.apply(input), input, request.body());
-        });
+        routes.put("POST " + path, (session, request) -> submitRequest(session, request, parser, keyFunction));
         return this;
     }
 
@@ -143,23 +141,33 @@ public final class HttpFrontEnd<I> {
                         new HttpConnection<>(routes, source.openSession()));
     }
 
-    private CompletableFuture<Response> submitRequest(SourceSession<I> session, String key, I input, byte[] body) {
-        OverloadReason keyRefusal = source.checkKey(key);
-        Admission<I> admission =
-                keyRefusal == null ? session.admitRequest(body.length, 1) : new Admission.Refused<>(keyRefusal);
-        return switch (admission) {
-            case Admission.Refused<I>(OverloadReason reason) ->
-                CompletableFuture.completedFuture(Response.createObject(429, "error", reason.name()));
+    /** Admission comes first, so that an overloaded node does not parse the body. */
+    private CompletableFuture<Response> submitRequest(
+            SourceSession<I> session, Request request, Route<I> parser, Function<I, String> keyFunction)
+            throws IOException {
+        return switch (session.admitRequest(request.body().length, 1)) {
+            case Admission.Refused<I>(OverloadReason reason) -> getRefusal(reason);
             case Admission.Admitted<I>(Upload<I> upload) -> {
                 try {
-                    yield upload.writeBody(ByteBuffer.wrap(body)).isCompletedExceptionally()
-                            ? CompletableFuture.completedFuture(
-                                    Response.createObject(429, "error", OverloadReason.MEMORY_FULL.name()))
+                    I input = parser.handleRequest(request);
+                    String key = keyFunction.apply(input);
+                    OverloadReason reason = source.checkKey(key);
+                    if (reason == null
+                            && upload.writeBody(ByteBuffer.wrap(request.body())).isCompletedExceptionally()) {
+                        reason = OverloadReason.MEMORY_FULL;
+                    }
+                    yield reason != null
+                            ? getRefusal(reason)
                             : upload.commit(List.of(key), input).thenApply(id -> Response.createObject(202, "id", id));
                 } finally {
                     upload.abort();
                 }
             }
         };
+    }
+
+    private static CompletableFuture<Response> getRefusal(OverloadReason reason) {
+        return CompletableFuture.completedFuture(
+                REFUSALS.computeIfAbsent(reason, _ -> Response.createObject(429, "error", reason.name())));
     }
 }
