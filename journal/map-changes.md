@@ -9,8 +9,8 @@ copyset unavailable. Body references name a copyset and two slots, and must stay
 
 Considered on paper: adding copysets for new nodes and reassigning partitions to them. A partition then changes all three
 members at once, stored bodies do not follow, and replacing a dead node needs slot replacement anyway. With slot
-replacement as the only operation, join, drain, weight changes and repair are one planner over one mechanism. The price is
-a fixed copyset count: a node has no slot beyond about four times the planned size, and full copysets cannot be retired.
+replacement as the only operation, join, drain, weight changes and repair are one planner over one mechanism. Its price was
+a fixed copyset count, until the split described below. Full copysets cannot be retired.
 
 A cluster that is planned for ten times its size repeats the same member triples ten times. Drawing 40 distinct copysets
 per node would give a node of a 30-node cluster nearly every other node as a partner.
@@ -27,6 +27,27 @@ exactly its 4 slots, and doubling 30 nodes or growing them to 300 stays within 5
 
 The leader polls every node instead of receiving reports. That is 200 small requests a second at 1,000 nodes, and the
 controller needs no state that a new leader would lack.
+
+## Growth beyond the planned size
+
+With a fixed copyset count, a node had no slot beyond three or four times the planned size, and accepted nothing.
+
+| Option | Verdict |
+|---|---|
+| Three or four times the partitions at creation | Not built. Hashing keeps all of them busy, so cheap idle groups do not help: a leader commits one operation per partition and interval, and the index works in ranges per partition. Every small cluster would pay for growth that few see |
+| Split partitions | Not built. It needs a split of the Raft state, the deduplication state, the output sequence and the index coverage |
+| Split copysets | Built. Three partitions on the same three nodes become three copysets of one partition. No group changes members and no body moves, and a cluster that does not grow pays nothing |
+
+The split waits until nodes have under two slots, because it triples the slots and with them the partners. Growing 30
+nodes to 300 unplanned stays within 5% of the minimum of 540 moves. Partitions still bound how evenly mailbox and index
+work spread: at ten times the size, 360 replicas are on 300 nodes.
+
+## Slow and full nodes
+
+The first version put such a node in the draining state. Five of 300 simulated seeds then failed "every node accepts
+after the faults end": the disk recovered and the node stayed drained. A node without slots is never slow or full, so
+recovery cannot be observed, only tried. The node now asks to be replaced and withdraws the request after a time that
+doubles with each relapse. The map holds no state for it.
 
 ## The map group is a register
 

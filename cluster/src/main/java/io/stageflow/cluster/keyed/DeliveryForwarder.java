@@ -32,11 +32,13 @@ public final class DeliveryForwarder {
     /** Below this size a relay saves no requests at equal latency; see {@code journal/delivery-relay.md}. */
     public static final int DEFAULT_MIN_RELAY_NODE_COUNT = 40;
 
-    // The intervals of a saturated node. They are half as long at low load.
-    private static final long INTERVAL_NANOS_PER_PEER = Duration.ofMillis(6).toNanos();
+    /** The interval of a saturated node in a small cluster. At low load, every interval is shorter by half of this. */
     private static final long MIN_INTERVAL_NANOS = Duration.ofMillis(30).toNanos();
-    private static final long MAX_HOP_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
-    private static final long MAX_MERGE_INTERVAL_NANOS = Duration.ofMillis(80).toNanos();
+
+    private static final int SMALL_CLUSTER_NODE_COUNT = 5;
+    private static final long INTERVAL_NANOS_PER_PEER = Duration.ofMillis(16).toNanos();
+    private static final long MAX_HOP_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
+    private static final long MAX_MERGE_INTERVAL_NANOS = Duration.ofMillis(120).toNanos();
 
     private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration RELAY_PROBE_INTERVAL = Duration.ofSeconds(10);
@@ -218,7 +220,10 @@ public final class DeliveryForwarder {
     /** Grows with the number of peers, which keeps a node's requests per second constant. */
     private long getMaxHopNanos() {
         int peerCount = usesRelays() ? 2 * grid.getColumnCount() : grid.getNodeCount();
-        return Math.clamp(peerCount * INTERVAL_NANOS_PER_PEER, MIN_INTERVAL_NANOS, MAX_HOP_INTERVAL_NANOS);
+        return Math.clamp(
+                MIN_INTERVAL_NANOS + (peerCount - SMALL_CLUSTER_NODE_COUNT) * INTERVAL_NANOS_PER_PEER,
+                MIN_INTERVAL_NANOS,
+                MAX_HOP_INTERVAL_NANOS);
     }
 
     private long getMaxMergeNanos() {
@@ -231,7 +236,7 @@ public final class DeliveryForwarder {
 
     private long scaleInterval(long maxNanos) {
         return environment.isEnabled(Mechanism.DELIVERY_BATCHING)
-                ? BatchController.scaleInterval(maxNanos / 2, maxNanos, sourceLoad)
+                ? BatchController.scaleInterval(maxNanos - MIN_INTERVAL_NANOS / 2, maxNanos, sourceLoad)
                 : 0;
     }
 }

@@ -6,6 +6,7 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.ScheduledFuture;
 import io.stageflow.core.scheduler.EventLoop;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -13,6 +14,7 @@ import java.util.function.Consumer;
 public final class NettyEventLoop implements EventLoop, AutoCloseable {
     private final SingleThreadEventLoop nettyLoop;
     private final Consumer<Throwable> defectHandler;
+    private final long startNanos = System.nanoTime();
 
     /** {@code defectHandler} receives every exception that a task throws, and must stop the node. */
     public NettyEventLoop(String threadName, Consumer<Throwable> defectHandler) {
@@ -36,6 +38,18 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     public Timer schedule(long delayNanos, Runnable task) {
         ScheduledFuture<?> future = nettyLoop.schedule(() -> runTask(task), delayNanos, TimeUnit.NANOSECONDS);
         return () -> future.cancel(false);
+    }
+
+    @Override
+    public void scheduleRepeatedly(Duration interval, Runnable task) {
+        // Slightly shorter delays move every task to a multiple of its interval, so an idle node wakes up once for all
+        // of them.
+        long intervalNanos = interval.toNanos();
+        long phaseNanos = (System.nanoTime() - startNanos) % intervalNanos;
+        schedule(intervalNanos - Math.min(phaseNanos, intervalNanos / 20), () -> {
+            task.run();
+            scheduleRepeatedly(interval, task);
+        });
     }
 
     @Override

@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 public final class ScaleRunner {
     private static final Duration REQUEST_INTERVAL = Duration.ofMillis(2);
     private static final Duration WARMUP_DURATION = Duration.ofSeconds(2);
-    private static final Duration MEASUREMENT_DURATION = Duration.ofSeconds(1);
+    private static final Duration MEASUREMENT_DURATION = Duration.ofSeconds(2);
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
     private static final int KEY_COUNT = 40_000_000;
 
@@ -56,7 +56,7 @@ public final class ScaleRunner {
                 nodeCount,
                 coldStartMillis,
                 mapSpreadMillis,
-                idle.frames() / nodeCount));
+                idle.frames() / nodeCount / (double) MEASUREMENT_DURATION.toSeconds()));
         lines.add(measureLoad("direct", Integer.MAX_VALUE));
         lines.add(measureLoad("relayed", 0));
         map.getGroupCopyset(ClusterMap.MAP_GROUP_ID).nodeIds().stream()
@@ -76,7 +76,7 @@ public final class ScaleRunner {
                 Locale.ROOT,
                 "%s: deliveriesPerNodeSecond=%.0f; per delivery: frames=%.2f hopRequests=%.2f bytes=%.0f syncs=%.2f raftOperations=%.2f",
                 phaseName,
-                loaded.deliveries() / clients.size(),
+                loaded.deliveries() / clients.size() / (double) MEASUREMENT_DURATION.toSeconds(),
                 loaded.frames() / loaded.deliveries(),
                 loaded.hopRequests() / loaded.deliveries(),
                 loaded.sentBytes() / loaded.deliveries(),

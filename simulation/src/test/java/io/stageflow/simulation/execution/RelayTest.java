@@ -11,11 +11,11 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class RelayTest {
-    private static final int NODE_COUNT = 16;
+    private static final int CLUSTER_SIZE = 16;
     private static final int RATE = 1600;
-    private static final int FAULTY_NODE_ID = NODE_COUNT - 1;
+    private static final int FAULTY_NODE_ID = CLUSTER_SIZE - 1;
 
-    private final LoadFixture fixture = new LoadFixture(NODE_COUNT, false, (_, _) -> {});
+    private final LoadFixture fixture = new LoadFixture(CLUSTER_SIZE, false, (_, _) -> {});
 
     /** The faulty node takes no request and holds no partition of any key, so it matters only as a relay. */
     RelayTest() {
