@@ -93,7 +93,7 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
         membership.start(groups);
         deferredRunner.start();
         replay.start();
-        executor.start(deferredRunner::getBacklogPressure);
+        executor.start(deferredRunner);
         new ReleaseOutbox(environment, groups, log).start();
         administration.start();
     }

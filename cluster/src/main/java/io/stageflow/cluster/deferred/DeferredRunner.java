@@ -86,6 +86,14 @@ public final class DeferredRunner {
         return pressure;
     }
 
+    /** Returns the age of the oldest output that the partitions led by this node have not processed. */
+    public long getBacklogAgeNanos() {
+        return drivers.values().stream()
+                .mapToLong(StageDriver::getBacklogAgeNanos)
+                .max()
+                .orElse(0);
+    }
+
     private StageDriver findDriver(DeferredTarget target) {
         StageDriver driver = drivers.get(target.getStageName());
         if (driver == null) {

@@ -74,6 +74,10 @@ final class StageDriver implements DeferredClient {
                 "deferred_backlog_pressure_ratio", "The backlog divided by its cap.", deferral::getPressure, labels);
     }
 
+    long getBacklogAgeNanos() {
+        return backlogAgeNanos;
+    }
+
     void start() {
         store.start();
         environment.getEventLoop().scheduleRepeatedly(TICK_INTERVAL, this::onTick);

@@ -1,11 +1,13 @@
 package io.stageflow.cluster.execution;
 
+import io.stageflow.cluster.deferred.DeferredRunner;
 import io.stageflow.cluster.io.Mechanism;
 import io.stageflow.cluster.io.MemoryShare;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.keyed.DeliveryRouter;
 import io.stageflow.cluster.keyed.PartitionClient;
 import io.stageflow.core.control.AdmissionController;
+import io.stageflow.core.control.BatchController;
 import io.stageflow.core.graph.Admission;
 import io.stageflow.core.graph.OverloadReason;
 import io.stageflow.core.graph.Source;
@@ -20,7 +22,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.DoubleSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -66,20 +67,20 @@ final class DurableSource<I> implements Source<I> {
         }
     }
 
-    /** Starts the update interval; {@code backlogPressure} is the deferred stages' backlog divided by its cap. */
-    void start(DoubleSupplier backlogPressure) {
+    void start(DeferredRunner deferredRunner) {
         context.environment().getEventLoop().scheduleRepeatedly(AdmissionController.UPDATE_INTERVAL, () -> {
             window.setLingerNanos(context.router().getExtraLingerNanos());
             window.updateSize(
                     context.pipeline().getBlockingNanos(),
                     context.pipeline().getDrainNanosPerItem(),
-                    backlogPressure.getAsDouble());
+                    deferredRunner.getBacklogPressure());
             context.router()
                     .updateBehindPartitions(
                             Math.max(MIN_PARTITION_QUEUE_LIMIT, MAX_PARTITION_WINDOW_COUNT * window.getSize()));
             remainingRefusalIntervals.updateAndGet(count -> Math.max(0, count - 1));
-            context.log().setSourceLoad(window.getLoad());
-            context.router().setSourceLoad(window.getLoad());
+            double load = BatchController.computeLoad(window.getLoad(), deferredRunner.getBacklogAgeNanos());
+            context.log().setSourceLoad(load);
+            context.router().setSourceLoad(load);
             closedReason =
                     context.pipeline().isAvailable() ? context.log().checkWritable() : OverloadReason.STAGE_UNAVAILABLE;
         });

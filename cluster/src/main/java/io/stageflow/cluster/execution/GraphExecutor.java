@@ -2,6 +2,7 @@ package io.stageflow.cluster.execution;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.stageflow.cluster.deferred.DeferredRunner;
 import io.stageflow.cluster.execution.proto.ExecutionHeartbeat;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.keyed.DeliveryForwarder;
@@ -17,7 +18,6 @@ import io.stageflow.core.graph.OverloadReason;
 import io.stageflow.core.graph.Source;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
-import java.util.function.DoubleSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -63,9 +63,9 @@ public final class GraphExecutor<I> {
         });
     }
 
-    /** Starts admission and takeover; {@code backlogPressure} is the deferred stages' backlog divided by its cap. */
-    public void start(DoubleSupplier backlogPressure) {
-        source.start(backlogPressure);
+    /** Starts admission and takeover. */
+    public void start(DeferredRunner deferredRunner) {
+        source.start(deferredRunner);
         takeovers.start();
     }
 

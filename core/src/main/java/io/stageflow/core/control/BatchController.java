@@ -11,6 +11,7 @@ public final class BatchController {
     static final double TIME_SLICE_NANOS = 2e6;
 
     private static final double LINGER_START_LOAD = 0.35;
+    private static final double LINGER_START_BACKLOG_AGE_NANOS = 1.5e9;
     private static final double SMOOTHING_ITEM_COUNT = 64;
 
     private double serviceNanosPerItem = TIME_SLICE_NANOS / 4;
@@ -24,6 +25,14 @@ public final class BatchController {
         return minNanos
                 + (long) ((double) (maxNanos - minNanos)
                         * Math.clamp((sourceLoad - LINGER_START_LOAD) / LINGER_START_LOAD, 0, 1));
+    }
+
+    /**
+     * Returns the load for {@link #scaleInterval}. Deferred work yields the CPU to accepted work, so the CPU is
+     * saturated long before the admission window fills, and the first sign is an aging backlog.
+     */
+    public static double computeLoad(double windowLoad, long backlogAgeNanos) {
+        return Math.max(windowLoad, LINGER_START_LOAD * (double) backlogAgeNanos / LINGER_START_BACKLOG_AGE_NANOS);
     }
 
     public int selectBatchSize(int queuedCount, int freeSlotCount) {
