@@ -33,7 +33,10 @@ final class DurableSource<I> implements Source<I> {
     private static final int MIN_PARTITION_QUEUE_LIMIT = 512;
 
     /** A refusal marks the node as overloaded for this many update intervals. */
-    private static final int REFUSAL_INTERVAL_COUNT = 10;
+    private static final int REFUSAL_INTERVAL_COUNT = 2;
+
+    /** How long a saturated node lets an append and its delivery linger. A smaller window would not shorten that. */
+    private static final long BATCH_LINGER_NANOS = 80_000_000;
 
     private final ExecutionContext<I> context;
     private final AdmissionWindow window;
@@ -69,7 +72,7 @@ final class DurableSource<I> implements Source<I> {
 
     void start(DeferredRunner deferredRunner) {
         context.environment().getEventLoop().scheduleRepeatedly(AdmissionController.UPDATE_INTERVAL, () -> {
-            window.setLingerNanos(context.router().getExtraLingerNanos());
+            window.setLingerNanos(BATCH_LINGER_NANOS + context.router().getExtraLingerNanos());
             window.updateSize(
                     context.pipeline().getBlockingNanos(),
                     context.pipeline().getDrainNanosPerItem(),

@@ -18,6 +18,9 @@ public final class AdmissionController {
     static final int INITIAL_WINDOW_SIZE = 256;
     static final long MIN_TARGET_DELAY_NANOS = Duration.ofMillis(200).toNanos();
 
+    /** A pause makes one group of requests late and lowers the measured rate. Only a standing queue lasts this long. */
+    private static final long MIN_LATE_NANOS = Duration.ofMillis(250).toNanos();
+
     private static final double DRAINING_LOAD = 0.8;
     private static final double RATE_TIME_CONSTANT_NANOS = 300e6;
     private static final long BASE_LATENCY_PERIOD_NANOS = Duration.ofSeconds(10).toNanos();
@@ -27,6 +30,10 @@ public final class AdmissionController {
     private double completionsPerNano;
     private double meanReservationCount;
     private long lastUpdateNanos;
+
+    /** For how long most completions of each interval have been late. */
+    private long lateNanos;
+
     private int completionCount;
     private int onTimeCount;
     private int lateCount;
@@ -98,6 +105,7 @@ public final class AdmissionController {
         updateBaseLatency(nowNanos, serviceTimeNanos);
 
         double drainableCount = completionsPerNano * (double) getTargetDelayNanos();
+        lateNanos = lateCount > onTimeCount ? lateNanos + (long) elapsedNanos : onTimeCount > 0 ? 0 : lateNanos;
         if (lateCount <= onTimeCount) {
             double maxRecoveredSize =
                     Math.min(INITIAL_WINDOW_SIZE, (double) getTargetDelayNanos() / (double) drainNanosPerItem);
@@ -105,7 +113,7 @@ public final class AdmissionController {
                     Math.min(maxRecoveredSize, windowSize + (earlyCount == completionCount ? earlyCount : 0));
             double neededSize = drainableCount + Math.min(drainableCount, meanReservationCount);
             windowSize = Math.max(windowSize, Math.max(recoveredSize, neededSize));
-        } else if (inFlightCount + lateCount >= windowSize / 4) {
+        } else if (lateNanos > MIN_LATE_NANOS && inFlightCount + lateCount >= windowSize / 4) {
             // Latency with an almost empty window is not caused by the window.
             // A window that is not full shrinks no faster than it drains. That refuses the traffic of low priority,
             // which has filled it, and nothing else.

@@ -6,7 +6,7 @@ package io.stageflow.core.graph;
  */
 public interface SourceSession<I> {
     /** The largest effective {@code maxLoad}. */
-    double MAX_LOAD = 2;
+    double MAX_LOAD = 4;
 
     /**
      * Admits one request if {@link Source#getLoad} is below {@code maxLoad}. Callers express priority through

@@ -1,6 +1,7 @@
 package io.stageflow.mail.sender;
 
 import io.stageflow.core.graph.Source;
+import io.stageflow.core.graph.SourceSession;
 import java.util.function.LongSupplier;
 
 /**
@@ -16,12 +17,20 @@ public final class LoadEstimator {
     private static final double FULL_LOAD_DELAY_NANOS = 100e6;
 
     private static final int MIN_BUSY_CONNECTION_COUNT = 16;
+    private static final double MEAN_LOAD_TIME_CONSTANT_NANOS = 1e9;
+
+    /** Bounds the weight of one high sample, such as the first after a pause of the process. */
+    private static final double MAX_SAMPLE_WEIGHT = 0.1;
+
+    private static final double BURST_GAIN = 3;
 
     private final Source<?> source;
     private final LongSupplier eventLoopDelayNanos;
     private int greetedCount;
     private double meanGreetedCount;
     private long updateNanos;
+    private double meanLoad = SourceSession.MAX_LOAD;
+    private long meanLoadUpdateNanos;
 
     public LoadEstimator(Source<?> source, LongSupplier eventLoopDelayNanos) {
         this.source = source;
@@ -45,6 +54,23 @@ public final class LoadEstimator {
         return source.getLoad()
                 + Math.max(0, greetedCount - meanGreetedCount) / source.getWindowSize()
                 + delayWeight * (double) eventLoopDelayNanos.getAsLong() / FULL_LOAD_DELAY_NANOS;
+    }
+
+    /** Adds {@code load} to the mean of about the last second. */
+    void recordLoad(double load, long nowNanos) {
+        double weight =
+                1 - Math.exp((double) -Math.abs(nowNanos - meanLoadUpdateNanos) / MEAN_LOAD_TIME_CONSTANT_NANOS);
+        meanLoad += (load > meanLoad ? Math.min(weight, MAX_SAMPLE_WEIGHT) : weight)
+                * (Math.min(load, SourceSession.MAX_LOAD) - meanLoad);
+        meanLoadUpdateNanos = nowNanos;
+    }
+
+    /**
+     * Returns {@code threshold}, and up to twice that while the mean load is below it. A short burst or pause thus
+     * refuses only the classes that the sustained load has reached.
+     */
+    double addBurstAllowance(double threshold) {
+        return threshold + Math.clamp(BURST_GAIN * (threshold - meanLoad), 0, Math.max(0, threshold));
     }
 
     /** Changes the number of clients between the greeting and their first MAIL. */

@@ -72,7 +72,9 @@ public final class SenderAdmission {
         if (senderClass == SenderClass.UNKNOWN && !isOverShare && unknownCredit >= 1) {
             maxLoad = UNKNOWN_SHARE_CONNECT_LOAD;
         }
-        boolean isOverloaded = load.estimateLoad(nowNanos, connectionCount) >= maxLoad;
+        double currentLoad = load.estimateLoad(nowNanos, connectionCount);
+        load.recordLoad(currentLoad, nowNanos);
+        boolean isOverloaded = currentLoad >= load.addBurstAllowance(maxLoad);
         if (isOverloaded && senderClass != SenderClass.BLOCKED) {
             load.reportRefusal();
         }
@@ -129,7 +131,10 @@ public final class SenderAdmission {
         public <I> Admission<I> admitMessage(SourceSession<I> session, long declaredSizeBytes) {
             synchronized (SenderAdmission.this) {
                 SenderClass senderClass = registry.classifySender(addressHigh, addressLow);
-                Admission<I> admission = session.admitRequest(declaredSizeBytes, getMaxMessageLoad(senderClass));
+                long nowNanos = nanoClock.getAsLong();
+                load.recordLoad(load.estimateLoad(nowNanos, connectionCount), nowNanos);
+                Admission<I> admission =
+                        session.admitRequest(declaredSizeBytes, load.addBurstAllowance(getMaxMessageLoad(senderClass)));
                 endGreeting();
                 boolean isAdmitted = admission instanceof Admission.Admitted;
                 registry.countAttempt(senderKey, isAdmitted);

@@ -49,6 +49,14 @@ class SenderAdmissionTest {
     }
 
     @Test
+    void absorbsAShortBurstForTheClassesAboveTheSustainedLoad() {
+        holdLoad(0.75);
+        assertThat(listAdmitted(2)).containsExactly(GOOD, RELAY);
+        holdLoad(2);
+        assertThat(listAdmitted(2)).isEmpty();
+    }
+
+    @Test
     void guaranteesUnknownSendersAShare() {
         SenderAdmission.Permit good = openConnection(GOOD).orElseThrow();
         source.setLoad(1.45);
@@ -116,7 +124,15 @@ class SenderAdmissionTest {
                 .forEach(_ -> assertThat(openConnection(createUnknownAddress())).isPresent());
         nowNanos += 3_000_000_000L;
         eventLoopDelayNanos = 100_000_000;
+        holdLoad(0);
         assertThat(listAdmitted(0)).containsExactly(GOOD, RELAY);
+    }
+
+    private void holdLoad(double load) {
+        for (int step = 0; step < 100; step++) {
+            nowNanos += 100_000_000;
+            listAdmitted(load);
+        }
     }
 
     private String createUnknownAddress() {

@@ -161,7 +161,7 @@ class SmtpSessionTest {
 
     @Test
     void refusesTemporarilyBeforeTheBody() {
-        source.setLoad(3);
+        source.setLoad(4);
         expectCodes(ENVELOPE, 451, 451, 451);
         source.setLoad(0);
         source.setKeyRefusal("user2@example.test", OverloadReason.KEY_FLOODED);
