@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -15,6 +16,7 @@ import org.rocksdb.FlushOptions;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
+import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -88,7 +90,7 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
      * replicas fill from their peers (I11).
      */
     public static RocksDbStore open(Path directory, long memoryBytes) throws IOException {
-        RocksDB.loadLibrary();
+        loadNativeLibrary();
         if (Files.exists(directory.resolve(DAMAGE_MARKER))) {
             Path damagedDirectory = Path.of(directory + ".damaged-" + System.currentTimeMillis());
             LOGGER.error(
@@ -256,5 +258,18 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
                 database.releaseSnapshot(snapshot);
             }
         }
+    }
+
+    /** RocksDB deletes its extracted library only at a normal exit, so each killed process would leave 16 MB behind. */
+    private static void loadNativeLibrary() throws IOException {
+        Path directory = Files.createTempDirectory("stageflow-rocksdb");
+        NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
+        try (Stream<Path> files = Files.list(directory)) {
+            for (Path file : files.toList()) {
+                Files.delete(file);
+            }
+        }
+        Files.delete(directory);
+        RocksDB.loadLibrary();
     }
 }
