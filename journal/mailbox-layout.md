@@ -32,3 +32,13 @@ under 50 ms.
 - The mutation test found that a read request after a client's half-close made Netty close the channel before the last
   responses. Jazzer then ran 20,614 inputs through `ImapFuzzTest` without a finding. Its detector of outgoing connections
   must be off, because the test connects to its own server.
+
+## Searching flags, dates and sizes
+
+`SEARCH SEEN` read every record: 3.1 s for a million messages. Filtering on the partition's leader would have saved the
+transfer but kept a million reads on its event loop. Each flag now has a bitmap per 4,096 UIDs. A delivery has no flags
+and writes none. The same search takes 115 ms with 900,000 hits, and 3 ms with 1,000. The bitmaps also replaced the
+entries for the Deleted flag and the bounded scan for the first unseen message.
+
+Dates and sizes got a minimum and a maximum in each block of 256 sequences. That suits arrival dates, which follow the
+UIDs (15 ms), and not a size limit near the median (1.7 s).

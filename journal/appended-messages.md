@@ -1,0 +1,27 @@
+# APPEND and import
+
+## Problem
+
+Both stored a body, and then sent a mailbox command with its reference. If the command failed or the node died between
+the two, no mailbox knew the body and nothing ever released it (I5).
+
+## Options
+
+The first two were rejected by counterexample.
+
+| Option | Outcome |
+|---|---|
+| Release the body when the command fails | A command that times out may have been applied, so this loses mail. It does nothing for a dead node |
+| Register the body with the mailbox first, and expire unclaimed ones | Needs a clock and a sweep over all mailboxes |
+| Put the command in the record, and run it through the graph without scoring | Chosen. Takeover, deduplication and sealing already cover every failure, and `Upload.storeBody` left the API |
+
+A delivery has no result, which costs APPEND two queries: the folder's last UID before, and the messages above it
+afterwards, among which it finds its random id. Keywords are defined first, so that the folder cannot reject the message.
+An APPEND takes 0.8 ms on loopback. Each imported message names the UID before it, so a rejected one is never skipped.
+
+## A million files
+
+Importing a folder of 1 million files killed a node with a 512 MiB heap: it held the UID list and two directory listings
+as strings and paths. The list is now streamed, and the listing is a sorted array with 8 bytes per file, a hash of the
+name and an index of its flag suffix. On three nodes sharing a busy 8-core machine, the import took 356 s and the export
+159 s.
