@@ -71,11 +71,58 @@ final class HtmlScanner implements MimeHandler {
         }
         System.arraycopy(text, start, output, outputLength, index - start);
         outputLength += index - start;
-        if (index < end) {
-            state = text[index++] == '<' ? State.TAG_START : State.ENTITY;
-            markupLength = 0;
-            matchedLength = 0;
-            lastTagCharacter = 0;
+        if (index == end) {
+            return end;
+        }
+        if (text[index] == '<' && index + 1 < end && (isAsciiLetter(text[index + 1]) || text[index + 1] == '/')) {
+            // Most tags are complete in their chunk and have no attribute of interest, so they need no state and no
+            // copy.
+            HtmlTag tag = HtmlTag.classifyTag(text, index + 1, end);
+            int tagEnd = needsMarkup(tag) ? end : findTagEnd(text, index + 2, end);
+            if (tagEnd < end) {
+                output[outputLength] = '\n';
+                outputLength += tag == HtmlTag.BLOCK ? 1 : 0;
+                return tagEnd + 1;
+            }
+        }
+        state = text[index] == '<' ? State.TAG_START : State.ENTITY;
+        markupLength = 0;
+        matchedLength = 0;
+        lastTagCharacter = 0;
+        return index + 1;
+    }
+
+    private boolean needsMarkup(HtmlTag tag) {
+        return switch (tag) {
+            case BLOCK, INLINE -> false;
+            case LINK, IMAGE -> !handler.usesOnlyText();
+            case SCRIPT, STYLE -> true;
+        };
+    }
+
+    /** Returns the index of the first {@code >} outside a quoted value, or at least {@code end}. */
+    private static int findTagEnd(char[] text, int start, int end) {
+        int index = start;
+        while (true) {
+            while (index < end && (char) (text[index] - '=') > '>' - '=') {
+                index++;
+            }
+            if (index >= end || text[index] == '>') {
+                return index;
+            }
+            do {
+                index++;
+            } while (index < end && text[index] <= ' ');
+            if (index < end && (text[index] == '"' || text[index] == '\'')) {
+                index = findCharacter(text, index + 1, end, text[index]);
+            }
+        }
+    }
+
+    private static int findCharacter(char[] text, int start, int end, char character) {
+        int index = start;
+        while (index < end && text[index] != character) {
+            index++;
         }
         return index;
     }
@@ -117,10 +164,7 @@ final class HtmlScanner implements MimeHandler {
     }
 
     private int scanQuotedValue(char[] text, int start, int end) {
-        int index = start;
-        while (index < end && text[index] != lastTagCharacter) {
-            index++;
-        }
+        int index = findCharacter(text, start, end, lastTagCharacter);
         appendMarkup(text, start, index);
         state = index < end ? State.TAG : State.QUOTED_VALUE;
         return index;
@@ -128,7 +172,7 @@ final class HtmlScanner implements MimeHandler {
 
     private void endTag() {
         state = State.TEXT;
-        HtmlTag tag = HtmlTag.classifyTag(markup, markupLength);
+        HtmlTag tag = HtmlTag.classifyTag(markup, 0, markupLength);
         switch (tag) {
             case INLINE -> {}
             case BLOCK -> output[outputLength++] = '\n';

@@ -18,7 +18,7 @@ enum HtmlTag {
     static {
         for (HtmlTag tag : values()) {
             Arrays.stream(tag.names.split(" "))
-                    .forEach(name -> TAGS_BY_NAME.put(packName(name.toCharArray(), name.length()), tag));
+                    .forEach(name -> TAGS_BY_NAME.put(packName(name.toCharArray(), 0, name.length()), tag));
         }
     }
 
@@ -28,8 +28,8 @@ enum HtmlTag {
         this.names = names;
     }
 
-    static HtmlTag classifyTag(char[] markup, int length) {
-        return TAGS_BY_NAME.getOrDefault(packName(markup, length), BLOCK);
+    static HtmlTag classifyTag(char[] markup, int offset, int end) {
+        return TAGS_BY_NAME.getOrDefault(packName(markup, offset, end), BLOCK);
     }
 
     /** Returns the value of the attribute {@code name}, or an empty string. */
@@ -62,10 +62,12 @@ enum HtmlTag {
         return "";
     }
 
-    private static long packName(char[] markup, int length) {
+    private static long packName(char[] markup, int offset, int end) {
         long name = 0;
-        int start = length > 0 && markup[0] == '/' ? 1 : 0;
-        for (int index = start; index < Math.min(length, start + Long.BYTES) && markup[index] > '/'; index++) {
+        int start = offset < end && markup[offset] == '/' ? offset + 1 : offset;
+        for (int index = start;
+                index < Math.min(end, start + Long.BYTES) && markup[index] > '/' && markup[index] != '>';
+                index++) {
             name = (name << Byte.SIZE) | ((markup[index] | 0x20) & 0xff);
         }
         return name;

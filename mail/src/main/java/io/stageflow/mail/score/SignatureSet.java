@@ -46,7 +46,7 @@ public final class SignatureSet {
                 .toArray();
         firstWindows.defaultReturnValue(-1);
         nextWindows = new int[signatures.length * stride];
-        bloomFilter = new long[Integer.highestOneBit(Math.max(16, nextWindows.length / 4))];
+        bloomFilter = new long[Integer.highestOneBit(Math.max(16, nextWindows.length / 2))];
         for (int index = 0; index < nextWindows.length; index++) {
             long hash =
                     hashWindow(signatures[index / stride].pattern(), anchorOffsets[index / stride] + index % stride);
