@@ -1,8 +1,6 @@
 package io.stageflow.mail.search;
 
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Predicate;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
@@ -13,7 +11,7 @@ import org.apache.lucene.util.BytesRefBuilder;
  */
 final class DocumentSummary {
     static final List<String> FIELD_NAMES = List.of("from", "to", "cc", "bcc", "subject", "date", "message-id");
-    private static final Set<String> FIELD_SET = new HashSet<>(FIELD_NAMES);
+
     private static final int MAX_VALUE_BYTES = 4096;
     /** The length of an entry without a value: the field's remaining values did not fit. */
     private static final int OMITTED = 0xffff;
@@ -43,7 +41,11 @@ final class DocumentSummary {
     }
 
     static boolean hasField(String name) {
-        return FIELD_SET.contains(name);
+        // Comparing lengths first is faster than hashing the name.
+        return switch (name.length()) {
+            case 2, 3, 4, 7, 10 -> FIELD_NAMES.contains(name);
+            default -> false;
+        };
     }
 
     void addField(String name, String value) {
