@@ -98,6 +98,7 @@ final class LocalStore {
 
     private final DeferredContext context;
     private final NodeEnvironment environment;
+    private final RetractionSweeper sweeper;
     private final long maxPendingBytes;
     private final TaskExecutor commitExecutor;
     private final TaskExecutor queryExecutor;
@@ -110,6 +111,7 @@ final class LocalStore {
     LocalStore(DeferredContext context, long maxPendingBytes) {
         this.context = context;
         this.environment = context.environment();
+        this.sweeper = new RetractionSweeper(context, this);
         this.maxPendingBytes = maxPendingBytes;
         this.commitExecutor =
                 environment.createBlockingExecutor(context.vertex().name() + "-commit", 1);
@@ -118,7 +120,7 @@ final class LocalStore {
 
     void start() {
         openSession();
-        new RetractionSweeper(context, this).scheduleNextRound();
+        sweeper.scheduleNextRound();
         // The random phase keeps the members of a partition from flushing at the same time.
         environment.getEventLoop().schedule(environment.getRandom().nextLong(COMMIT_INTERVAL.toNanos()), () -> {
             runMaintenance();
@@ -157,6 +159,7 @@ final class LocalStore {
         long sizeBytes = request.getSerializedSize()
                 + values.stream().mapToLong(value -> value.length).sum();
         pendingBytes += sizeBytes;
+        sweeper.skipOutputs(request.getTarget(), SequenceSet.fromDeltas(request.getOrdinarySequencesList()));
         session.addedSpans.merge(
                 partitionId,
                 range,

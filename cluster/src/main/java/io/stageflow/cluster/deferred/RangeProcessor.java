@@ -18,6 +18,7 @@ import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.Priority;
 import io.stageflow.core.scheduler.PriorityTaskQueue;
 import io.stageflow.core.scheduler.TaskExecutor;
+import io.stageflow.core.util.SequenceSet;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -266,6 +267,9 @@ final class RangeProcessor {
                             addedCount < outputs.size()
                                     ? outputs.get(addedCount).sequence()
                                     : request.getEndSequence());
+            SequenceSet ordinarySequences = new SequenceSet();
+            outputs.forEach(output -> ordinarySequences.add(output.sequence()));
+            builder.addAllOrdinarySequences(ordinarySequences.toDeltas());
             results.forEach(result -> builder.addSequences(result.sequence()).addKeys(result.key()));
             Packet<StoreResultsRequest> packet = new Packet<>(
                     builder.build(),

@@ -2,12 +2,16 @@ package io.stageflow.cluster.deferred;
 
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.proto.DeferredTarget;
 import io.stageflow.core.graph.DeferredStore;
 import io.stageflow.core.graph.KeyedOutput;
+import io.stageflow.core.util.SequenceSet;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Applies retractions to this node's store. It reads them from the local replicas, so a member that was down misses
@@ -20,14 +24,26 @@ final class RetractionSweeper {
     private static final Duration PASS_INTERVAL = Duration.ofSeconds(5);
     private static final long STEP_INTERVAL_NANOS = Duration.ofMillis(5).toNanos();
     private static final int STEP_LENGTH = 256;
+    private static final int MAX_SKIPPED_RANGE_COUNT = 1024;
 
     private final DeferredContext context;
     private final LocalStore store;
     private final ArrayDeque<Integer> remainingPartitionIds = new ArrayDeque<>();
 
+    private final Map<DeferredTarget, SequenceSet> skippedOutputs = new HashMap<>();
+
     RetractionSweeper(DeferredContext context, LocalStore store) {
         this.context = context;
         this.store = store;
+    }
+
+    /** Saves reading {@code sequences}, which are known not to be retractions. */
+    void skipOutputs(DeferredTarget target, SequenceSet sequences) {
+        SequenceSet skipped = skippedOutputs.computeIfAbsent(target, _ -> new SequenceSet());
+        skipped.addAll(sequences);
+        if (skipped.listRanges().size() > MAX_SKIPPED_RANGE_COUNT) {
+            skippedOutputs.remove(target);
+        }
     }
 
     void scheduleNextRound() {
@@ -48,7 +64,10 @@ final class RetractionSweeper {
         scheduleNextRound();
     }
 
-    private void runStep(LocalStore.RetractionPass pass, long startSequence) {
+    private void runStep(LocalStore.RetractionPass pass, long cursor) {
+        long startSequence = Math.min(
+                pass.range.end(),
+                skippedOutputs.getOrDefault(pass.target, new SequenceSet()).findNextAbsent(cursor));
         long endSequence = Math.min(pass.range.end(), startSequence + STEP_LENGTH);
         List<KeyedOutput> outputs =
                 context.outputs().readOutputs(pass.target.getPartitionId(), startSequence, endSequence);
