@@ -43,7 +43,7 @@ final class RangeProcessor {
     private static final long REPLICA_POLL_NANOS = Duration.ofMillis(20).toNanos();
     private static final long REPLICA_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
     /** A range ends early after this time, or when its batch is full; the scheduler assigns the remainder again. */
-    private static final long MAX_JOB_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final long MAX_JOB_NANOS = Duration.ofSeconds(5).toNanos();
 
     private static final int MAX_READ_BATCH_SIZE = 64;
     private static final int MAX_WAITING_JOB_COUNT = 1024;
