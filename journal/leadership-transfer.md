@@ -36,3 +36,29 @@ The cost is availability: if the other follower fails, commits wait for the lag 
 
 With one level per 2 s, a recovered follower stayed throttled for 14 s and had not caught up after 17 s. With one per
 second it has, in each of 8 seeds. Latency p95 while the node is slow is then 7-61 ms; the slower decay gave 7 ms in its one seed.
+
+## A budget instead of throttle levels
+
+A simulation with 12 nodes and small, evenly spread operations showed that the levels did not work there. Their floor, 2 KiB per 0.7 s and group, was about the whole load.
+With two slow members, neither was throttled. The table has the p99 after the first 5 s, over 6 seeds.
+
+| Design | One node at 10% CPU: its own requests | Two in a copyset: healthy nodes' requests; their own |
+|---|---|---|
+| Levels | 2,521 ms | 5,000 ms (the timeout); 6,725 ms |
+| A rate from the measured cost per byte, equal for all groups; one of two slow followers lags | 82 ms | 52 ms; 90 ms |
+| With all the changes below | 56 ms | 20 ms; 49 ms |
+
+A harder case has half of all operations on one group with two slow members, which alone takes 80% of one of them. It found four more defects:
+
+- Equal rates starve a busy group. An integral controller now scales the rate until the share is used.
+- A batch of 256 entries stalled the needed follower for 1 s. It then counted as silent, so the other lost its throttle too. Batches are now sized for 100 ms.
+- Choosing the needed follower by the parity of the group id picked one that was far behind. The one that is ahead is now chosen.
+- A throttled follower answers quickly, so its hold time ended after 5 s and its whole backlog arrived. A congested node now holds for 30 s. That kept a recovered node throttled, so the throttle also ends when the measured speed triples.
+
+In that case, the p99 after 28 s fell from 3.7-5.3 s to 68 and 76 ms in two seeds. The third stayed at 3.3 s with full throughput; probably its needed follower also got the other shared groups.
+
+Transfer timeouts counted ticks, of which a node that is paused 90% of the time has a fifth. One failed transfer left it leading for the rest of a 25 s run. With time instead, it leads nothing after 2.4 to 5.9 s.
+
+## Electing on a closed connection
+
+A killed process resets its connections, so its followers need not wait for the timeout. Pre-vote makes a false alarm harmless. The slowest request after a kill fell from 1,030 to 328 ms (6 seeds).

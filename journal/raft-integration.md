@@ -36,4 +36,41 @@ With `commitCountToTakeSnapshot` of 20 or more, the first snapshot after a resto
 
 3 of 5,000 seeds lost acknowledged operations. In each, a bit had flipped in one node's WAL without anyone noticing, another node was rolled back later, and then the first lost power before its store was flushed.
 A node now flushes its store whenever a peer probes it, since that peer may have lost its copy. The same 5,000 seeds then passed with the test unchanged.
-The flush also changes each seed's schedule, so 0 against 3 is modest evidence. It narrows the window and does not close it: nothing scrubs the WAL.
+The flush also changes each seed's schedule, so 0 against 3 is modest evidence. It only narrowed the window.
+
+The root cause is that a member could not tell that it had lost records: a damaged tail looks like a torn write. A repeated probe then lowered the vote restriction without a trace.
+
+| Option | Outcome |
+|---|---|
+| Treat every skipped byte as a loss | Rejected: each power loss tears a write, so a power loss of all nodes would replay every partition |
+| A later record in the WAL vouches for the earlier ones | Rejected: one bad sector takes both, and it misses a truncated file or a damaged store |
+| Correct single bits from the CRC | Rejected: it would satisfy the simulation, but devices lose sectors |
+| High-water marks in a file of their own | Chosen, for detection. Two fsyncs a second; 0.1% of the CPU at peak |
+| Scrub the current segment, and checkpoint on damage | Chosen, for prevention. 0.1% of the CPU at peak |
+
+A mark beyond every log is not enough by itself: the entry may have been on one member only. The replay starts only if two voters could have lost it.
+A replica also stores the best position that its probe found, so a second rollback is noticed even after it restarts.
+
+The next 5,000 seeds lost nothing, but three did not recover. In two, a node reported a map epoch and crashed before anybody had stored it, and a probe waited for that epoch forever; it now asks again.
+In the third, one node had created a group with other initial members than the rest, and was elected. A candidate with an empty log must now be one of the voter's own initial members.
+All 5,000 then passed.
+
+## A state transfer that outlasts the log
+
+A copy from one snapshot needs the entries that follow it, so under load a long copy started again forever. Pinning the WAL would make disk use and the index of positions unbounded.
+Instead, each chunk comes from a new snapshot and carries the writes to the keys already sent. Repeated writes to a key merge, and no snapshot outlives its chunk.
+
+## CPU per operation
+
+Once each leader merged its deliveries into one operation per interval, a profile of 5 one-core nodes on the `corpus` mix left little in the protocol.
+Applying entries took 9.3% of all CPU and the WAL's thread 2.4%. MicroRaft, parsing and the tick took under 1% together. So the number of fsyncs was the only target.
+
+A saturated node now spaces its fsyncs 15 ms apart, and the entries of all its leaders share them. The spacing was switched every 20 s within one saturated run; the shares exclude the JIT.
+
+| Share of CPU, last three windows each | Without | With |
+|---|---|---|
+| WAL thread | 4.58%, 3.97%, 3.86% | 2.55%, 2.26%, 2.24% |
+| All TCP sends | 10.3%, 9.4%, 9.0% | 9.1%, 8.3%, 8.6% |
+
+The cost is up to 15 ms per commit, under saturation only. Heartbeats report the spacing, so that a busy node does not count as slow.
+Reusing segment files would avoid block allocation and the inode's sync, about 1% in the first profile. It was not built, because replay would then have to search stale bytes for records.

@@ -91,6 +91,7 @@ public final class DeliveryForwarder {
 
     void setSourceLoad(double sourceLoad) {
         this.sourceLoad = sourceLoad;
+        groups.setSourceLoad(environment.isEnabled(Mechanism.DELIVERY_BATCHING) ? sourceLoad : 0);
     }
 
     /** Returns the interval at which a writer should send its batches. */

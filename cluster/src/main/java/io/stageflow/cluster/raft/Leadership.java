@@ -13,13 +13,11 @@ import io.stageflow.cluster.raft.proto.GroupMessage;
 import io.stageflow.cluster.raft.proto.LogPosition;
 import io.stageflow.cluster.raft.proto.RaftEntry;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -316,35 +314,21 @@ final class Leadership {
         }
     }
 
-    /**
-     * Takes one step toward the group's copyset: a new node joins as a learner and becomes a voter when it has caught
-     * up, and only then an old voter leaves.
-     */
     private void changeMembers() {
         List<Integer> copyset = context.getCopysetNodeIds(groupId);
         GroupMembers members = MicroRaftCodec.encodeMembers(
                 node.state().members(), node.state().votingMembers());
-        List<Integer> voters = new ArrayList<>(members.getVoterIdsList());
-        List<Integer> learners = new ArrayList<>(members.getLearnerIdsList());
-        if (voters.size() == copyset.size() && voters.containsAll(copyset) && learners.isEmpty()) {
+        if (members.getLearnerIdsCount() == 0
+                && members.getVoterIdsCount() == copyset.size()
+                && members.getVoterIdsList().containsAll(copyset)) {
             return;
         }
-        Optional<Integer> leavingVoter = voters.stream()
-                .filter(id -> id != context.nodeId && !copyset.contains(id) && voters.size() > copyset.size())
-                .max(Comparator.comparingInt(id -> getContact(id).silentTicks));
-        Optional<Integer> readyLearner = learners.stream()
-                .filter(id -> copyset.contains(id) && isCaughtUp(id))
-                .findFirst();
-        if (leavingVoter.isPresent()) {
-            voters.removeIf(leavingVoter.get()::equals);
-        } else if (voters.size() <= copyset.size()) {
-            readyLearner.ifPresent(voters::add);
-        }
-        GroupMembers next = GroupMembers.newBuilder()
-                .addAllVoterIds(voters)
-                .addAllLearnerIds(
-                        copyset.stream().filter(id -> !voters.contains(id)).toList())
-                .build();
+        GroupMembers next = MemberChanges.planNextMembers(
+                members,
+                copyset,
+                context.nodeId,
+                this::isCaughtUp,
+                Comparator.comparingInt(id -> getContact(id).silentTicks));
         if (!next.equals(members)) {
             contacts.keySet().retainAll(listFollowerIds());
             // A change that fails is derived again from the members at a later tick.

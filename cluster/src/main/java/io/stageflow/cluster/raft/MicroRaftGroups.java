@@ -150,6 +150,11 @@ public final class MicroRaftGroups implements RaftGroups {
     }
 
     @Override
+    public void setSourceLoad(double sourceLoad) {
+        wal.setSourceLoad(sourceLoad);
+    }
+
+    @Override
     public List<Integer> listLocalGroups() {
         return List.copyOf(replicas.keySet());
     }
@@ -314,8 +319,8 @@ public final class MicroRaftGroups implements RaftGroups {
                 ? leadership.listFollowerIds()
                 : Stream.ofNullable(replica.getLeaderId()).toList();
         for (int peerId : peerIds) {
-            GroupMessage heartbeat = replica.createHeartbeat(peerId);
-            if (!partnerIds.contains(peerId) && heartbeat != null) {
+            GroupMessage heartbeat = partnerIds.contains(peerId) ? null : replica.createHeartbeat(peerId);
+            if (heartbeat != null) {
                 context.sendMessage(peerId, heartbeat);
             }
         }
@@ -331,7 +336,9 @@ public final class MicroRaftGroups implements RaftGroups {
                     batch.addMessages(heartbeat);
                 }
             }
-            return batch.setSpeed(followerBudget.addLimits(context.slowNodes.createReport(partnerNodeId)))
+            return batch.setSpeed(followerBudget.addLimits(context.slowNodes
+                            .createReport(partnerNodeId)
+                            .setLingerNanos(wal.getMinWriteIntervalNanos())))
                     .build()
                     .toByteString();
         }

@@ -126,7 +126,8 @@ final class SlowNodeDetector {
             double medianDelayNanos =
                     measuredPeers.get((measuredPeers.size() - 1) / 2).getDelayNanos();
             for (Peer peer : measuredPeers) {
-                boolean isSlow = peer.getDelayNanos() > SLOW_RATIO * medianDelayNanos + SLOW_MARGIN_NANOS;
+                boolean isSlow = peer.getDelayNanos()
+                        > SLOW_RATIO * medianDelayNanos + SLOW_MARGIN_NANOS + (double) peer.report.getLingerNanos();
                 peer.slowWindowCount = isSlow ? peer.slowWindowCount + 1 : 0;
                 peer.measurementExpiryTick = tick + VERDICT_LIFETIME_TICKS;
             }

@@ -5,6 +5,7 @@ import io.stageflow.cluster.io.MemoryShare;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.raft.proto.RaftEntry;
 import io.stageflow.cluster.raft.proto.WalRecord;
+import io.stageflow.core.control.BatchController;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.scheduler.Priority;
 import io.stageflow.core.scheduler.TaskExecutor;
@@ -28,8 +29,14 @@ final class WriteAheadLog {
     private static final int RETAINED_SEGMENT_COUNT = 16;
     private static final Duration RETRY_DELAY = Duration.ofMillis(500);
     private static final Duration FLUSH_RETRY_DELAY = Duration.ofSeconds(10);
+    private static final Duration SATURATED_WRITE_INTERVAL = Duration.ofMillis(15);
     private static final Duration SCRUB_INTERVAL = Duration.ofMillis(500);
     private static final int SCRUB_STEP_BYTES = 512 << 10;
+
+    /** A checkpoint at this age leaves an idle node almost nothing to scrub, and bounds the replay of a quiet one. */
+    private static final Duration MAX_SEGMENT_AGE = Duration.ofMinutes(1);
+
+    private static final int MIN_AGED_SEGMENT_SIZE_BYTES = 32 << 10;
     private static final Logger LOGGER = LoggerFactory.getLogger(WriteAheadLog.class);
 
     /** The groups whose records the log holds. */
@@ -61,10 +68,13 @@ final class WriteAheadLog {
     private final long maxPendingBytes;
     private Batch pending = new Batch(0);
     private @Nullable Batch inFlight;
+    private long minWriteIntervalNanos;
+    private long lastWriteNanos;
     private boolean isWriteScheduled;
     private boolean isFailing;
     private boolean needsNewSegment;
     private long scrubPosition;
+    private long scrubCount;
     private long damagedSegmentCount;
     private long syncCount;
     private long writtenBytes;
@@ -73,6 +83,7 @@ final class WriteAheadLog {
         this.environment = environment;
         this.owner = owner;
         this.background = background;
+        this.lastWriteNanos = environment.getEventLoop().getNanoTime();
         this.segments = new WalSegments(environment.getDisk());
         this.writer = environment.createBlockingExecutor("raft-wal", 1);
         // Replay reads a whole segment into memory.
@@ -93,6 +104,15 @@ final class WriteAheadLog {
         onReplayed.run();
         startSegment(segmentId);
         scheduleScrub();
+    }
+
+    /** Spaces the writes of a busy node, so that the entries of several leaders share an fsync. */
+    void setSourceLoad(double sourceLoad) {
+        minWriteIntervalNanos = BatchController.scaleInterval(0, SATURATED_WRITE_INTERVAL.toNanos(), sourceLoad);
+    }
+
+    long getMinWriteIntervalNanos() {
+        return minWriteIntervalNanos;
     }
 
     /** Queues {@code record} and returns its position. */
@@ -145,6 +165,10 @@ final class WriteAheadLog {
         long firstPosition = WalSegments.getFirstPosition(segmentId);
         long startPosition =
                 scrubPosition > firstPosition && scrubPosition < endPosition ? scrubPosition : firstPosition;
+        if (++scrubCount > MAX_SEGMENT_AGE.dividedBy(SCRUB_INTERVAL)
+                && endPosition - firstPosition > MIN_AGED_SEGMENT_SIZE_BYTES) {
+            requestNewSegment();
+        }
         if (startPosition == endPosition) {
             scheduleScrub();
             return;
@@ -155,8 +179,7 @@ final class WriteAheadLog {
             if (nextPosition.isEmpty() && segmentId == WalSegments.getSegmentId(pending.position) && !needsNewSegment) {
                 LOGGER.warn("Replacing the damaged Raft log segmentId={} with a checkpoint", segmentId);
                 damagedSegmentCount++;
-                needsNewSegment = true;
-                scheduleWrite();
+                requestNewSegment();
             }
             scheduleScrub();
         };
@@ -168,10 +191,22 @@ final class WriteAheadLog {
                 _ -> onVerified.accept(OptionalLong.empty()));
     }
 
+    private void requestNewSegment() {
+        needsNewSegment = true;
+        scheduleWrite();
+    }
+
     private void scheduleWrite() {
         if (!isWriteScheduled && inFlight == null && (pending.sizeBytes > 0 || needsNewSegment)) {
             isWriteScheduled = true;
-            environment.getEventLoop().execute(this::startWrite);
+            long delayNanos = lastWriteNanos
+                    + minWriteIntervalNanos
+                    - environment.getEventLoop().getNanoTime();
+            if (delayNanos > 0) {
+                environment.getEventLoop().schedule(delayNanos, this::startWrite);
+            } else {
+                environment.getEventLoop().execute(this::startWrite);
+            }
         }
     }
 
@@ -180,6 +215,7 @@ final class WriteAheadLog {
             startSegment(WalSegments.getSegmentId(pending.position) + 1);
         }
         isWriteScheduled = false;
+        lastWriteNanos = environment.getEventLoop().getNanoTime();
         Batch batch = pending;
         inFlight = batch;
         long endPosition = batch.position + batch.sizeBytes;
@@ -219,6 +255,7 @@ final class WriteAheadLog {
 
     private void startSegment(int segmentId) {
         needsNewSegment = false;
+        scrubCount = 0;
         pending = new Batch(WalSegments.getFirstPosition(segmentId));
         owner.appendCheckpoint();
         pending.waiters.add(() -> deleteOldSegments(segmentId));
