@@ -67,7 +67,7 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
         log = new ReplicatedLog(environment, rpc, membership);
         KeyWatchers watchers = new KeyWatchers(environment, rpc, membership, groups, stateMachine);
         keyedClient = new PartitionClient(environment.getEventLoop(), membership, groups, log, watchers, stateMachine);
-        deliveryForwarder = new DeliveryForwarder(environment, rpc, membership, groups);
+        deliveryForwarder = new DeliveryForwarder(environment, rpc, membership, groups, log.getRecordPush());
         executor = new GraphExecutor<>(
                 environment, rpc, membership, groups, deliveryForwarder, log, log.getRecovery(), graph);
         replay =

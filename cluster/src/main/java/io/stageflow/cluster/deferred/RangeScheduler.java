@@ -2,6 +2,7 @@ package io.stageflow.cluster.deferred;
 
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.Mechanism;
+import io.stageflow.cluster.log.RecordPush;
 import io.stageflow.cluster.proto.DeferredTarget;
 import io.stageflow.cluster.proto.HolderOutcome;
 import io.stageflow.cluster.proto.ProcessRangeRequest;
@@ -35,6 +36,9 @@ final class RangeScheduler {
     private static final long MIN_HEDGE_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
     private static final long SLOW_HOLDER_NANOS = Duration.ofMillis(500).toNanos();
     private static final int MAX_COVERAGE_RANGE_COUNT = 256;
+
+    /** Only the leader has pushed records. Another member must read each body, at the expense of two nodes. */
+    private static final double UNPUSHED_PENALTY_NANOS = 5e9;
 
     /** A range in progress. */
     private static final class Assignment {
@@ -270,12 +274,14 @@ final class RangeScheduler {
     }
 
     private boolean startAttempt(Assignment assignment, List<MemberView> holders) {
+        double followerPenaltyNanos = RecordPush.isEnabled(context.membership().getMap()) ? UNPUSHED_PENALTY_NANOS : 0;
         // A holder that processes the range saves one transfer of the results.
         MemberView processor = listLiveMembers().stream()
                 .filter(member -> member.hasCredit() && !assignment.processors.contains(member))
                 .min(Comparator.comparingDouble(member -> (member.outstandingCount + 1)
-                        * (member.processLatencyNanos + 1)
-                        * (holders.contains(member) ? 1 : 2)))
+                                * (member.processLatencyNanos + 1)
+                                * (holders.contains(member) ? 1 : 2)
+                        + (member.nodeId == context.environment().getNodeId() ? 0 : followerPenaltyNanos)))
                 .orElse(null);
         if (processor == null || holders.isEmpty()) {
             return false;

@@ -2,10 +2,11 @@ package io.stageflow.cluster.io;
 
 /** The division of a node's memory budget (I1). The percentages add up to 100. */
 public enum MemoryShare {
-    SOURCE_BODIES(30),
+    SOURCE_BODIES(25),
     STAGE_QUEUES(6),
     STORE_CACHE(2),
-    MESSAGE_LOG(15),
+    MESSAGE_LOG(12),
+    PUSHED_RECORDS(8),
     RAFT_LOGS(10),
     TRANSPORT(10),
     FORWARDED_DELIVERIES(2),

@@ -1,5 +1,7 @@
 package io.stageflow.cluster.keyed;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.Mechanism;
 import io.stageflow.cluster.io.NodeEnvironment;
@@ -7,6 +9,9 @@ import io.stageflow.cluster.keyed.proto.BatchOutcome;
 import io.stageflow.cluster.keyed.proto.BatchOutcomes;
 import io.stageflow.cluster.keyed.proto.MergedBatches;
 import io.stageflow.cluster.keyed.proto.PartitionOperation;
+import io.stageflow.cluster.keyed.proto.PushedRecord;
+import io.stageflow.cluster.keyed.proto.RoutedBatch;
+import io.stageflow.cluster.log.RecordPush;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.membership.NodeInfo;
@@ -32,21 +37,26 @@ public final class DeliveryForwarder {
     /** Below this size a relay saves no requests at equal latency; see {@code journal/delivery-relay.md}. */
     public static final int DEFAULT_MIN_RELAY_NODE_COUNT = 40;
 
-    /** The interval of a saturated node in a small cluster. At low load, every interval is shorter by half of this. */
-    private static final long MIN_INTERVAL_NANOS = Duration.ofMillis(30).toNanos();
+    /** The interval of a saturated node in a small cluster. */
+    private static final long MIN_INTERVAL_NANOS = Duration.ofMillis(60).toNanos();
+
+    /** At low load, every interval is shorter by this much. */
+    private static final long LOW_LOAD_REDUCTION_NANOS = Duration.ofMillis(45).toNanos();
 
     private static final int SMALL_CLUSTER_NODE_COUNT = 5;
     private static final long INTERVAL_NANOS_PER_PEER = Duration.ofMillis(16).toNanos();
-    private static final long MAX_HOP_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
-    private static final long MAX_MERGE_INTERVAL_NANOS = Duration.ofMillis(120).toNanos();
+    private static final long MAX_HOP_INTERVAL_NANOS = Duration.ofMillis(280).toNanos();
+    private static final long MAX_MERGE_INTERVAL_NANOS = Duration.ofMillis(160).toNanos();
 
     private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration RELAY_PROBE_INTERVAL = Duration.ofSeconds(10);
     private static final int RELAY_ATTEMPT_COUNT = 2;
+    private static final int MAX_PUSHED_BYTES_PER_BATCH = 96 << 10;
 
     private final NodeEnvironment environment;
     private final Membership membership;
     private final RaftGroups groups;
+    private final RecordPush recordPush;
     private final HopChannel channel;
     private final BatchOutbox relayOutbox;
     private final BatchOutbox leaderOutbox;
@@ -61,7 +71,9 @@ public final class DeliveryForwarder {
     private long operationCount;
     private long retryCount;
 
-    public DeliveryForwarder(NodeEnvironment environment, Rpc rpc, Membership membership, RaftGroups groups) {
+    public DeliveryForwarder(
+            NodeEnvironment environment, Rpc rpc, Membership membership, RaftGroups groups, RecordPush recordPush) {
+        this.recordPush = recordPush;
         this.environment = environment;
         this.membership = membership;
         this.groups = groups;
@@ -102,6 +114,20 @@ public final class DeliveryForwarder {
     /** Returns how much longer than in the smallest cluster a delivery may linger. */
     long getExtraLingerNanos() {
         return getMaxHopNanos() + (usesRelays() ? getMaxRelayNanos() : getMaxMergeNanos()) - 2 * MIN_INTERVAL_NANOS;
+    }
+
+    /** Adds to {@code batch} those records of {@code bodyReferences} that are still in memory. */
+    void attachRecords(RoutedBatch.Builder batch, List<ByteString> bodyReferences) {
+        int sizeBytes = 0;
+        for (ByteString reference : bodyReferences) {
+            byte[] record = recordPush.findAppendedRecord(reference);
+            if (record != null && sizeBytes + record.length <= MAX_PUSHED_BYTES_PER_BATCH) {
+                sizeBytes += record.length;
+                batch.addPushedRecords(PushedRecord.newBuilder()
+                        .setBodyReference(reference)
+                        .setRecord(UnsafeByteOperations.unsafeWrap(record)));
+            }
+        }
     }
 
     void submitBatch(PendingBatch batch) {
@@ -167,7 +193,15 @@ public final class DeliveryForwarder {
 
     private void replicateBatches(int partitionId, List<PendingBatch> batches) {
         MergedBatches.Builder merged = MergedBatches.newBuilder();
-        batches.forEach(batch -> merged.addBatches(batch.batch().getBatch()));
+        for (PendingBatch batch : batches) {
+            merged.addBatches(batch.batch().getBatch());
+            if (groups.isLocalLeader(partitionId)) {
+                batch.batch()
+                        .getPushedRecordsList()
+                        .forEach(pushed -> recordPush.addReceivedRecord(
+                                pushed.getBodyReference(), pushed.getRecord().toByteArray()));
+            }
+        }
         operationCount++;
         Futures.handleResult(
                 environment,
@@ -237,7 +271,7 @@ public final class DeliveryForwarder {
 
     private long scaleInterval(long maxNanos) {
         return environment.isEnabled(Mechanism.DELIVERY_BATCHING)
-                ? BatchController.scaleInterval(maxNanos - MIN_INTERVAL_NANOS / 2, maxNanos, sourceLoad)
+                ? BatchController.scaleInterval(maxNanos - LOW_LOAD_REDUCTION_NANOS, maxNanos, sourceLoad)
                 : 0;
     }
 }

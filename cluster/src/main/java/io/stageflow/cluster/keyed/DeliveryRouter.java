@@ -1,5 +1,6 @@
 package io.stageflow.cluster.keyed;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.keyed.proto.BatchOutcome;
@@ -15,6 +16,7 @@ import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.scheduler.EventLoop;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -40,6 +42,8 @@ public final class DeliveryRouter {
     private static final long STALLED_PARTITION_AGE_NANOS =
             Duration.ofMillis(2500).toNanos();
 
+    private static final long MAX_PUSH_BACKLOG_AGE_NANOS =
+            Duration.ofSeconds(30).toNanos();
     private static final Duration REJECTION_RETRY_DELAY = Duration.ofMillis(500);
 
     /** The partitions of one message. */
@@ -79,6 +83,7 @@ public final class DeliveryRouter {
 
     private volatile Set<Integer> behindPartitionIds = Set.of();
     private long lastFlushNanos;
+    private boolean pushesRecords = true;
 
     public DeliveryRouter(NodeEnvironment environment, Membership membership, DeliveryForwarder forwarder) {
         this.eventLoop = environment.getEventLoop();
@@ -190,6 +195,13 @@ public final class DeliveryRouter {
         return forwarder.getExtraLingerNanos();
     }
 
+    /**
+     * With an old backlog here, other nodes probably have one too, and would evict pushed records before they use them.
+     */
+    public void setDeferredBacklogAge(long ageNanos) {
+        pushesRecords = ageNanos < MAX_PUSH_BACKLOG_AGE_NANOS;
+    }
+
     private PartitionQueue getQueue(int partitionId) {
         return queues.computeIfAbsent(partitionId, PartitionQueue::new);
     }
@@ -220,12 +232,15 @@ public final class DeliveryRouter {
         DeliveryBatch.Builder batch = DeliveryBatch.newBuilder()
                 .addAllFloors(floors.tailMap(queue.appliedFloorCount, false).values());
         int floorCount = floors.isEmpty() ? 0 : floors.lastKey();
-        int entryCount = queue.fillBatch(batch);
-        RoutedBatch routedBatch = RoutedBatch.newBuilder()
+        List<ByteString> bodyReferences = new ArrayList<>();
+        int entryCount = queue.fillBatch(batch, bodyReferences);
+        RoutedBatch.Builder routedBatch = RoutedBatch.newBuilder()
                 .setPartitionId(queue.partitionId)
-                .setBatch(batch.build().toByteString())
-                .build();
-        forwarder.submitBatch(new PendingBatch(routedBatch, outcome -> {
+                .setBatch(batch.build().toByteString());
+        if (pushesRecords) {
+            forwarder.attachRecords(routedBatch, bodyReferences);
+        }
+        forwarder.submitBatch(new PendingBatch(routedBatch.build(), outcome -> {
             switch (outcome) {
                 case BATCH_APPLIED, BATCH_APPLIED_WITH_DUPLICATES -> {
                     queue.appliedFloorCount = floorCount;

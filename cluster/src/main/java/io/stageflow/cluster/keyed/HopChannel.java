@@ -125,14 +125,21 @@ final class HopChannel {
     }
 
     /** The bounds may be exceeded by one batch, so that no batch is too large to pass. */
-    private void receiveBatch(ReceivedRequest request, int index, RoutedBatch batch, Consumer<PendingBatch> receiver) {
+    private void receiveBatch(
+            ReceivedRequest request, int index, RoutedBatch receivedBatch, Consumer<PendingBatch> receiver) {
         long maxBytes = MemoryShare.FORWARDED_DELIVERIES.getBytes(environment);
-        if (heldBytes > maxBytes
-                || heldBytesByPartitionId.getOrDefault(batch.getPartitionId(), 0)
-                        > maxBytes / PARTITION_BUDGET_DIVISOR) {
+        long usedBytes = Math.max(
+                heldBytes,
+                (long) PARTITION_BUDGET_DIVISOR
+                        * heldBytesByPartitionId.getOrDefault(receivedBatch.getPartitionId(), 0));
+        if (usedBytes > maxBytes) {
             request.setOutcome(index, BatchOutcome.BATCH_FAILED);
             return;
         }
+        // Pushed records are optional, so they must not displace deliveries.
+        RoutedBatch batch = usedBytes + receivedBatch.getSerializedSize() > maxBytes / 2
+                ? receivedBatch.toBuilder().clearPushedRecords().build()
+                : receivedBatch;
         addHeldBytes(batch.getPartitionId(), batch.getSerializedSize());
         receiver.accept(new PendingBatch(batch, outcome -> {
             addHeldBytes(batch.getPartitionId(), -batch.getSerializedSize());

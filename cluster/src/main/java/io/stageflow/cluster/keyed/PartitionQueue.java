@@ -1,11 +1,13 @@
 package io.stageflow.cluster.keyed;
 
+import com.google.protobuf.ByteString;
 import io.stageflow.cluster.keyed.proto.DeliveryBatch;
 import io.stageflow.cluster.keyed.proto.DeliveryRecord;
 import io.stageflow.cluster.keyed.proto.StreamDeliveries;
 import io.stageflow.cluster.log.MessageId;
 import io.stageflow.cluster.log.StreamId;
 import java.util.ArrayDeque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,8 +81,11 @@ final class PartitionQueue {
         return lateRequestCount > 2;
     }
 
-    /** Adds a prefix of the queue and the watermark to {@code batch}, and returns the number of entries added. */
-    int fillBatch(DeliveryBatch.Builder batch) {
+    /**
+     * Adds a prefix of the queue and the watermark to {@code batch}, and returns the number of entries added.
+     * {@code newBodyReferences} receives the bodies of the entries that are sent for the first time.
+     */
+    int fillBatch(DeliveryBatch.Builder batch, List<ByteString> newBodyReferences) {
         int entryCount = 0;
         int sizeBytes = 0;
         StreamId streamId = null;
@@ -96,6 +101,9 @@ final class PartitionQueue {
                 deliveries = batch.addStreamsBuilder().setStream(PartitionLayout.encodeStreamId(streamId));
             }
             deliveries.addRecords(record);
+            if (!entry.isSent) {
+                newBodyReferences.add(record.getBodyReference());
+            }
             entry.isSent = true;
             entryCount++;
         }

@@ -59,12 +59,14 @@ final class ReplicaSelector {
     private record Destination(int nodeId, Priority priority) {}
 
     private final LogContext context;
+    private final RecordPush recordPush;
     private Map<Destination, List<Read>> pendingReads = new LinkedHashMap<>();
     private long remoteCount;
     private long localCount;
     private long hedgedCount;
 
-    ReplicaSelector(LogContext context) {
+    ReplicaSelector(LogContext context, RecordPush recordPush) {
+        this.recordPush = recordPush;
         this.context = context;
         Metrics metrics = context.environment().getMetrics();
         metrics.registerCounter(
@@ -75,6 +77,13 @@ final class ReplicaSelector {
     }
 
     CompletableFuture<byte[]> readRecord(RecordLocation location, Priority priority) {
+        // Deferred stages read at these priorities. Repair and the search for lost bodies must see the disks.
+        byte[] pushedRecord = priority == Priority.DEFERRED || priority == Priority.ACCEPTED
+                ? recordPush.takeReceivedRecord(location)
+                : null;
+        if (pushedRecord != null) {
+            return CompletableFuture.completedFuture(pushedRecord);
+        }
         if (location.copysetId() >= context.getMap().copysets().size()) {
             return CompletableFuture.failedFuture(
                     new UnavailableException("this node's map lacks copysetId=" + location.copysetId()));

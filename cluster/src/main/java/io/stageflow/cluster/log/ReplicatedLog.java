@@ -34,6 +34,7 @@ public final class ReplicatedLog implements MessageLog {
     private final PeerTable.Peer self;
     private final ReplicaSelector selector;
     private final PairAppender appender;
+    private final RecordPush recordPush;
     private final StreamOpener opener;
     private final StreamScanner scanner;
     private final LogMaintenance maintenance;
@@ -46,7 +47,8 @@ public final class ReplicatedLog implements MessageLog {
         context = new LogContext(environment, rpc, membership, store, new StreamTable(store), new PeerTable());
         self = context.peers().getPeer(environment.getNodeId());
         self.incarnation = environment.getRandom().nextLong() | 1;
-        selector = new ReplicaSelector(context);
+        recordPush = new RecordPush(environment, membership);
+        selector = new ReplicaSelector(context, recordPush);
         releases = new ReleaseSender(context);
         appender = new PairAppender(context, releases);
         opener = new StreamOpener(context);
@@ -97,6 +99,10 @@ public final class ReplicatedLog implements MessageLog {
         return context.store().isFull();
     }
 
+    public RecordPush getRecordPush() {
+        return recordPush;
+    }
+
     public StreamRecovery getRecovery() {
         return scanner;
     }
@@ -129,7 +135,7 @@ public final class ReplicatedLog implements MessageLog {
             throw new UnavailableException("this node has no open stream");
         }
         if (writer == null || !writer.getStreamId().equals(stream.streamId)) {
-            writer = new StreamWriter(context, appender, stream);
+            writer = new StreamWriter(context, appender, recordPush, stream);
         }
         return writer.append(content, sourceLoad);
     }

@@ -30,6 +30,7 @@ final class StreamWriter {
 
     private final LogContext context;
     private final PairAppender appender;
+    private final RecordPush recordPush;
     private final KnownStream stream;
     private final List<RecordContent> contents = new ArrayList<>();
     private final List<Long> predecessorDistances = new ArrayList<>();
@@ -40,7 +41,8 @@ final class StreamWriter {
     private long lastSequence;
     private long lastFlushNanos;
 
-    StreamWriter(LogContext context, PairAppender appender, KnownStream stream) {
+    StreamWriter(LogContext context, PairAppender appender, RecordPush recordPush, KnownStream stream) {
+        this.recordPush = recordPush;
         this.context = context;
         this.appender = appender;
         this.stream = stream;
@@ -125,6 +127,7 @@ final class StreamWriter {
                 context.environment(),
                 encoded.thenCompose(batch -> appender.appendBatch(batch, stream)),
                 first -> {
+                    recordPush.addAppendedRecords(first, encoded.resultNow().records());
                     for (int index = 0; index < flushed.size(); index++) {
                         flushed.get(index)
                                 .durable()
