@@ -7,6 +7,7 @@ import java.io.*;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.*;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.*;
 import java.util.concurrent.*;
@@ -139,8 +140,7 @@ public final class EventLoad {
 
     /** Finds each status code after the only slash in a response that a digit follows, that of "HTTP/1.1". */
     private Void readResponses(InputStream input, BlockingQueue<Request> requests) throws IOException {
-        long statusLineStart =
-                java.nio.ByteBuffer.wrap("\0\0\0/1.1 ".getBytes(UTF_8)).getLong();
+        long statusLineStart = ByteBuffer.wrap("\0\0\0/1.1 ".getBytes(UTF_8)).getLong();
         byte[] buffer = new byte[65536];
         long window = 0;
         for (int length = input.read(buffer); length >= 0; length = input.read(buffer)) {

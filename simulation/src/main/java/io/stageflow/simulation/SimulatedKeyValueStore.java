@@ -29,11 +29,6 @@ public final class SimulatedKeyValueStore implements KeyValueStore {
         }
 
         @Override
-        public void scanBackward(byte[] startKey, byte[] endKey, EntryVisitor visitor) {
-            visitEntries(selectRange(startKey, endKey).descendingMap(), visitor);
-        }
-
-        @Override
         public void close() {}
 
         NavigableMap<byte[], byte[]> selectRange(byte[] startKey, byte[] endKey) {
@@ -71,11 +66,6 @@ public final class SimulatedKeyValueStore implements KeyValueStore {
     @Override
     public void scan(byte[] startKey, byte[] endKey, EntryVisitor visitor) {
         reader.scan(startKey, endKey, visitor);
-    }
-
-    @Override
-    public void scanBackward(byte[] startKey, byte[] endKey, EntryVisitor visitor) {
-        reader.scanBackward(startKey, endKey, visitor);
     }
 
     @Override

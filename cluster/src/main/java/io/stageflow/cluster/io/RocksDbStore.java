@@ -6,7 +6,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
@@ -122,11 +121,6 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
     }
 
     @Override
-    public void scanBackward(byte[] startKey, byte[] endKey, EntryVisitor visitor) {
-        currentView.scanBackward(startKey, endKey, visitor);
-    }
-
-    @Override
     public void write(List<Mutation> batch) {
         try (WriteBatch writeBatch = new WriteBatch()) {
             for (Mutation mutation : batch) {
@@ -218,20 +212,6 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
 
         @Override
         public void scan(byte[] startKey, byte[] endKey, EntryVisitor visitor) {
-            iterateRange(startKey, endKey, visitor, RocksIterator::seekToFirst, RocksIterator::next);
-        }
-
-        @Override
-        public void scanBackward(byte[] startKey, byte[] endKey, EntryVisitor visitor) {
-            iterateRange(startKey, endKey, visitor, RocksIterator::seekToLast, RocksIterator::prev);
-        }
-
-        private void iterateRange(
-                byte[] startKey,
-                byte[] endKey,
-                EntryVisitor visitor,
-                Consumer<RocksIterator> seek,
-                Consumer<RocksIterator> advance) {
             if (Arrays.compareUnsigned(startKey, endKey) >= 0) {
                 return;
             }
@@ -241,9 +221,9 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
                             .setIterateLowerBound(lowerBound)
                             .setIterateUpperBound(upperBound);
                     RocksIterator iterator = database.newIterator(rangeOptions)) {
-                seek.accept(iterator);
+                iterator.seekToFirst();
                 while (iterator.isValid() && visitor.visitEntry(iterator.key(), iterator.value())) {
-                    advance.accept(iterator);
+                    iterator.next();
                 }
                 iterator.status();
             } catch (RocksDBException exception) {

@@ -73,12 +73,6 @@ public final class WriteBackStore implements KeyValueStore {
     }
 
     @Override
-    public void scanBackward(byte[] startKey, byte[] endKey, EntryVisitor visitor) {
-        writeBackIfDirty(startKey, endKey);
-        target.scanBackward(startKey, endKey, visitor);
-    }
-
-    @Override
     public synchronized void write(List<Mutation> batch) {
         // Before the batch, so that a failed call has applied none of it.
         if (dirtyBytes >= maxDirtyBytes) {

@@ -42,11 +42,6 @@ class PrefixedView implements KeyedView {
         partition.scan(addPrefix(startKey), addPrefix(endKey), removePrefix(visitor));
     }
 
-    @Override
-    public void scanBackward(byte[] startKey, byte[] endKey, EntryVisitor visitor) {
-        partition.scanBackward(addPrefix(startKey), addPrefix(endKey), removePrefix(visitor));
-    }
-
     final byte[] addPrefix(byte[] entryKey) {
         byte[] prefixedKey = Arrays.copyOf(prefix, prefix.length + entryKey.length);
         System.arraycopy(entryKey, 0, prefixedKey, prefix.length, entryKey.length);

@@ -30,11 +30,6 @@ final class PrefixedReader implements KeyValueReader {
         store.scan(addPrefix(startKey), addPrefix(endKey), removePrefix(visitor));
     }
 
-    @Override
-    public void scanBackward(byte[] startKey, byte[] endKey, EntryVisitor visitor) {
-        store.scanBackward(addPrefix(startKey), addPrefix(endKey), removePrefix(visitor));
-    }
-
     /** Visits all entries from {@code startKey} on. The last byte of the prefix must be below 0xFF. */
     void scanFrom(byte[] startKey, EntryVisitor visitor) {
         byte[] endKey = prefix.clone();

@@ -28,8 +28,7 @@ class RocksDbStoreTest {
             putKeys(store, 1, 2, 200, 201);
             List<Integer> visitedKeys = new ArrayList<>();
             store.scan(createKey(2), createKey(201), (key, value) -> visitedKeys.add(key[0] & 0xFF));
-            store.scanBackward(createKey(2), createKey(201), (key, value) -> visitedKeys.add(key[0] & 0xFF));
-            assertThat(visitedKeys).containsExactly(2, 200, 200, 2);
+            assertThat(visitedKeys).containsExactly(2, 200);
         }
     }
 

@@ -52,7 +52,6 @@ class OverlayTransactionTest {
         for (int count = 0; count < 10; count++) {
             results.add(Arrays.toString(reader.get(drawKey(random))));
             reader.scan(drawKey(random), drawKey(random), visitor);
-            reader.scanBackward(drawKey(random), drawKey(random), visitor);
         }
         return results;
     }

@@ -9,9 +9,6 @@ public interface KeyValueReader {
     /** Visits the entries in {@code [startKey, endKey)} in ascending order, until {@code visitor} returns false. */
     void scan(byte[] startKey, byte[] endKey, EntryVisitor visitor);
 
-    /** Visits the entries in {@code [startKey, endKey)} in descending order, until {@code visitor} returns false. */
-    void scanBackward(byte[] startKey, byte[] endKey, EntryVisitor visitor);
-
     /** Receives the entries of a scan. It must not write to the store. */
     interface EntryVisitor {
         boolean visitEntry(byte[] entryKey, byte[] value);

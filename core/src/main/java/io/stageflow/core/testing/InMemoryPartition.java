@@ -154,11 +154,6 @@ public final class InMemoryPartition<T> implements KeyedClient {
         }
 
         @Override
-        public void scanBackward(byte[] startKey, byte[] endKey, EntryVisitor visitor) {
-            visitEntries(getRange(startKey, endKey).descendingMap(), visitor);
-        }
-
-        @Override
         public void put(byte[] entryKey, byte[] value) {
             entries.put(entryKey, value);
         }

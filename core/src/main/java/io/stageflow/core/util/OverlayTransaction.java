@@ -46,19 +46,8 @@ public final class OverlayTransaction implements KeyValueTransaction {
     @Override
     public void scan(byte[] startKey, byte[] endKey, EntryVisitor visitor) {
         if (KEY_ORDER.compare(startKey, endKey) < 0) {
-            MergingVisitor merger =
-                    new MergingVisitor(writes.subMap(startKey, true, endKey, false), KEY_ORDER, visitor);
+            MergingVisitor merger = new MergingVisitor(writes.subMap(startKey, true, endKey, false), visitor);
             base.scan(startKey, endKey, merger);
-            merger.visitRemainingWrites();
-        }
-    }
-
-    @Override
-    public void scanBackward(byte[] startKey, byte[] endKey, EntryVisitor visitor) {
-        if (KEY_ORDER.compare(startKey, endKey) < 0) {
-            MergingVisitor merger = new MergingVisitor(
-                    writes.subMap(startKey, true, endKey, false).descendingMap(), KEY_ORDER.reversed(), visitor);
-            base.scanBackward(startKey, endKey, merger);
             merger.visitRemainingWrites();
         }
     }
@@ -66,14 +55,12 @@ public final class OverlayTransaction implements KeyValueTransaction {
     /** Inserts buffered writes into a scan of the base. */
     private static final class MergingVisitor implements EntryVisitor {
         private final Iterator<Map.Entry<byte[], byte @Nullable []>> writes;
-        private final Comparator<byte[]> order;
         private final EntryVisitor target;
         private Map.@Nullable Entry<byte[], byte @Nullable []> nextWrite;
         private boolean isActive = true;
 
-        MergingVisitor(NavigableMap<byte[], byte @Nullable []> writes, Comparator<byte[]> order, EntryVisitor target) {
+        MergingVisitor(NavigableMap<byte[], byte @Nullable []> writes, EntryVisitor target) {
             this.writes = writes.entrySet().iterator();
-            this.order = order;
             this.target = target;
             this.nextWrite = this.writes.hasNext() ? this.writes.next() : null;
         }
@@ -81,7 +68,7 @@ public final class OverlayTransaction implements KeyValueTransaction {
         @Override
         public boolean visitEntry(byte[] entryKey, byte[] value) {
             boolean isOverwritten = false;
-            while (isActive && nextWrite != null && order.compare(nextWrite.getKey(), entryKey) <= 0) {
+            while (isActive && nextWrite != null && KEY_ORDER.compare(nextWrite.getKey(), entryKey) <= 0) {
                 isOverwritten = Arrays.equals(nextWrite.getKey(), entryKey);
                 visitWrite(nextWrite);
             }

@@ -16,7 +16,10 @@ import io.stageflow.mail.proto.MailboxReply;
 import io.stageflow.mail.proto.StoredMessage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.LongStream;
 
 /**
  * APPEND: streams the message to the message log, and adds it to the folder once it is durable on two machines (I4).
@@ -33,7 +36,7 @@ final class AppendCommand {
         FlagSet flags = reader.peekCharacter() == '(' ? reader.readFlags() : FlagSet.getDefaultInstance();
         long epochSeconds = reader.peekCharacter() == '"'
                 ? ImapSyntax.parseEpochSeconds(reader.readString())
-                : java.time.Instant.now().getEpochSecond();
+                : Instant.now().getEpochSecond();
         long sizeBytes = reader.peekLiteralLength();
         if (sizeBytes == 0 || sizeBytes > context.settings().maxMessageSizeBytes()) {
             throw ImapException.createNo((sizeBytes == 0 ? "" : "[TOOBIG] ") + "A message has 1 to "
@@ -61,7 +64,7 @@ final class AppendCommand {
             upload.abort();
             throw failure;
         }
-        long appendId = java.util.concurrent.ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+        long appendId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
         MailboxCommand.Builder command = MailboxCommand.newBuilder().setFolderId(folderId);
         command.getAppendBuilder()
                 .setFlags(flags)
@@ -96,7 +99,7 @@ final class AppendCommand {
             do {
                 reply = client.readMessages(
                         folderId,
-                        java.util.stream.LongStream.range(startUid, startUid + MailboxStage.BATCH_SIZE)
+                        LongStream.range(startUid, startUid + MailboxStage.BATCH_SIZE)
                                 .boxed()
                                 .toList());
                 for (StoredMessage message : reply.getMessagesList()) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.stageflow.mail.mailbox.SystemFlag;
 import io.stageflow.mail.proto.FlagSet;
 import java.io.IOException;
+import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -135,7 +136,7 @@ final class CommandReader {
     }
 
     /** Reads a string and decodes its bytes. */
-    String readText(java.nio.charset.Charset charset) throws IOException {
+    String readText(Charset charset) throws IOException {
         return new String(readString().getBytes(ISO_8859_1), charset);
     }
 

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /** The commands on the folders of an account. */
@@ -49,8 +50,7 @@ record FolderCommands(ImapConnection connection, MailboxClient client, UserDirec
         return "";
     }
 
-    static void checkQuota(
-            MailboxClient client, UserDirectory.Account account, java.util.function.LongSupplier additionalBytes) {
+    static void checkQuota(MailboxClient client, UserDirectory.Account account, LongSupplier additionalBytes) {
         if (account.quotaBytes() > 0
                 && client.readUsage().join().getSizeBytes() + additionalBytes.getAsLong() > account.quotaBytes()) {
             throw ImapException.createNo("[OVERQUOTA] The mailbox would exceed quotaBytes=" + account.quotaBytes());

@@ -3,13 +3,14 @@ package io.stageflow.mail.imap;
 import io.stageflow.mail.mailbox.Folders;
 import java.util.BitSet;
 import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** The syntax of folder names and of LIST patterns. */
 final class FolderNames {
     private static final String INBOX = Folders.INBOX.getName();
     /** Printable ASCII in modified UTF-7, without wildcards. */
-    private static final java.util.regex.Pattern VALID_NAME =
-            java.util.regex.Pattern.compile("(?:[ -~&&[^&%*]]|&[A-Za-z0-9+,]*+-)++");
+    private static final Pattern VALID_NAME = Pattern.compile("(?:[ -~&&[^&%*]]|&[A-Za-z0-9+,]*+-)++");
 
     private FolderNames() {}
 
@@ -32,7 +33,7 @@ final class FolderNames {
     }
 
     static List<String> listAncestors(String name) {
-        return java.util.stream.IntStream.range(0, name.length())
+        return IntStream.range(0, name.length())
                 .filter(index -> name.charAt(index) == '/')
                 .mapToObj(index -> name.substring(0, index))
                 .toList();

@@ -12,6 +12,7 @@ import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
+import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -36,7 +37,7 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private final Semaphore events = new Semaphore(0);
     private volatile boolean isInputClosed;
     private ByteBuffer input = ByteBuffer.allocate(0);
-    private java.io.ByteArrayOutputStream output = new java.io.ByteArrayOutputStream();
+    private ByteArrayOutputStream output = new ByteArrayOutputStream();
     private long deadlineNanos;
 
     ImapConnection(SocketChannel channel, InetAddress clientAddress) {
@@ -181,7 +182,7 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
     private ByteBuf takeOutput() {
         ByteBuf bytes = Unpooled.wrappedBuffer(output.toByteArray());
-        output = new java.io.ByteArrayOutputStream();
+        output = new ByteArrayOutputStream();
         return bytes;
     }
 

@@ -25,6 +25,7 @@ import io.stageflow.mail.proto.Envelope;
 import io.stageflow.mail.search.IndexedMailSearch;
 import io.stageflow.mail.search.MailSearch;
 import java.io.IOException;
+import java.net.BindException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Objects;
@@ -83,7 +84,7 @@ public final class ImapServer implements AutoCloseable {
                 .bind(localAddress)
                 .awaitUninterruptibly();
         if (!bound.isSuccess()) {
-            throw new java.net.BindException("cannot listen for IMAP on %s: %s"
+            throw new BindException("cannot listen for IMAP on %s: %s"
                     .formatted(
                             NetUtil.toSocketAddressString(localAddress),
                             bound.cause().getMessage()));

@@ -14,9 +14,11 @@ import io.stageflow.mail.proto.MailboxReply;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -196,7 +198,7 @@ final class ImapSession implements Runnable {
         do {
             change = new CompletableFuture<>();
             if (!synchronizeIfAvailable(true)) {
-                change.orTimeout(IDLE_RETRY_DELAY.toMillis(), java.util.concurrent.TimeUnit.MILLISECONDS);
+                change.orTimeout(IDLE_RETRY_DELAY.toMillis(), TimeUnit.MILLISECONDS);
             } else if (selected != null) {
                 change = selected.client.awaitChange(selected.folderId, selected.state);
             }
@@ -264,10 +266,7 @@ final class ImapSession implements Runnable {
         }
         String[] fields;
         try {
-            fields = new String(
-                            java.util.Base64.getDecoder()
-                                    .decode(reader.readString().getBytes(ISO_8859_1)),
-                            UTF_8)
+            fields = new String(Base64.getDecoder().decode(reader.readString().getBytes(ISO_8859_1)), UTF_8)
                     .split("\0", -1);
         } catch (IllegalArgumentException _) {
             throw ImapException.createBad("Authentication was cancelled, or the response is not base64");

@@ -1,8 +1,11 @@
 package io.stageflow.mail.imap;
 
 import io.stageflow.core.util.SequenceSet;
+import java.time.DateTimeException;
+import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
+import java.time.temporal.ChronoField;
 import java.util.Locale;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -11,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Formats the values of responses, and parses dates. */
 final class ImapSyntax {
     private static final DateTimeFormatter DATE_TIME =
-            DateTimeFormatter.ofPattern("dd-MMM-uuuu HH:mm:ss Z", Locale.ROOT).withZone(java.time.ZoneOffset.UTC);
+            DateTimeFormatter.ofPattern("dd-MMM-uuuu HH:mm:ss Z", Locale.ROOT).withZone(ZoneOffset.UTC);
 
     private ImapSyntax() {}
 
@@ -40,14 +43,14 @@ final class ImapSyntax {
     }
 
     static long parseEpochSeconds(String text) {
-        return parseField(text, "d-MMM-uuuu HH:mm:ss Z", java.time.temporal.ChronoField.INSTANT_SECONDS);
+        return parseField(text, "d-MMM-uuuu HH:mm:ss Z", ChronoField.INSTANT_SECONDS);
     }
 
     static long parseEpochDay(String text) {
-        return parseField(text, "d-MMM-uuuu", java.time.temporal.ChronoField.EPOCH_DAY);
+        return parseField(text, "d-MMM-uuuu", ChronoField.EPOCH_DAY);
     }
 
-    private static long parseField(String text, String pattern, java.time.temporal.ChronoField field) {
+    private static long parseField(String text, String pattern, ChronoField field) {
         try {
             return new DateTimeFormatterBuilder()
                     .parseCaseInsensitive()
@@ -55,7 +58,7 @@ final class ImapSyntax {
                     .toFormatter(Locale.ROOT)
                     .parse(text.strip())
                     .getLong(field);
-        } catch (java.time.DateTimeException _) {
+        } catch (DateTimeException _) {
             throw ImapException.createBad("Expected a date of the form " + pattern);
         }
     }

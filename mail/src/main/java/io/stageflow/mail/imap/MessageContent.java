@@ -8,6 +8,7 @@ import io.stageflow.mail.mailbox.MailboxStage;
 import io.stageflow.mail.proto.StoredMessage;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +57,7 @@ final class MessageContent {
     }
 
     private MimeEntity parseContent(boolean isHeaderOnly) throws IOException {
-        try (InputStream stream = new java.io.SequenceInputStream(
+        try (InputStream stream = new SequenceInputStream(
                 message.getHeaderPrefix().newInput(), openBody().join().openStream())) {
             return StructureParser.parseMessage(stream, isHeaderOnly);
         }

@@ -18,6 +18,7 @@ import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * SEARCH. Each key filters a set of UIDs, cheapest key first, so a key reads only the messages that are still eligible.
@@ -33,7 +34,7 @@ final class SearchCommand {
         RECORDS
     }
 
-    private record Key(Cost cost, java.util.function.UnaryOperator<SequenceSet> filter) {}
+    private record Key(Cost cost, UnaryOperator<SequenceSet> filter) {}
 
     private final FolderSearch filters;
     private final SelectedFolder folder;

@@ -11,6 +11,7 @@ import io.stageflow.mail.proto.SequenceBlock;
 import io.stageflow.mail.proto.StateQuery;
 import io.stageflow.mail.proto.StoredMessage;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /** Reads one folder during one call of the stage. */
@@ -105,7 +106,7 @@ class FolderReader {
         long firstUid = (folder.getLastUid() - 1) / MailboxStage.BATCH_SIZE * MailboxStage.BATCH_SIZE + 1;
         SequenceBlock.Builder block = SequenceBlock.newBuilder()
                 .setFirstUid(firstUid)
-                .addAllSequenceDeltas(java.util.Collections.nCopies((int) (folder.getLastUid() - firstUid + 1), 0L));
+                .addAllSequenceDeltas(Collections.nCopies((int) (folder.getLastUid() - firstUid + 1), 0L));
         long previousSequence = 0;
         for (StoredMessage message : readMessages(SequenceSets.createRange(firstUid, folder.getLastUid() + 1))) {
             block.setSequenceDeltas((int) (message.getUid() - firstUid), message.getSequence() - previousSequence);

@@ -9,8 +9,10 @@ import io.stageflow.mail.proto.StoredMessage;
 import io.stageflow.mail.search.MailSearch;
 import io.stageflow.mail.search.SequenceBitmap;
 import io.stageflow.mail.search.TextCondition;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -42,11 +44,10 @@ public record FolderSearch(
     }
 
     /** Passes the sequence of each message whose body no longer exists to {@code onMissingBody}. */
-    public SequenceSet filterByText(
-            SequenceSet uids, TextCondition condition, java.util.function.LongConsumer onMissingBody) {
+    public SequenceSet filterByText(SequenceSet uids, TextCondition condition, LongConsumer onMissingBody) {
         MailSearch.CandidateSource source = new MailSearch.CandidateSource() {
             @Override
-            public java.util.Iterator<MailSearch.Candidate> listCandidates(SequenceSet sequences) {
+            public Iterator<MailSearch.Candidate> listCandidates(SequenceSet sequences) {
                 return readMessages(filterBySequence(uids, sequences::contains))
                         .map(MailboxStage::createSearchCandidate)
                         .iterator();

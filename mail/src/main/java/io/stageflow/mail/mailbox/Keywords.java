@@ -2,6 +2,7 @@ package io.stageflow.mail.mailbox;
 
 import io.stageflow.mail.proto.FolderStateOrBuilder;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Converts between the keywords of a folder and their bits. Keywords ignore letter case. */
 public final class Keywords {
@@ -20,7 +21,7 @@ public final class Keywords {
     }
 
     public static List<String> listKeywords(FolderStateOrBuilder folder, long mask) {
-        return java.util.stream.IntStream.range(0, folder.getKeywordsCount())
+        return IntStream.range(0, folder.getKeywordsCount())
                 .filter(index -> (mask & (1L << index)) != 0)
                 .mapToObj(folder::getKeywords)
                 .toList();

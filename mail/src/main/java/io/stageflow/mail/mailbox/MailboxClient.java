@@ -14,6 +14,8 @@ import io.stageflow.mail.proto.StateQuery;
 import io.stageflow.mail.proto.UidRanges;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -156,9 +158,8 @@ public record MailboxClient(KeyedClient keyedClient, String mailbox, long uidVal
     /** Splits {@code uids} into the ascending batches of single commands or queries. */
     public static Stream<List<Long>> splitBatches(SequenceSet uids) {
         return uids.listRanges().stream()
-                .flatMap(range -> java.util.stream.LongStream.range(range.start(), range.end())
-                        .boxed())
-                .gather(java.util.stream.Gatherers.windowFixed(MailboxStage.BATCH_SIZE));
+                .flatMap(range -> LongStream.range(range.start(), range.end()).boxed())
+                .gather(Gatherers.windowFixed(MailboxStage.BATCH_SIZE));
     }
 
     private MailboxReply decodeReply(byte[] encodedReply) {

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Sends appended and imported messages through the graph like inbound mail. A takeover therefore completes them, and no
@@ -35,7 +36,7 @@ public final class MessageUploads {
                         Envelope.newBuilder().setMailboxCommand(command).build(),
                         () -> applied.complete(null))
                 .thenCompose(_ -> applied)
-                .orTimeout(TIMEOUT.toSeconds(), java.util.concurrent.TimeUnit.SECONDS);
+                .orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
     }
 
     /** Waits for a write or a commit of an upload. */

@@ -110,11 +110,6 @@ final class PendingDeliveries {
         }
 
         @Override
-        public void scanBackward(byte[] startKey, byte[] endKey, EntryVisitor visitor) {
-            entries.scanBackward(startKey, endKey, visitor);
-        }
-
-        @Override
         public void put(byte[] entryKey, byte[] value) {
             entries.put(entryKey, value);
         }

@@ -15,14 +15,20 @@ import io.stageflow.mail.proto.MailboxReply;
 import io.stageflow.mail.proto.StoredMessage;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /** One call of an export. Only the owner of the node's process can read the directories that it creates. */
 public final class MaildirExporter {
@@ -30,12 +36,11 @@ public final class MaildirExporter {
 
     private final BodyReader bodyReader;
     private final MailboxClient client;
-    private final java.util.function.BooleanSupplier mayContinue;
+    private final BooleanSupplier mayContinue;
     private long messageCount;
 
     /** Creates an exporter that stops between batches once {@code mayContinue} returns false. */
-    public MaildirExporter(
-            GraphRuntime<Envelope> runtime, String mailbox, java.util.function.BooleanSupplier mayContinue) {
+    public MaildirExporter(GraphRuntime<Envelope> runtime, String mailbox, BooleanSupplier mayContinue) {
         this.bodyReader = runtime.getBodyReader();
         this.client = new MailboxClient(runtime.getKeyedClient(), mailbox);
         this.mayContinue = mayContinue;
@@ -74,17 +79,14 @@ public final class MaildirExporter {
         SequenceSet uids = client.readUids(folderId);
         MailboxReply reply = client.readState(folderId);
         Path temporaryFile = folder.directory().resolve("tmp", UidList.FILE_NAME);
-        try (java.io.Writer uidList = Files.newBufferedWriter(temporaryFile)) {
+        try (Writer uidList = Files.newBufferedWriter(temporaryFile)) {
             uidList.write(
                     "3 V" + reply.getUidValidity() + " N" + (reply.getState().getLastUid() + 1) + "\n");
             if (!exportMessages(folderId, folder, uids, uidList)) {
                 return false;
             }
         }
-        Files.move(
-                temporaryFile,
-                folder.directory().resolve(UidList.FILE_NAME),
-                java.nio.file.StandardCopyOption.REPLACE_EXISTING);
+        Files.move(temporaryFile, folder.directory().resolve(UidList.FILE_NAME), StandardCopyOption.REPLACE_EXISTING);
         List<String> keywords = client.readState(folderId).getState().getKeywordsList();
         Files.write(
                 folder.directory().resolve(MaildirFolder.KEYWORDS_FILE),
@@ -95,7 +97,7 @@ public final class MaildirExporter {
         return true;
     }
 
-    private boolean exportMessages(int folderId, MaildirFolder folder, SequenceSet uids, java.io.Writer uidList)
+    private boolean exportMessages(int folderId, MaildirFolder folder, SequenceSet uids, Writer uidList)
             throws IOException {
         MessageFileIndex existingFiles = new MessageFileIndex(folder.directory());
         for (var batches = MailboxClient.splitBatches(uids).iterator(); batches.hasNext(); ) {
@@ -133,15 +135,14 @@ public final class MaildirExporter {
                 bodies.add(bodyReader.openBody(
                         MailboxStage.getBodyReference(unopenedFiles.next().getValue()), Priority.DEFERRED));
             }
-            try (InputStream content = new java.io.SequenceInputStream(
+            try (InputStream content = new SequenceInputStream(
                     file.getValue().getHeaderPrefix().newInput(),
                     bodies.remove().join().openStream())) {
-                Files.copy(content, temporaryFile, java.nio.file.StandardCopyOption.REPLACE_EXISTING);
+                Files.copy(content, temporaryFile, StandardCopyOption.REPLACE_EXISTING);
             }
             Files.setLastModifiedTime(
                     temporaryFile,
-                    java.nio.file.attribute.FileTime.from(
-                            java.time.Instant.ofEpochSecond(file.getValue().getReceivedEpochSeconds())));
+                    FileTime.from(Instant.ofEpochSecond(file.getValue().getReceivedEpochSeconds())));
             Files.move(temporaryFile, file.getKey());
             messageCount++;
         }

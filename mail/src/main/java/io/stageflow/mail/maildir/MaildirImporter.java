@@ -23,12 +23,14 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /** One call of an import. It uses only the lower half of the node's admission window, so inbound mail comes first. */
@@ -39,15 +41,14 @@ public final class MaildirImporter {
 
     private final SourceSession<Envelope> session;
     private final MailboxClient client;
-    private final java.util.function.BooleanSupplier mayContinue;
+    private final BooleanSupplier mayContinue;
     private final List<String> warnings = new ArrayList<>();
     private final Map<String, Integer> unlistedFileCounts = new TreeMap<>();
     private final ArrayDeque<CompletableFuture<Void>> pendingCommits = new ArrayDeque<>();
     private long messageCount;
 
     /** Creates an importer that stops between messages once {@code mayContinue} returns false. */
-    public MaildirImporter(
-            GraphRuntime<Envelope> runtime, String mailbox, java.util.function.BooleanSupplier mayContinue) {
+    public MaildirImporter(GraphRuntime<Envelope> runtime, String mailbox, BooleanSupplier mayContinue) {
         this.session = runtime.getSource().openSession();
         this.client = new MailboxClient(runtime.getKeyedClient(), mailbox);
         this.mayContinue = mayContinue;
@@ -226,6 +227,6 @@ public final class MaildirImporter {
     /** Recognizes gzip, zstd, bzip2, xz, and Dovecot's LZ4 and encrypted formats. */
     private static boolean isCompressed(byte[] start) {
         return Stream.of("1f8b", "28b52ffd", "425a68", "fd377a58", "446f7665636f742d4c5a34", "43525950544544")
-                .anyMatch(java.util.HexFormat.of().formatHex(Arrays.copyOf(start, 11))::startsWith);
+                .anyMatch(HexFormat.of().formatHex(Arrays.copyOf(start, 11))::startsWith);
     }
 }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.handler.ssl.SslContext;
 import io.stageflow.core.graph.Admission;
 import io.stageflow.core.graph.Body;
@@ -20,8 +22,11 @@ import io.stageflow.mail.net.IpRange;
 import io.stageflow.mail.proto.Delivery;
 import io.stageflow.mail.proto.Envelope;
 import io.stageflow.mail.search.IndexStage;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -29,6 +34,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** An IMAP server on the real mailbox and index stages, in one process. */
 final class ImapFixture implements AutoCloseable {
@@ -38,8 +44,7 @@ final class ImapFixture implements AutoCloseable {
     final InMemoryRuntime<Envelope> runtime;
     volatile SslContext tlsContext;
     volatile long quotaBytes;
-    private final EventLoopGroup eventLoops =
-            new io.netty.channel.MultiThreadIoEventLoopGroup(1, io.netty.channel.epoll.EpollIoHandler.newFactory());
+    private final EventLoopGroup eventLoops = new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
     private final ImapServer server;
     private final List<Client> clients = new ArrayList<>();
 
@@ -82,7 +87,7 @@ final class ImapFixture implements AutoCloseable {
         };
         server = new ImapServer(
                 new ImapSettings(
-                        new java.net.InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                        new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                         1 << 20,
                         100,
                         usesImplicitTls,
@@ -133,20 +138,19 @@ final class ImapFixture implements AutoCloseable {
             client.socket.close();
         }
         server.close();
-        eventLoops.shutdownGracefully(0, 1, java.util.concurrent.TimeUnit.SECONDS);
+        eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
         runtime.getDeferredClient(MailGraph.INDEX_STAGE).close();
     }
 
     /** A raw client. In its commands and responses, LF stands for CRLF. */
     static final class Client {
         private final Socket socket;
-        private final java.io.BufferedReader reader;
+        private final BufferedReader reader;
 
         Client(Socket socket) throws IOException {
             this.socket = socket;
             socket.setSoTimeout(30_000);
-            this.reader =
-                    new java.io.BufferedReader(new java.io.InputStreamReader(socket.getInputStream(), ISO_8859_1));
+            this.reader = new BufferedReader(new InputStreamReader(socket.getInputStream(), ISO_8859_1));
         }
 
         void sendLine(String line) throws IOException {

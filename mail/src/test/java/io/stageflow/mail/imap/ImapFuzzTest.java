@@ -8,6 +8,7 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,7 +42,7 @@ public class ImapFuzzTest {
 
     @Test
     void survivesMutatedInput(@TempDir Path directory) throws IOException {
-        java.util.SplittableRandom random = new java.util.SplittableRandom(7);
+        SplittableRandom random = new SplittableRandom(7);
         try (ImapFixture fixture = new ImapFixture(directory)) {
             for (int round = 0; round < 600; round++) {
                 StringBuilder input = new StringBuilder(SEEDS.get(round % SEEDS.size()));

@@ -5,11 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.core.graph.Body;
 import io.stageflow.mail.MailGraph;
+import io.stageflow.mail.TestCertificate;
 import io.stageflow.mail.imap.ImapFixture.Client;
+import io.stageflow.mail.net.IpRange;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.file.Path;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Properties;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -144,8 +149,7 @@ class ImapServerTest {
 
     @Test
     void refusesAPlaintextPasswordOfAProxiedRemoteClient(@TempDir Path directory) throws IOException {
-        try (ImapFixture proxied = new ImapFixture(
-                directory, io.stageflow.mail.net.IpRange.fromAddress(java.net.InetAddress.getLoopbackAddress()))) {
+        try (ImapFixture proxied = new ImapFixture(directory, IpRange.fromAddress(InetAddress.getLoopbackAddress()))) {
             Client client = proxied.connectClient("PROXY TCP4 192.0.2.1 192.0.2.2 40000 143");
             assertThat(client.runCommand("CAPABILITY"))
                     .contains("LOGINDISABLED")
@@ -182,8 +186,8 @@ class ImapServerTest {
         Client client = fixture.selectInbox();
         client.runCommand("UNAUTHENTICATE");
         assertThat(client.tryCommand("FETCH 1 BODY[]")).startsWith("tag BAD");
-        client.runCommand("AUTHENTICATE PLAIN "
-                + java.util.Base64.getEncoder().encodeToString("\0other\0secret".getBytes(UTF_8)));
+        client.runCommand(
+                "AUTHENTICATE PLAIN " + Base64.getEncoder().encodeToString("\0other\0secret".getBytes(UTF_8)));
         assertThat(client.runCommand("SELECT INBOX")).contains("* 0 EXISTS");
         client.runCommand("UNAUTHENTICATE");
         StringBuilder responses = new StringBuilder();
@@ -223,9 +227,9 @@ class ImapServerTest {
 
     @Test
     void servesAngusMailOverStartTls() throws Exception {
-        fixture.tlsContext = io.stageflow.mail.TestCertificate.getServerContext();
+        fixture.tlsContext = TestCertificate.getServerContext();
         fixture.deliverMessage(MULTIPART);
-        java.util.Properties properties = new java.util.Properties();
+        Properties properties = new Properties();
         properties.putAll(Map.of(
                 "mail.imap.starttls.required",
                 "true",

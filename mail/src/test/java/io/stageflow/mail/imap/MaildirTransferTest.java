@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -56,7 +58,7 @@ class MaildirTransferTest {
     @Test
     void renumbersMessagesThatAFolderInUseCannotKeep() throws Exception {
         try (ImapFixture fixture = new ImapFixture(directory.resolve("a"))) {
-            java.util.Collections.nCopies(8, "\nearlier").forEach(fixture::deliverMessage);
+            Collections.nCopies(8, "\nearlier").forEach(fixture::deliverMessage);
             assertThat(new MaildirImporter(fixture.runtime, ImapFixture.USER, () -> true)
                             .importMailbox(createMaildir())
                             .warnings())
@@ -118,8 +120,7 @@ class MaildirTransferTest {
                 .entrySet()) {
             Files.createDirectories(maildir.resolve(file.getKey()).getParent());
             Files.setLastModifiedTime(
-                    Files.writeString(maildir.resolve(file.getKey()), file.getValue()),
-                    java.nio.file.attribute.FileTime.fromMillis(1_000_000));
+                    Files.writeString(maildir.resolve(file.getKey()), file.getValue()), FileTime.fromMillis(1_000_000));
         }
         return maildir;
     }

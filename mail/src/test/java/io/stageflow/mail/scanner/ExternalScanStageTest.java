@@ -16,7 +16,9 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -40,7 +42,7 @@ class ExternalScanStageTest {
     void scansWithClamdAndFollowsItsAvailability() throws Exception {
         Files.writeString(
                 serverDirectory.resolve("test.ndb"),
-                "Test.Marker:0:*:" + java.util.HexFormat.of().formatHex("scanner test marker".getBytes(UTF_8)) + "\n");
+                "Test.Marker:0:*:" + HexFormat.of().formatHex("scanner test marker".getBytes(UTF_8)) + "\n");
         Files.writeString(
                 serverDirectory.resolve("clamd.conf"),
                 "Foreground yes\nStreamMaxLength 1M\nTCPAddr 127.0.0.1\nTCPSocket %d\nDatabaseDirectory %s\n"
@@ -89,10 +91,7 @@ class ExternalScanStageTest {
                 "-c",
                 configuration.toString(),
                 "--var=DBDIR=" + serverDirectory)) {
-            org.awaitility.Awaitility.await()
-                    .atMost(Duration.ofMinutes(1))
-                    .ignoreExceptions()
-                    .untilAsserted(scanner::pingDaemon);
+            Awaitility.await().atMost(Duration.ofMinutes(1)).ignoreExceptions().untilAsserted(scanner::pingDaemon);
             assertThat(scanText(stage, ENVELOPE, "text")).isEqualTo("Junk X-Rspamd-Status: Yes, score=9.0\r\n");
             assertThat(scanText(stage, ENVELOPE.toBuilder().setReversePath("").build(), "text"))
                     .isEqualTo("INBOX X-Rspamd-Status: No, score=0.0\r\n");
