@@ -72,5 +72,5 @@ A saturated node now spaces its fsyncs 15 ms apart, and the entries of all its l
 | WAL thread | 4.58%, 3.97%, 3.86% | 2.55%, 2.26%, 2.24% |
 | All TCP sends | 10.3%, 9.4%, 9.0% | 9.1%, 8.3%, 8.6% |
 
-The cost is up to 15 ms per commit, under saturation only. Heartbeats report the spacing, so that a busy node does not count as slow.
+The spacing was later doubled to 30 ms, together with the other lingers. It adds up to that much to a commit, under saturation only. Heartbeats report the spacing, so that a busy node does not count as slow.
 Reusing segment files would avoid block allocation and the inode's sync, about 1% in the first profile. It was not built, because replay would then have to search stale bytes for records.

@@ -29,7 +29,7 @@ final class WriteAheadLog {
     private static final int RETAINED_SEGMENT_COUNT = 16;
     private static final Duration RETRY_DELAY = Duration.ofMillis(500);
     private static final Duration FLUSH_RETRY_DELAY = Duration.ofSeconds(10);
-    private static final Duration SATURATED_WRITE_INTERVAL = Duration.ofMillis(15);
+    private static final Duration SATURATED_WRITE_INTERVAL = Duration.ofMillis(30);
     private static final Duration SCRUB_INTERVAL = Duration.ofMillis(500);
     private static final int SCRUB_STEP_BYTES = 512 << 10;
 
