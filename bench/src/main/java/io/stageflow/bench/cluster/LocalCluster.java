@@ -90,6 +90,19 @@ public final class LocalCluster implements AutoCloseable {
                 1);
     }
 
+    /** Gives every node all CPUs again, for work that is not measured. */
+    public void removeCpuLimits() throws IOException {
+        isCpuLimited = false;
+        for (ClusterFile.Node node : openMonitor().cluster().nodes()) {
+            if (allowance.isPinned()) {
+                pinProcess(node.pid(), String.join(",", allowedCpus));
+            }
+            if (quotas != null) {
+                quotas.setQuota(node, allowedCpus.size());
+            }
+        }
+    }
+
     public void restartNode(int nodeId) throws IOException {
         runClusterCommand(List.of("restart-node", "--id", String.valueOf(nodeId)));
         setCpuSpeed(List.of(nodeId), 1);

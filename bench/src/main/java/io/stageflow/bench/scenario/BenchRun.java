@@ -85,6 +85,12 @@ public final class BenchRun implements AutoCloseable {
         }
     }
 
+    void removeCpuLimits() throws IOException {
+        if (localCluster != null) {
+            localCluster.removeCpuLimits();
+        }
+    }
+
     /** Returns the bytes that the nodes have written to disk, or NaN for a cluster that this process did not start. */
     double sumWrittenBytes() throws IOException {
         return localCluster == null ? Double.NaN : (double) localCluster.sumWrittenBytes();
@@ -264,7 +270,7 @@ public final class BenchRun implements AutoCloseable {
     void verifyMailboxes(int searchInterval) throws IOException, InterruptedException {
         int mailboxInterval = Math.max(1, options.mailboxCheckInterval);
         report.figures().put(Report.CHECK_INTERVAL_FIGURE, mailboxInterval);
-        report.formatFigures().lines().forEach(line -> System.out.println("unchecked: " + line));
+
         System.out.printf(
                 Locale.ROOT,
                 "Checking %,d transactions over IMAP, in 1 of %d mailboxes%n",

@@ -66,12 +66,14 @@ public enum Scenario {
             case KILL_ONE -> DeliveryScenarios.runKillOne(run, duration);
         }
         long loadEndNanos = System.nanoTime();
+        run.reportFreeDisk();
+        run.report.formatFigures().lines().forEach(line -> System.out.println("unchecked: " + line));
         // In `load`, a fault from elsewhere may have destroyed nodes.
         int nodeCount = this == LOAD ? 1 : run.listNodeIds().size();
         run.addFigure(
                 "drain_seconds",
                 (run.monitor.waitUntilZero(nodeCount, ClusterMonitor.BACKLOGS).timeNanos() - loadEndNanos) / 1e9);
-        run.reportFreeDisk();
+        run.removeCpuLimits();
         run.verifyMailboxes(searchInterval);
         if (!run.report.failures().isEmpty()) {
             run.report.figures().replace(BAD_DAY_FIGURE, 0.0);
