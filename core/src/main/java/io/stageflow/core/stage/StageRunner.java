@@ -188,7 +188,10 @@ public final class StageRunner<I, O> {
 
         private void startBatch(StageBatch<I, O> batch, int batchSize) {
             CompletableFuture<Long> future =
-                    executor.submit(Priority.ACCEPTED, () -> batch.processItems(executors.eventLoop()));
+                    Boolean.getBoolean("stageflow.run_stages_on_event_loop") && executor.equals(executors.workers())
+                            ? CompletableFuture.supplyAsync(
+                                    () -> batch.processItems(executors.eventLoop()), executors.eventLoop())
+                            : executor.submit(Priority.ACCEPTED, () -> batch.processItems(executors.eventLoop()));
             runningBatches.put(batch, future);
             future.thenAccept(serviceNanos -> {
                         runningBatches.remove(batch);
