@@ -188,10 +188,7 @@ public final class StageRunner<I, O> {
 
         private void startBatch(StageBatch<I, O> batch, int batchSize) {
             CompletableFuture<Long> future =
-                    Boolean.getBoolean("stageflow.run_stages_on_event_loop") && executor.equals(executors.workers())
-                            ? CompletableFuture.supplyAsync(
-                                    () -> batch.processItems(executors.eventLoop()), executors.eventLoop())
-                            : executor.submit(Priority.ACCEPTED, () -> batch.processItems(executors.eventLoop()));
+                    executor.submit(Priority.ACCEPTED, () -> batch.processItems(executors.eventLoop()));
             runningBatches.put(batch, future);
             future.thenAccept(serviceNanos -> {
                         runningBatches.remove(batch);
