@@ -22,7 +22,7 @@ public enum Compression {
     ZSTD,
     LZ4;
 
-    public static final Compression DEFAULT = LZ4;
+    public static final Compression DEFAULT = ZSTD;
 
     private static final LZ4Factory LZ4_FACTORY = LZ4Factory.nativeInstance();
     private static final ThreadLocal<ZstdCompressCtx> ZSTD_COMPRESSOR =

@@ -21,8 +21,8 @@ import java.util.function.Supplier;
  * {@link #BATCH_INTERVAL_NANOS}. A record that arrives after a quiet interval is sent at once.
  */
 final class StreamWriter {
-    private static final long BATCH_INTERVAL_NANOS = Duration.ofMillis(4).toNanos();
-    private static final long MAX_BATCH_INTERVAL_NANOS = Duration.ofMillis(16).toNanos();
+    private static final long BATCH_INTERVAL_NANOS = Duration.ofMillis(2).toNanos();
+    private static final long MAX_BATCH_INTERVAL_NANOS = Duration.ofMillis(32).toNanos();
     /** Before compression. */
     private static final int MAX_BATCH_SIZE_BYTES = 2 * Body.CHUNK_SIZE_BYTES;
     /** Compressing a smaller batch costs less than passing it to a worker. */
