@@ -41,7 +41,7 @@ final class RetractionSweeper {
     void skipOutputs(DeferredTarget target, SequenceSet sequences) {
         SequenceSet skipped = skippedOutputs.computeIfAbsent(target, _ -> new SequenceSet());
         skipped.addAll(sequences);
-        if (skipped.listRanges().size() > MAX_SKIPPED_RANGE_COUNT) {
+        if (skipped.getRangeCount() > MAX_SKIPPED_RANGE_COUNT) {
             skippedOutputs.remove(target);
         }
     }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +44,15 @@ public final class SequenceSet {
     }
 
     public void addRange(long start, long end) {
-        assignRange(start, end, 0);
+        if (start < end && boundCount > 0 && boundCount < bounds.length && start >= bounds[boundCount - 1]) {
+            if (start > bounds[boundCount - 1]) {
+                bounds[boundCount] = start;
+                boundCount += 2;
+            }
+            bounds[boundCount - 1] = end;
+        } else {
+            assignRange(start, end, 0);
+        }
     }
 
     public void removeRange(long start, long end) {
@@ -66,6 +75,36 @@ public final class SequenceSet {
 
     public boolean isEmpty() {
         return boundCount == 0;
+    }
+
+    public int getRangeCount() {
+        return boundCount / 2;
+    }
+
+    public Range getRange(int index) {
+        Objects.checkIndex(index, getRangeCount());
+        return new Range(bounds[2 * index], bounds[2 * index + 1]);
+    }
+
+    /** Returns the sequences of this set for which {@code other.contains} equals {@code isInOther}, in linear time. */
+    SequenceSet selectSequences(SequenceSet other, boolean isInOther) {
+        SequenceSet selected = new SequenceSet();
+        int otherIndex = 0;
+        for (int index = 0; index < boundCount; index += 2) {
+            for (long start = bounds[index]; start < bounds[index + 1]; ) {
+                while (otherIndex < other.boundCount && other.bounds[otherIndex] <= start) {
+                    otherIndex++;
+                }
+                long end = otherIndex < other.boundCount
+                        ? Math.min(bounds[index + 1], other.bounds[otherIndex])
+                        : bounds[index + 1];
+                if ((otherIndex % 2 == 1) == isInOther) {
+                    selected.addRange(start, end);
+                }
+                start = end;
+            }
+        }
+        return selected;
     }
 
     public List<Range> listRanges() {

@@ -2,7 +2,6 @@ package io.stageflow.mail.imap;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.stageflow.core.graph.Body;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
 import io.stageflow.mail.mailbox.FlagIndex;
@@ -69,17 +68,17 @@ final class SearchCommand {
             connection.writeLine("* NO Messages whose content no longer exists were searched as empty: "
                     + SequenceSets.countSequences(sequencesWithoutBody));
         }
-        StringBuilder response = new StringBuilder("* SEARCH");
-        for (SequenceSet.Range range : matches.listRanges()) {
+        connection.writeText("* SEARCH");
+        NumberListWriter numbers = new NumberListWriter(connection);
+        for (int index = 0; index < matches.getRangeCount(); index++) {
+            SequenceSet.Range range = matches.getRange(index);
             long offset = usesUids ? 0 : folder.view.findNumber(range.start()) - range.start();
             for (long uid = range.start(); uid < range.end(); uid++) {
-                if (response.append(' ').append(uid + offset).length() > Body.CHUNK_SIZE_BYTES) {
-                    connection.writeText(response.toString());
-                    response.setLength(0);
-                }
+                numbers.writeNumber(uid + offset);
             }
         }
-        connection.writeLine(response.toString());
+        numbers.flushNumbers();
+        connection.writeLine("");
     }
 
     private Key readConjunction(char terminator) throws IOException {

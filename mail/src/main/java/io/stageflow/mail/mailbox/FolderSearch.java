@@ -4,12 +4,14 @@ import com.google.protobuf.ByteString;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
 import io.stageflow.mail.proto.FolderState;
+import io.stageflow.mail.proto.PackedSequenceBlock;
 import io.stageflow.mail.proto.SequenceBlock;
 import io.stageflow.mail.proto.StoredMessage;
 import io.stageflow.mail.search.MailSearch;
 import io.stageflow.mail.search.SequenceBitmap;
 import io.stageflow.mail.search.TextCondition;
 import java.util.Iterator;
+import java.io.IOException;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -102,16 +104,26 @@ public record FolderSearch(
     /** Returns the {@code uids} whose output sequence satisfies {@code predicate}. */
     private SequenceSet filterBySequence(SequenceSet uids, LongPredicate predicate) {
         SequenceSet matches = new SequenceSet();
-        sequenceBlocks.get().forEach(block -> addMatches(MailboxClient.decodeBlock(block), predicate, matches));
+        try {
+            for (ByteString block : sequenceBlocks.get()) {
+                addMatches(PackedSequenceBlock.parseFrom(block), predicate, matches);
+            }
+        } catch (IOException failure) {
+            throw new IllegalStateException("a sequence block of folderId=" + folderId + " is malformed", failure);
+        }
         return SequenceSets.computeIntersection(matches, uids);
     }
 
-    private static void addMatches(SequenceBlock block, LongPredicate predicate, SequenceSet matches) {
+    private static void addMatches(PackedSequenceBlock block, LongPredicate predicate, SequenceSet matches)
+            throws IOException {
         long sequence = 0;
         long uid = block.getFirstUid();
         long runStart = uid;
-        for (int index = 0; index < block.getSequenceDeltasCount(); index++, uid++) {
-            sequence += block.getSequenceDeltas(index);
+        for (com.google.protobuf.CodedInputStream deltas =
+                        block.getSequenceDeltas().newCodedInput();
+                !deltas.isAtEnd();
+                uid++) {
+            sequence += deltas.readSInt64();
             if (!predicate.test(sequence)) {
                 if (runStart < uid) {
                     matches.addRange(runStart, uid);

@@ -1,0 +1,56 @@
+package io.stageflow.mail.imap;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/**
+ * Writes ascending positive numbers, each after a space. It formats all but the last three digits once per thousand.
+ */
+final class NumberListWriter {
+    private static final int BUFFER_BYTES = 64 * 1024;
+    private static final int[] SUFFIXES = java.util.stream.IntStream.range(1000, 2000)
+            .map(value ->
+                    ByteBuffer.wrap(Integer.toString(value).getBytes(UTF_8)).getInt() << Byte.SIZE)
+            .toArray();
+
+    private final ImapConnection connection;
+    private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES + 2 * Long.BYTES);
+    private long prefixStart;
+
+    /** A space and up to seven digits, which suffices for the 32-bit numbers of IMAP. */
+    private long prefix;
+
+    private int prefixLength;
+
+    NumberListWriter(ImapConnection connection) {
+        this.connection = connection;
+    }
+
+    void writeNumber(long number) throws IOException {
+        if (number < 1000) {
+            buffer.put((" " + number).getBytes(UTF_8));
+            return;
+        }
+        if (number - prefixStart >= 1000) {
+            byte[] text = (" " + number / 1000).getBytes(UTF_8);
+            prefixStart = number - number % 1000;
+            prefix = ByteBuffer.allocate(Long.BYTES).put(text).getLong(0);
+            prefixLength = text.length;
+        }
+        int position = buffer.position();
+        buffer.putLong(position, prefix)
+                .putInt(position + prefixLength, SUFFIXES[(int) (number - prefixStart)])
+                .position(position + prefixLength + 3);
+        if (buffer.position() >= BUFFER_BYTES) {
+            flushNumbers();
+        }
+    }
+
+    void flushNumbers() throws IOException {
+        connection.writeBytes(Arrays.copyOf(buffer.array(), buffer.position()));
+        buffer.clear();
+    }
+}
