@@ -29,7 +29,9 @@ public final class SignatureSet {
     private final int stride;
     private final int maxLengthBytes;
     private final int[] anchorOffsets;
-    private final long[] bloomFilter;
+    // Text has its own filter. Unless most signatures are text, that one is small enough to stay in the cache.
+    private final long[] asciiFilter;
+    private final long[] binaryFilter;
     // Chains of the windows with one hash. A window is signatureIndex * stride + its offset from the anchor.
     private final Int2IntOpenHashMap firstWindows = new Int2IntOpenHashMap();
     private final int[] nextWindows;
@@ -46,11 +48,19 @@ public final class SignatureSet {
                 .toArray();
         firstWindows.defaultReturnValue(-1);
         nextWindows = new int[signatures.length * stride];
-        bloomFilter = new long[Integer.highestOneBit(Math.max(16, nextWindows.length / 2))];
-        for (int index = 0; index < nextWindows.length; index++) {
-            long hash =
-                    hashWindow(signatures[index / stride].pattern(), anchorOffsets[index / stride] + index % stride);
-            bloomFilter[computeFilterIndex(hash)] |= computeFilterBits(hash);
+        long[] windows = new long[nextWindows.length];
+        Arrays.setAll(
+                windows,
+                index -> readWindow(
+                        signatures[index / stride].pattern(), anchorOffsets[index / stride] + index % stride));
+        int asciiCount =
+                (int) Arrays.stream(windows).filter(SignatureSet::isAscii).count();
+        asciiFilter = new long[Integer.highestOneBit(Math.max(16, asciiCount / 2))];
+        binaryFilter = new long[Integer.highestOneBit(Math.max(16, (windows.length - asciiCount) / 2))];
+        for (int index = 0; index < windows.length; index++) {
+            long hash = hashWindow(windows[index]);
+            long[] filter = selectFilter(windows[index]);
+            filter[computeFilterIndex(filter, hash)] |= computeFilterBits(hash);
             nextWindows[index] = firstWindows.put(Long.hashCode(hash), index);
         }
     }
@@ -76,8 +86,10 @@ public final class SignatureSet {
     @Nullable
     Signature findSignature(byte[] bytes, int start, int end) {
         for (int offset = start; offset <= end - Long.BYTES; offset += stride) {
-            long hash = hashWindow(bytes, offset);
-            if ((computeFilterBits(hash) & ~bloomFilter[computeFilterIndex(hash)]) == 0) {
+            long window = readWindow(bytes, offset);
+            long hash = hashWindow(window);
+            long[] filter = selectFilter(window);
+            if ((computeFilterBits(hash) & ~filter[computeFilterIndex(filter, hash)]) == 0) {
                 Signature match = verifyWindow(bytes, start, end, offset);
                 if (match != null) {
                     return match;
@@ -88,7 +100,7 @@ public final class SignatureSet {
     }
 
     private @Nullable Signature verifyWindow(byte[] bytes, int start, int end, int offset) {
-        int key = Long.hashCode(hashWindow(bytes, offset));
+        int key = Long.hashCode(hashWindow(readWindow(bytes, offset)));
         for (int index = firstWindows.get(key); index >= 0; index = nextWindows[index]) {
             byte[] pattern = signatures[index / stride].pattern();
             int matchStart = offset - anchorOffsets[index / stride] - index % stride;
@@ -119,13 +131,24 @@ public final class SignatureSet {
         return bestOffset;
     }
 
-    private static long hashWindow(byte[] bytes, int offset) {
-        long window = (long) LONG_VIEW.get(bytes, offset);
+    private static long readWindow(byte[] bytes, int offset) {
+        return (long) LONG_VIEW.get(bytes, offset);
+    }
+
+    private static boolean isAscii(long window) {
+        return (window & 0x8080808080808080L) == 0;
+    }
+
+    private long[] selectFilter(long window) {
+        return isAscii(window) ? asciiFilter : binaryFilter;
+    }
+
+    private static long hashWindow(long window) {
         return (window ^ (window >>> 29)) * 0x9e3779b97f4a7c15L;
     }
 
-    private int computeFilterIndex(long hash) {
-        return (int) (hash >>> 22) & (bloomFilter.length - 1);
+    private static int computeFilterIndex(long[] filter, long hash) {
+        return (int) (hash >>> 22) & (filter.length - 1);
     }
 
     private static long computeFilterBits(long hash) {
