@@ -27,6 +27,12 @@ final class AdmissionWindow {
     /** Below the loads at which front ends refuse connections, so that a flooded key is refused first. */
     private static final double KEY_REFUSAL_LOAD = 0.4;
 
+    /** A front end refuses connections before it knows their keys, so after that a flooded key gets less. */
+    private static final double CONTENDED_MAX_KEY_SHARE = 0.03;
+
+    private static final double CONTENDED_KEY_REFUSAL_LOAD = 0.2;
+    private static final long CONTENTION_NANOS = 10_000_000_000L;
+
     /** A committed request. */
     final class Slot {
         private final long startNanos = clock.getNanoTime();
@@ -81,11 +87,15 @@ final class AdmissionWindow {
      */
     private volatile boolean isDelayed;
 
+    private volatile long lastRefusalNanos;
+    private volatile boolean isContended;
+
     AdmissionWindow(NodeEnvironment environment) {
         this.clock = environment.getEventLoop();
         this.isEvictionEnabled = environment.isEnabled(Mechanism.PARTITION_REFUSAL);
         this.controller = new AdmissionController(clock.getNanoTime());
         this.size = controller.getWindowSize();
+        this.lastRefusalNanos = clock.getNanoTime() - CONTENTION_NANOS;
         Metrics metrics = environment.getMetrics();
         metrics.registerGauge("admission_window_requests", "Size of the admission window", () -> size);
         metrics.registerGauge(
@@ -109,9 +119,18 @@ final class AdmissionWindow {
     /** Thread-safe. */
     boolean isKeyFlooded(String key) {
         int keySlotCount = slotCountsByKeyHash.get(findBucket(key));
-        return keySlotCount
-                        >= Math.max(AdmissionController.MIN_WINDOW_SIZE, MAX_KEY_SHARE * (isDelayed ? slotCount : size))
-                && (isDelayed || getLoad() >= KEY_REFUSAL_LOAD);
+        double maxShare = isContended ? CONTENDED_MAX_KEY_SHARE : MAX_KEY_SHARE;
+        return keySlotCount >= Math.max(AdmissionController.MIN_WINDOW_SIZE, maxShare * (isDelayed ? slotCount : size))
+                && (isDelayed || getLoad() >= (isContended ? CONTENDED_KEY_REFUSAL_LOAD : KEY_REFUSAL_LOAD));
+    }
+
+    /** Records that a front end refused a client. Thread-safe. */
+    void recordRefusal() {
+        lastRefusalNanos = clock.getNanoTime();
+    }
+
+    long getNanosSinceRefusal() {
+        return clock.getNanoTime() - lastRefusalNanos;
     }
 
     /** Adds a reservation and returns the counter to decrement when it ends. Thread-safe. */
@@ -148,6 +167,7 @@ final class AdmissionWindow {
                 controller.recordEviction();
             }
         }
+        isContended = getNanosSinceRefusal() < CONTENTION_NANOS;
         // While refusing a flooded key drains the delay, a smaller window would only refuse the other keys.
         isDelayed = slots.size() > size / 4
                 && nowNanos - slots.iterator().next().startNanos > controller.getTargetDelayNanos();

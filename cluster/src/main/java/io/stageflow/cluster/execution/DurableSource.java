@@ -32,11 +32,13 @@ final class DurableSource<I> implements Source<I> {
 
     private static final int MIN_PARTITION_QUEUE_LIMIT = 512;
 
-    /** A refusal marks the node as overloaded for this many update intervals. */
-    private static final int REFUSAL_INTERVAL_COUNT = 2;
+    /** A refusal marks the node as overloaded for this long. */
+    private static final long OVERLOAD_NANOS = 100_000_000;
 
-    /** How long a saturated node lets an append and its delivery linger. A smaller window would not shorten that. */
-    private static final long BATCH_LINGER_NANOS = 80_000_000;
+    /**
+     * The mean time that a request lingers in the batches of a saturated node. A smaller window would not shorten it.
+     */
+    private static final long BATCH_LINGER_NANOS = 100_000_000;
 
     private final ExecutionContext<I> context;
     private final AdmissionWindow window;
@@ -46,7 +48,6 @@ final class DurableSource<I> implements Source<I> {
     private final boolean isPartitionRefusalEnabled;
     private final Map<OverloadReason, LongAdder> refusalCounts = new EnumMap<>(OverloadReason.class);
     private volatile @Nullable OverloadReason closedReason = OverloadReason.NOT_READY;
-    private final AtomicInteger remainingRefusalIntervals = new AtomicInteger();
 
     DurableSource(ExecutionContext<I> context) {
         this.context = context;
@@ -80,7 +81,7 @@ final class DurableSource<I> implements Source<I> {
             context.router()
                     .updateBehindPartitions(
                             Math.max(MIN_PARTITION_QUEUE_LIMIT, MAX_PARTITION_WINDOW_COUNT * window.getSize()));
-            remainingRefusalIntervals.updateAndGet(count -> Math.max(0, count - 1));
+
             double load = BatchController.computeLoad(window.getLoad(), deferredRunner.getBacklogAgeNanos());
             context.log().setSourceLoad(load);
             context.router().setSourceLoad(load);
@@ -100,12 +101,12 @@ final class DurableSource<I> implements Source<I> {
      * Returns the load, and at least 1 while clients are refused: refusals at connect can keep the window half empty.
      */
     double getOfferedLoad() {
-        return Math.max(getLoad(), remainingRefusalIntervals.get() > 0 ? 1 : 0);
+        return Math.max(getLoad(), window.getNanosSinceRefusal() < OVERLOAD_NANOS ? 1 : 0);
     }
 
     @Override
     public void reportRefusal() {
-        remainingRefusalIntervals.setRelease(REFUSAL_INTERVAL_COUNT);
+        window.recordRefusal();
     }
 
     Stream<UndeliveredRequest> streamUndeliveredRequests() {

@@ -23,6 +23,10 @@ public final class AdmissionController {
 
     private static final double DRAINING_LOAD = 0.8;
     private static final double RATE_TIME_CONSTANT_NANOS = 300e6;
+
+    /** Limits how fast the window shrinks, because a smaller window lowers the rate that it is computed from. */
+    private static final double SHRINK_TIME_CONSTANT_NANOS = 600e6;
+
     private static final long BASE_LATENCY_PERIOD_NANOS = Duration.ofSeconds(10).toNanos();
     private static final long MAX_BASE_LATENCY_NANOS = Duration.ofSeconds(5).toNanos();
 
@@ -118,7 +122,9 @@ public final class AdmissionController {
             // A window that is not full shrinks no faster than it drains. That refuses the traffic of low priority,
             // which has filled it, and nothing else.
             double drainingSize = inFlightCount < 0.9 * windowSize ? inFlightCount / DRAINING_LOAD : 0;
-            windowSize = Math.clamp(Math.max(drainableCount, drainingSize), MIN_WINDOW_SIZE, windowSize);
+            double minSize =
+                    Math.max(MIN_WINDOW_SIZE, windowSize * Math.exp(-elapsedNanos / SHRINK_TIME_CONSTANT_NANOS));
+            windowSize = Math.clamp(Math.max(drainableCount, drainingSize), minSize, windowSize);
         }
         lastUpdateNanos = nowNanos;
         completionCount = 0;

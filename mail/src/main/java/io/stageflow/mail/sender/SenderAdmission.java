@@ -3,8 +3,14 @@ package io.stageflow.mail.sender;
 import io.stageflow.core.graph.Admission;
 import io.stageflow.core.graph.OverloadReason;
 import io.stageflow.core.graph.SourceSession;
+import io.stageflow.core.metrics.Metrics;
 import io.stageflow.mail.net.IpRange;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
 
 /**
@@ -22,6 +28,14 @@ public final class SenderAdmission {
     public enum Refusal implements Decision {
         BUSY,
         BLOCKED
+    }
+
+    /** The decisions about the senders of one class. */
+    private static final class ClassCounts {
+        final LongAdder admittedConnections = new LongAdder();
+        final LongAdder refusedConnections = new LongAdder();
+        final LongAdder admittedMessages = new LongAdder();
+        final LongAdder refusedMessages = new LongAdder();
     }
 
     private static final double OVER_SHARE_CONNECT_MARGIN = 0.12;
@@ -49,6 +63,7 @@ public final class SenderAdmission {
     private final int maxConnectionCount;
     private final LongSupplier nanoClock;
     private final Long2IntOpenHashMap connectionCountsBySender = new Long2IntOpenHashMap();
+    private final Map<SenderClass, ClassCounts> countsByClass = new EnumMap<>(SenderClass.class);
     private int connectionCount;
     private double unknownCredit;
     private long memoryPressureEndNanos;
@@ -60,6 +75,33 @@ public final class SenderAdmission {
         this.maxConnectionCount = maxConnectionCount;
         this.nanoClock = nanoClock;
         this.memoryPressureEndNanos = nanoClock.getAsLong();
+        for (SenderClass senderClass : SenderClass.values()) {
+            countsByClass.put(senderClass, new ClassCounts());
+        }
+    }
+
+    public void registerMetrics(Metrics metrics) {
+        countsByClass.forEach((senderClass, counts) -> Map.of(
+                        "connection_admitted",
+                        counts.admittedConnections,
+                        "connection_refused",
+                        counts.refusedConnections,
+                        "message_admitted",
+                        counts.admittedMessages,
+                        "message_refused",
+                        counts.refusedMessages)
+                .forEach((decision, count) -> metrics.registerCounter(
+                        "smtp_sender_decisions",
+                        "Admission decisions at connect and at MAIL, by sender class",
+                        count::doubleValue,
+                        "class",
+                        senderClass.name().toLowerCase(Locale.ROOT),
+                        "decision",
+                        decision)));
+    }
+
+    private ClassCounts getCounts(SenderClass senderClass) {
+        return Objects.requireNonNull(countsByClass.get(senderClass));
     }
 
     /** The client's address is IPv6 or IPv4-mapped, in two halves. */
@@ -80,11 +122,13 @@ public final class SenderAdmission {
         }
         if (isOverloaded || connectionCount >= getConnectionLimit(senderClass, isOverShare, nowNanos)) {
             registry.countAttempt(senderKey, false);
+            getCounts(senderClass).refusedConnections.increment();
             return senderClass == SenderClass.BLOCKED ? Refusal.BLOCKED : Refusal.BUSY;
         }
         if (senderClass == SenderClass.UNKNOWN) {
             unknownCredit = Math.max(0, unknownCredit - 1);
         }
+        getCounts(senderClass).admittedConnections.increment();
         connectionCount++;
         connectionCountsBySender.addTo(senderKey, 1);
         load.addGreetedClients(1, nowNanos);
@@ -138,6 +182,8 @@ public final class SenderAdmission {
                 endGreeting();
                 boolean isAdmitted = admission instanceof Admission.Admitted;
                 registry.countAttempt(senderKey, isAdmitted);
+                (isAdmitted ? getCounts(senderClass).admittedMessages : getCounts(senderClass).refusedMessages)
+                        .increment();
                 if (isAdmitted && (senderClass == SenderClass.GOOD || senderClass == SenderClass.TRUSTED)) {
                     unknownCredit = Math.min(MAX_UNKNOWN_CREDIT, unknownCredit + UNKNOWN_SHARE);
                 } else if (admission instanceof Admission.Refused(OverloadReason reason)

@@ -10,7 +10,7 @@ public enum SenderClass {
     BLOCKED(0, 0),
     SPAM(0.6, 0.7),
     UNKNOWN(0.75, 0.95),
-    GOOD(1.2, 1.5),
+    GOOD(1.05, 1.3),
     /** A configured relay or an allowed range; exempt from reputation and fair shares. */
     TRUSTED(1.8, 2);
 

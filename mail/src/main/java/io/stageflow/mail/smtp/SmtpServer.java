@@ -59,6 +59,7 @@ public final class SmtpServer implements AutoCloseable {
                 System::nanoTime);
         this.localAddress = settings.listenAddress();
         senders.attachRuntime(runtime);
+        admission.registerMetrics(metrics);
         metrics.registerGauge(
                 "smtp_sender_histories", "Addresses and networks with a reputation", senders::getHistoryCount);
         metrics.registerGauge("smtp_open_connections", "Open SMTP connections", admission::getConnectionCount);

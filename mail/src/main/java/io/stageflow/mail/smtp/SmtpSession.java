@@ -35,8 +35,11 @@ final class SmtpSession {
     private @Nullable DataDecoder dataDecoder;
     /** The part of the current chunk that has not arrived. */
     private Command.@Nullable Chunk chunk;
-    /** The temporary refusal of the last MAIL. Commands pipelined behind it get it too, instead of a permanent 503. */
-    private @Nullable Reply mailRefusal;
+    /**
+     * The temporary refusal of the last MAIL or of one of its recipients. Commands pipelined behind it get it too,
+     * instead of a permanent 503.
+     */
+    private @Nullable Reply temporaryRefusal;
 
     private boolean isTlsActive;
     private boolean isSkippingLine;
@@ -63,7 +66,7 @@ final class SmtpSession {
     }
 
     void abortTransaction() {
-        mailRefusal = null;
+        temporaryRefusal = null;
         if (transaction != null) {
             transaction.abort();
             transaction = null;
@@ -144,7 +147,7 @@ final class SmtpSession {
     }
 
     private Reply openTransaction(Command.Mail mail) {
-        mailRefusal = null;
+        temporaryRefusal = null;
         if (hello == null || transaction != null) {
             return hello == null ? Reply.NEED_HELO : Reply.TRANSACTION_OPEN;
         }
@@ -156,9 +159,9 @@ final class SmtpSession {
         switch (permit.admitMessage(sourceSession, mail.declaredSizeBytes())) {
             case Admission.Admitted(Upload<Envelope> upload) ->
                 transaction = new MailTransaction(context, client, mail, upload);
-            case Admission.Refused(OverloadReason reason) -> mailRefusal = Reply.fromOverloadReason(reason);
+            case Admission.Refused(OverloadReason reason) -> temporaryRefusal = Reply.fromOverloadReason(reason);
         }
-        return Objects.requireNonNullElse(mailRefusal, Reply.SENDER_OK);
+        return Objects.requireNonNullElse(temporaryRefusal, Reply.SENDER_OK);
     }
 
     private void addRecipient(String address) {
@@ -171,6 +174,9 @@ final class SmtpSession {
                 context.recipientResolver().resolveRecipient(address, message.getDeclaredSizeBytes()),
                 resolution -> {
                     Reply refusal = resolution.refusal();
+                    if (refusal != null && refusal.getLine().charAt(0) == '4') {
+                        temporaryRefusal = refusal;
+                    }
                     connection.sendReply(
                             refusal != null ? refusal : message.addRecipient(address, resolution.accounts()));
                 },
@@ -180,12 +186,17 @@ final class SmtpSession {
     /** Returns the reply to a RCPT, DATA or BDAT that the state of the transaction does not allow. */
     private Reply getSequenceError() {
         if (transaction == null) {
-            return Objects.requireNonNullElse(mailRefusal, Reply.NEED_MAIL);
+            return Objects.requireNonNullElse(temporaryRefusal, Reply.NEED_MAIL);
         }
         return transaction.hasRecipients() ? Reply.CHUNKS_STARTED : Reply.NO_VALID_RECIPIENTS;
     }
 
     private Reply startData() {
+        if (transaction != null && !transaction.hasRecipients() && temporaryRefusal != null) {
+            // Waiting for RSET would count every refused message of a flood as load for a round trip.
+            transaction.abort();
+            transaction = null;
+        }
         if (transaction == null || !transaction.hasRecipients() || transaction.hasContent()) {
             return getSequenceError();
         }

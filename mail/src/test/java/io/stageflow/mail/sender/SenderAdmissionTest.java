@@ -51,15 +51,15 @@ class SenderAdmissionTest {
     @Test
     void absorbsAShortBurstForTheClassesAboveTheSustainedLoad() {
         holdLoad(0.75);
-        assertThat(listAdmitted(2)).containsExactly(GOOD, RELAY);
+        assertThat(listAdmitted(1.9)).containsExactly(GOOD, RELAY);
         holdLoad(2);
-        assertThat(listAdmitted(2)).isEmpty();
+        assertThat(listAdmitted(1.9)).isEmpty();
     }
 
     @Test
     void guaranteesUnknownSendersAShare() {
         SenderAdmission.Permit good = openConnection(GOOD).orElseThrow();
-        source.setLoad(1.45);
+        source.setLoad(1.25);
         long admittedCount = 0;
         for (int index = 0; index < 1005; index++) {
             assertThat(sendMessage(good)).isTrue();

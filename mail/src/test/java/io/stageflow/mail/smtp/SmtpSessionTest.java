@@ -178,6 +178,13 @@ class SmtpSessionTest {
     }
 
     @Test
+    void endsATransactionWhoseRecipientsAreAllRefusedTemporarily() {
+        source.setKeyRefusal("user2@example.test", OverloadReason.KEY_FLOODED);
+        expectCodes(MAIL + "RCPT TO:<user2@example.test>\r\nDATA\r\nRSET\r\n", 250, 452, 452, 250);
+        expectCodes(MAIL + "RCPT TO:<nobody@example.test>\r\nDATA\r\n", 250, 550, 554);
+    }
+
+    @Test
     void holdsLaterRepliesUntilTheCommitIsAcknowledged() {
         source.holdCommits();
         expectCodes(ENVELOPE + ".\r\nSEND\r\n", 250, 250, 354);
