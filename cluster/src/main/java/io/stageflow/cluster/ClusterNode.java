@@ -17,7 +17,6 @@ import io.stageflow.cluster.keyed.proto.LostItemsResponse;
 import io.stageflow.cluster.log.ReplicatedLog;
 import io.stageflow.cluster.membership.ClusterAdministration;
 import io.stageflow.cluster.membership.ClusterMap;
-import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.membership.MembershipService;
 import io.stageflow.cluster.raft.MicroRaftGroups;
 import io.stageflow.cluster.raft.ReplicaStatus;
@@ -57,6 +56,7 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
     private final PartitionReplay replay;
     private final LostItemFinder lostItemFinder;
     private final ClusterAdministration administration;
+    private final SharedState sharedState;
 
     public ClusterNode(NodeEnvironment environment, ClusterMap initialMap, Graph<I> graph) {
         this.environment = environment;
@@ -73,6 +73,7 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
         replay =
                 new PartitionReplay(environment, membership, groups, log.getInventory(), executor::processStoredRecord);
         lostItemFinder = new LostItemFinder(environment, rpc, groups, log);
+        sharedState = new SharedState(environment.getEventLoop(), membership);
         deferredRunner = new DeferredRunner(
                 environment,
                 rpc,
@@ -204,9 +205,7 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
     }
 
     @Override
-    public void shareState(Supplier<byte[]> producer, Consumer<byte[]> consumer) {
-        EventLoop eventLoop = environment.getEventLoop();
-        eventLoop.execute(() -> membership.registerHeartbeatExtension(
-                Membership.HeartbeatTopic.APPLICATION, new SharedState(eventLoop, producer, consumer)));
+    public void shareState(String name, Supplier<byte[]> producer, Consumer<byte[]> consumer) {
+        environment.getEventLoop().execute(() -> sharedState.addState(name, producer, consumer));
     }
 }

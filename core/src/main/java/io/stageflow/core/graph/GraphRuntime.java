@@ -22,8 +22,8 @@ public interface GraphRuntime<I> {
 
     /**
      * Gossips advisory state: about once a second, the result of {@code producer} (at most 64 KiB; empty for none) goes
-     * to the {@code consumer} of each partner node. Delivery is unreliable. Both run on the event loop. A node has one
-     * such pair.
+     * to the {@code consumer} of each partner node. Delivery is unreliable. Both run on the event loop. Each pair has
+     * its own {@code name}.
      */
-    void shareState(Supplier<byte[]> producer, Consumer<byte[]> consumer);
+    void shareState(String name, Supplier<byte[]> producer, Consumer<byte[]> consumer);
 }

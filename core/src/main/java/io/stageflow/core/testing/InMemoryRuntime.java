@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -32,8 +33,8 @@ public final class InMemoryRuntime<I> implements GraphRuntime<I> {
     private final List<Request<I>> requests = new ArrayList<>();
     private final Map<String, BiConsumer<Object, Object>> outputListeners = new HashMap<>();
     private final Map<String, InMemoryDeferredStage> deferredStages = new HashMap<>();
-    private Supplier<byte[]> stateProducer = () -> new byte[0];
-    private Consumer<byte[]> stateConsumer = _ -> {};
+    private final Map<String, Supplier<byte[]>> stateProducers = new TreeMap<>();
+    private final Map<String, Consumer<byte[]>> stateConsumers = new TreeMap<>();
 
     public InMemoryRuntime(Graph<I> graph) {
         this.graph = graph;
@@ -75,14 +76,15 @@ public final class InMemoryRuntime<I> implements GraphRuntime<I> {
     }
 
     @Override
-    public synchronized void shareState(Supplier<byte[]> producer, Consumer<byte[]> consumer) {
-        stateProducer = producer;
-        stateConsumer = consumer;
+    public synchronized void shareState(String name, Supplier<byte[]> producer, Consumer<byte[]> consumer) {
+        stateProducers.put(name, producer);
+        stateConsumers.put(name, consumer);
     }
 
     /** Runs one round of gossip from this runtime to {@code partner}. */
     public synchronized void sendStateTo(InMemoryRuntime<?> partner) {
-        partner.stateConsumer.accept(stateProducer.get());
+        stateProducers.forEach((name, producer) ->
+                partner.stateConsumers.getOrDefault(name, _ -> {}).accept(producer.get()));
     }
 
     /** Returns the applied requests in commit order. */

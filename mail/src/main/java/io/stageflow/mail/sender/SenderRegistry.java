@@ -65,7 +65,7 @@ public final class SenderRegistry {
                 recordVerdict(IpRange.fromBytes(envelope.getClientAddress().toByteArray()), delivery.getIsJunk());
             }
         });
-        runtime.shareState(this::createGossip, this::mergeGossip);
+        runtime.shareState("senders", this::createGossip, this::mergeGossip);
     }
 
     public SenderRules getRules() {

@@ -6,9 +6,9 @@ import io.netty.buffer.ByteBufUtil;
 import io.stageflow.core.graph.Upload;
 import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.proto.Envelope;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +29,7 @@ final class MailTransaction {
     private final Command.Mail mail;
     private final Upload<Envelope> upload;
     private final Envelope.Builder envelope = Envelope.newBuilder();
-    private final Set<String> mailboxes = new LinkedHashSet<>();
+    private final Map<String, UserDirectory.Account> mailboxes = new LinkedHashMap<>();
     private int mailboxListSizeBytes;
     private int permitCount;
     private int headerSizeBytes;
@@ -71,7 +71,7 @@ final class MailTransaction {
         permitCount += missingPermitCount;
         mailboxListSizeBytes = listSizeBytes;
         envelope.addRecipients(address);
-        accounts.forEach(account -> mailboxes.add(account.mailbox()));
+        accounts.forEach(account -> mailboxes.put(account.mailbox(), account));
         return Reply.RECIPIENT_OK;
     }
 
@@ -112,8 +112,9 @@ final class MailTransaction {
 
     CompletableFuture<String> commit() {
         releasePermits();
+        context.recipientResolver().recordMessage(mailboxes.values(), bodySizeBytes);
         return upload.commit(
-                List.copyOf(mailboxes),
+                List.copyOf(mailboxes.keySet()),
                 envelope.setReversePath(mail.reversePath())
                         .setClientAddress(
                                 UnsafeByteOperations.unsafeWrap(client.address().getAddress()))

@@ -4,9 +4,11 @@ import io.stageflow.core.graph.GraphRuntime;
 import io.stageflow.core.graph.OverloadReason;
 import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.directory.UserDirectory.Account;
-import io.stageflow.mail.mailbox.MailboxClient;
 import io.stageflow.mail.proto.Envelope;
+import io.stageflow.mail.quota.QuotaChecker;
+import java.util.Collection;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -17,9 +19,10 @@ final class RecipientResolver {
 
     private final UserDirectory directory;
     private final GraphRuntime<Envelope> runtime;
-    private final QuotaCache quotaCache = new QuotaCache(System::nanoTime);
+    private final QuotaChecker quotas;
 
     RecipientResolver(UserDirectory directory, GraphRuntime<Envelope> runtime) {
+        this.quotas = new QuotaChecker(runtime, new Random());
         this.directory = directory;
         this.runtime = runtime;
     }
@@ -34,6 +37,10 @@ final class RecipientResolver {
                 .thenCompose(resolution -> checkQuotas(resolution, declaredSizeBytes));
     }
 
+    void recordMessage(Collection<Account> accounts, long sizeBytes) {
+        accounts.forEach(account -> quotas.recordMessage(account, sizeBytes));
+    }
+
     /** An alias is refused only if all its mailboxes are full, so that one of them cannot block the others' mail. */
     private CompletableFuture<Resolution> checkQuotas(Resolution resolution, long declaredSizeBytes) {
         if (resolution.refusal() != null) {
@@ -41,26 +48,13 @@ final class RecipientResolver {
         }
         CompletableFuture<Boolean> hasSpace = CompletableFuture.completedFuture(false);
         for (Account account : resolution.accounts()) {
-            if (account.quotaBytes() == 0 || quotaCache.reserveSpace(account, declaredSizeBytes)) {
+            if (!quotas.mayExceedQuota(account, declaredSizeBytes)) {
                 return CompletableFuture.completedFuture(resolution);
             }
-            hasSpace = hasSpace.thenCompose(isFound -> isFound
-                    ? CompletableFuture.completedFuture(true)
-                    : checkSpace(account, Math.max(1, declaredSizeBytes)));
+            hasSpace = hasSpace.thenCompose(isFound ->
+                    isFound ? CompletableFuture.completedFuture(true) : quotas.checkSpace(account, declaredSizeBytes));
         }
         return hasSpace.thenApply(isFound -> isFound ? resolution : new Resolution(List.of(), Reply.OVER_QUOTA));
-    }
-
-    /** A stale size may admit a message, but only the current size refuses one. */
-    private CompletableFuture<Boolean> checkSpace(Account account, long sizeBytes) {
-        MailboxClient client = new MailboxClient(runtime.getKeyedClient(), account.mailbox());
-        long maxUsageBytes = account.quotaBytes() - sizeBytes;
-        return client.readStaleUsage().thenCompose(usage -> {
-            quotaCache.recordUsage(account.mailbox(), usage.getSizeBytes());
-            return usage.getSizeBytes() <= maxUsageBytes
-                    ? CompletableFuture.completedFuture(true)
-                    : client.readUsage().thenApply(current -> current.getSizeBytes() <= maxUsageBytes);
-        });
     }
 
     private @Nullable Reply checkAccounts(List<Account> accounts) {

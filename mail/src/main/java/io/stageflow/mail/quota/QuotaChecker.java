@@ -1,0 +1,74 @@
+package io.stageflow.mail.quota;
+
+import io.stageflow.core.graph.GraphRuntime;
+import io.stageflow.core.graph.KeyedClient;
+import io.stageflow.mail.directory.UserDirectory.Account;
+import io.stageflow.mail.mailbox.MailboxClient;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+
+/**
+ * Checks quotas without a read per recipient. Thread-safe.
+ *
+ * <p>RCPT reads the usage only of mailboxes that have a small quota or are known to be nearly full. The others are read
+ * after a random sample of their messages, in proportion to size, so mail crosses the margin unnoticed with probability
+ * e^-32. Only a linearizable read refuses a recipient.
+ */
+public final class QuotaChecker {
+    static final long MARGIN_BYTES = 64 << 20;
+    private static final long MAX_SMALL_QUOTA_BYTES = 4 * MARGIN_BYTES;
+    private static final long MEAN_BYTES_PER_SAMPLE = MARGIN_BYTES / 32;
+
+    /** Small messages count as this size, so that a lowered quota is noticed too. */
+    private static final long MIN_COUNTED_SIZE_BYTES = MEAN_BYTES_PER_SAMPLE / 32;
+
+    private final KeyedClient keyedClient;
+    private final RandomGenerator random;
+    private final NearlyFullMailboxes nearlyFullMailboxes = new NearlyFullMailboxes();
+
+    /** Starts gossip on {@code runtime}. {@code random} must be thread-safe. */
+    public QuotaChecker(GraphRuntime<?> runtime, RandomGenerator random) {
+        this.keyedClient = runtime.getKeyedClient();
+        this.random = random;
+        runtime.shareState("quota-1", nearlyFullMailboxes::createGossip, nearlyFullMailboxes::mergeGossip);
+    }
+
+    /** Whether a message needs {@link #checkSpace}. */
+    public boolean mayExceedQuota(Account account, long declaredSizeBytes) {
+        return account.quotaBytes() > 0
+                && (account.quotaBytes() <= MAX_SMALL_QUOTA_BYTES
+                        || declaredSizeBytes > MEAN_BYTES_PER_SAMPLE
+                        || nearlyFullMailboxes.containsMailbox(account.mailbox()));
+    }
+
+    /** Returns whether the mailbox has space for the message. Fails if its usage cannot be read. */
+    public CompletableFuture<Boolean> checkSpace(Account account, long declaredSizeBytes) {
+        long maxUsageBytes = account.quotaBytes() - Math.max(1, declaredSizeBytes);
+        return readStaleUsageBytes(account)
+                .thenCompose(usageBytes -> usageBytes <= maxUsageBytes
+                        ? CompletableFuture.completedFuture(true)
+                        : new MailboxClient(keyedClient, account.mailbox())
+                                .readUsage()
+                                .thenApply(usage -> usage.getSizeBytes() <= maxUsageBytes));
+    }
+
+    public void recordMessage(Account account, long sizeBytes) {
+        if (account.quotaBytes() > MAX_SMALL_QUOTA_BYTES
+                && random.nextLong(MEAN_BYTES_PER_SAMPLE) < Math.max(sizeBytes, MIN_COUNTED_SIZE_BYTES)) {
+            // A later sample replaces a failed one.
+            var _ = readStaleUsageBytes(account);
+        }
+    }
+
+    private CompletableFuture<Long> readStaleUsageBytes(Account account) {
+        return new MailboxClient(keyedClient, account.mailbox())
+                .readStaleUsage()
+                .thenApply(usage -> {
+                    if (account.quotaBytes() > MAX_SMALL_QUOTA_BYTES
+                            && usage.getSizeBytes() > account.quotaBytes() - MARGIN_BYTES) {
+                        nearlyFullMailboxes.addMailbox(account.mailbox());
+                    }
+                    return usage.getSizeBytes();
+                });
+    }
+}
