@@ -21,7 +21,6 @@
   </appender>
   <logger name="io.microraft" level="ERROR"/>
   <!-- Its only message recommends a JVM option for vector search, which the index does not use. -->
-  <logger name="org.apache.lucene.internal.vectorization" level="ERROR"/>
   <root level="${STAGEFLOW_LOG_LEVEL:-INFO}">
     <appender-ref ref="${STAGEFLOW_LOG_FORMAT:-text}"/>
   </root>

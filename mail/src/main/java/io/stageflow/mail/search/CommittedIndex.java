@@ -157,6 +157,10 @@ final class CommittedIndex implements java.io.Closeable {
         List<Member> inputs = members.stream()
                 .filter(member -> selected.contains(member.file().segment))
                 .toList();
+        // A merge holds its inputs and its output at once, and must leave most of the free space to accepted mail.
+        if (selected.stream().mapToLong(Segment::getSizeBytes).sum() > directory.getUsableBytes() / 4) {
+            inputs = List.of();
+        }
         inputs.forEach(input -> input.file().addReference());
         isMerging = !inputs.isEmpty();
         return inputs;

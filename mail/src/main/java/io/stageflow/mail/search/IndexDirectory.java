@@ -25,6 +25,9 @@ import java.util.zip.CheckedOutputStream;
 final class IndexDirectory {
     private static final String MANIFEST_NAME = "manifest";
 
+    /** One sync of a whole merge would delay the syncs that acknowledgments wait for. */
+    private static final long MAX_UNSYNCED_BYTES = 2 << 20;
+
     /** A file is damaged or has another version, so the index must be rebuilt. */
     static final class UnusableIndexException extends IOException {
         UnusableIndexException(String message) {
@@ -116,7 +119,19 @@ final class IndexDirectory {
         long fileId = lastFileId.incrementAndGet();
         try (FileChannel channel =
                 FileChannel.open(resolveFile(fileId), StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
-            CheckedOutputStream output = new CheckedOutputStream(Channels.newOutputStream(channel), new CRC32C());
+            CheckedOutputStream output = new CheckedOutputStream(Channels.newOutputStream(channel), new CRC32C()) {
+                private long unsyncedBytes;
+
+                @Override
+                public void write(byte[] bytes, int offset, int length) throws IOException {
+                    super.write(bytes, offset, length);
+                    unsyncedBytes += length;
+                    if (unsyncedBytes > MAX_UNSYNCED_BYTES) {
+                        channel.force(false);
+                        unsyncedBytes = 0;
+                    }
+                }
+            };
             content.writeContent(output);
             output.write(ByteBuffer.allocate(Integer.BYTES)
                     .putInt((int) output.getChecksum().getValue())
@@ -142,6 +157,10 @@ final class IndexDirectory {
             arena.close();
             throw failure;
         }
+    }
+
+    long getUsableBytes() {
+        return path.toFile().getUsableSpace();
     }
 
     void deleteFile(long fileId) throws IOException {

@@ -26,7 +26,7 @@ import java.util.stream.Stream;
  */
 final class IndexBenchmark {
     private static final int WARM_UP_COUNT = 60_000;
-    private static final int RANGE_LENGTH = Integer.getInteger("rangeLength", 256);
+    private static final int RANGE_LENGTH = 256;
 
     private final List<byte[]> messages = new ArrayList<>();
     private final java.util.Random random = new java.util.Random(1);
