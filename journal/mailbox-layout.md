@@ -7,7 +7,7 @@ under 50 ms.
 
 ## Decisions
 
-- A delivery reads the folder's counters and writes them and the message. Everything else is written by the operation
+- [A delivery](delivery-writes.md) ends as the message and the folder's counters. Everything else is written by the operation
   that needs it: expunged UIDs by `EXPUNGE`, copy counts by `COPY`, the change log by `STORE`.
 - A session maps sequence numbers to UIDs with ranges, built from the expunged UIDs. `SELECT` of 1 million messages takes
   0.7 ms.

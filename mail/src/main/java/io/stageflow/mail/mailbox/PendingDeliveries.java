@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * applies them to an overlay. Both give the state that immediate application would have given.
  */
 final class PendingDeliveries {
-    /** One delivery in this many applies the pending ones, so a mailbox has over 1,000 with probability 2^-45. */
-    private static final int MEAN_PENDING_COUNT = 32;
+    /** One delivery in this many applies the pending ones, so a mailbox has over 2,000 with probability 2^-45. */
+    private static final int MEAN_PENDING_COUNT = 64;
 
     private static final byte[] CURSOR_KEY = MailboxLayout.PENDING.createKey(0, 0);
 

@@ -1,0 +1,49 @@
+# Applying a delivery
+
+## Problem
+
+Each of three replicas read the folder's counters and wrote them and the message. In a profile of 5 one-core nodes on the
+`corpus` mix, RocksDB took 14.5% of the CPU for that: reads 5.8%, writes 2.8%, flushes and compactions 5.9%. The read
+also ran on the event loop, so on a slow disk one cold mailbox stopped the node for a disk operation.
+
+## Tuning RocksDB
+
+A single-threaded copy of the access pattern: 2 million deliveries, Zipf(0.8) mailboxes, 12 partitions, 64 MiB. All
+variants ran at once on one 8-core virtual machine, once. Those after the first also kept all files open and turned off
+performance counters.
+
+| Variant | CPU µs per delivery | Bytes written |
+|---|---|---|
+| As it was | 16.5 | 399 |
+| Whole filters and indexes instead of partitioned ones | 16.9 | 394 |
+| 32 KiB partitions | 18.8 | 399 |
+| HyperClockCache | 17.9 | 399 |
+| No compression | 18.3 | 1,199 |
+| Sorted batches of 1,000 instead of 20 | 17.3 | 391 |
+| Universal compaction | 14.5 | 301 |
+| 256 MiB | 13.7 | 178 |
+
+The profile had pointed at the partitioned filters, and that guess was wrong. No option removes the read. Universal
+compaction was not adopted, because a full compaction needs twice the state's space on a disk that may be nearly full.
+
+## Not reading
+
+- The leader could read and send the values with the operation. That saves two reads of three, and needs a rule for values
+  that change before the commit. Not built.
+- Chosen (b43d59a): a delivery is one blind write under its output sequence. Its UID is its rank among the pending
+  deliveries, so it is fixed without being stored. A command applies the pending deliveries first, and a query applies
+  them to an overlay. So that an unread mailbox stays cheap to open, a delivery whose sequence hashes to 0 modulo 64
+  applies them too.
+
+With a modulus of 32, applying operations fell from 11.4% of the profile to 5.1%, and flushes and compactions from 5.9%
+to 2-4%. Half of the remainder was the scan of those selected deliveries, hence 64, which was not measured by itself.
+
+The price: each query scans once more, and a message that is applied later costs three writes instead of two. A short
+benchmark leaves most of those writes undone, because most of its mailboxes get one message and are never opened.
+
+## A write-back cache
+
+Every operation reads and rewrites the applied index, the last output sequence and its stream's sequences. In a large
+cluster nearly every delivery comes from another stream. `WriteBackStore` keeps those entries, absent ones too, on the
+heap. It landed with the blind write and was not measured by itself. A scan of dirty keys forces a write-back, which at
+first made the message log's seek per body read dearer: 6.0% of the CPU instead of 3.4%.
