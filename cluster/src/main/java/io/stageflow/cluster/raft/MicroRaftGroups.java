@@ -205,15 +205,17 @@ public final class MicroRaftGroups implements RaftGroups {
     }
 
     private void handleMessages(int senderId, GroupMessageBatch batch) {
-        if (!wal.hasCapacity() || context.isGone(senderId)) {
+        if (context.isGone(senderId)) {
             return;
         }
+        boolean hasCapacity = wal.hasCapacity();
         // A replica that stored members whom its map lacks would make others' probes take them for removed nodes.
         boolean isMapStale = batch.getMapEpoch() > context.membership.getMap().epoch();
         long startNanos = context.environment.getEventLoop().getNanoTime();
         for (GroupMessage message : batch.getMessagesList()) {
             Replica replica = replicas.get(message.getGroupId());
             if (replica != null
+                    && (hasCapacity || message.hasAppendResult())
                     && !(isMapStale
                             && message.getAppend().getEntriesList().stream().anyMatch(RaftEntry::hasMembers))) {
                 replica.handleMessage(senderId, message);

@@ -54,6 +54,9 @@ final class WriteAheadLog {
         final List<Runnable> waiters = new ArrayList<>();
         int sizeBytes;
 
+        /** The leading records that repeat cached entries, and so hold no further memory. */
+        int checkpointSizeBytes;
+
         Batch(long position) {
             this.position = position;
         }
@@ -146,7 +149,8 @@ final class WriteAheadLog {
     boolean hasCapacity() {
         long waiterCount = pending.waiters.size() + (inFlight == null ? 0L : inFlight.waiters.size());
         int waiterSizeBytes = 128;
-        return !isFailing && pending.sizeBytes + waiterCount * waiterSizeBytes < maxPendingBytes;
+        return !isFailing
+                && pending.sizeBytes - pending.checkpointSizeBytes + waiterCount * waiterSizeBytes < maxPendingBytes;
     }
 
     /** Reads durable entries at catch-up priority, as {@link WalSegments#readEntries} does. */
@@ -258,6 +262,7 @@ final class WriteAheadLog {
         scrubCount = 0;
         pending = new Batch(WalSegments.getFirstPosition(segmentId));
         owner.appendCheckpoint();
+        pending.checkpointSizeBytes = pending.sizeBytes;
         pending.waiters.add(() -> deleteOldSegments(segmentId));
     }
 

@@ -60,6 +60,12 @@ class RaftRecoveryTest {
     }
 
     @Test
+    void operationsLargerThanALogSegmentCommitWithoutRetransmission() {
+        cluster.startLoad(Duration.ofMillis(50), 200_000);
+        assertThat(cluster.measureLatency(Duration.ofSeconds(3), 0.9)).isLessThan(Duration.ofMillis(50));
+    }
+
+    @Test
     void wipedMemberWaitsForTheOnlyOtherCopy() {
         cluster.nodes.getNetwork().setNodeIsolated(2, true);
         advanceSeconds(5);
