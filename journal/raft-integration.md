@@ -74,3 +74,9 @@ A saturated node now spaces its fsyncs 15 ms apart, and the entries of all its l
 
 The spacing was later doubled to 30 ms, together with the other lingers. It adds up to that much to a commit, under saturation only. Heartbeats report the spacing, so that a busy node does not count as slow.
 Reusing segment files would avoid block allocation and the inode's sync, about 1% in the first profile. It was not built, because replay would then have to search stale bytes for records.
+
+## A checkpoint that looked like a full buffer
+
+Once operations were merged, 2 of 4,000 whole-cluster seeds never finished a replay. With the smallest memory budget, one operation was larger than a segment, so every write ended in a checkpoint.
+The checkpoint counted against the WAL's buffer, and a node with a full buffer dropped all messages, acknowledgments too. Each commit then waited for a retransmission.
+Ending the drops in the middle of the stuck runs confirmed this. The first test, with equal disks, passed without the fix; with unequal ones its p90 fell from 533 to 16 ms.

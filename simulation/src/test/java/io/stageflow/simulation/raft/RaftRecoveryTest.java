@@ -61,8 +61,9 @@ class RaftRecoveryTest {
 
     @Test
     void operationsLargerThanALogSegmentCommitWithoutRetransmission() {
-        cluster.startLoad(Duration.ofMillis(50), 200_000);
-        assertThat(cluster.measureLatency(Duration.ofSeconds(3), 0.9)).isLessThan(Duration.ofMillis(50));
+        cluster.nodes.listMachines().forEach(machine -> machine.getDisk().setSlowdown(1 + 3 * machine.getNodeId()));
+        cluster.startLoad(Duration.ofMillis(5), 128 << 10);
+        assertThat(cluster.measureLatency(Duration.ofSeconds(2), 0.9)).isLessThan(Duration.ofMillis(50));
     }
 
     @Test
