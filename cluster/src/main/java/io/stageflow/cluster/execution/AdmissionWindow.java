@@ -35,7 +35,7 @@ final class AdmissionWindow {
 
     /** A committed request. */
     final class Slot {
-        private final long startNanos = clock.getNanoTime();
+        private long startNanos = clock.getNanoTime();
         private final int earlierSlotCount = slots.size();
         private final List<String> keys;
         private boolean isEvictable;
@@ -49,10 +49,23 @@ final class AdmissionWindow {
         void markProcessed() {
             isEvictable = true;
             processedNanos = clock.getNanoTime();
+            if (deliveryLingerNanos > 0 && release()) {
+                lingeringSlots.add(this);
+            }
+        }
+
+        /** Returns a lingering request to the window, as if it had just been processed. */
+        private void endLinger(long nowNanos) {
+            startNanos += nowNanos - processedNanos;
+            processedNanos = nowNanos;
+            slots.add(this);
+            updateCounts(keys, 1);
         }
 
         void complete() {
-            if (release()) {
+            if (lingeringSlots.remove(this)) {
+                controller.recordCompletion(processedNanos - startNanos, earlierSlotCount);
+            } else if (release()) {
                 controller.recordCompletion(clock.getNanoTime() - startNanos, earlierSlotCount);
             }
         }
@@ -73,6 +86,8 @@ final class AdmissionWindow {
     // Owned by the event loop.
     private final AdmissionController controller;
     private final Set<Slot> slots = new LinkedHashSet<>();
+    private final LinkedHashSet<Slot> lingeringSlots = new LinkedHashSet<>();
+    private long deliveryLingerNanos;
 
     // Read by any thread.
     private final AtomicIntegerArray slotCountsByKeyHash = new AtomicIntegerArray(KEY_BUCKET_COUNT);
@@ -144,6 +159,14 @@ final class AdmissionWindow {
         controller.setLingerNanos(lingerNanos);
     }
 
+    /**
+     * Sets how long a processed request stays outside the window. A large cluster delays deliveries on purpose, which
+     * is not load.
+     */
+    void setDeliveryLingerNanos(long deliveryLingerNanos) {
+        this.deliveryLingerNanos = deliveryLingerNanos;
+    }
+
     Slot acquireSlot(List<String> keys) {
         Slot slot = new Slot(keys);
         slots.add(slot);
@@ -157,6 +180,9 @@ final class AdmissionWindow {
      */
     void updateSize(long blockingNanos, long drainNanosPerItem, double backlogPressure) {
         long nowNanos = clock.getNanoTime();
+        while (!lingeringSlots.isEmpty() && nowNanos - lingeringSlots.getFirst().processedNanos > deliveryLingerNanos) {
+            lingeringSlots.removeFirst().endLinger(nowNanos);
+        }
         if (isEvictionEnabled && !slots.isEmpty()) {
             long maxAgeNanos = controller.getTargetDelayNanos();
             for (Slot slot : slots.stream()

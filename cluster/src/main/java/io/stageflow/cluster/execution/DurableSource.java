@@ -73,7 +73,8 @@ final class DurableSource<I> implements Source<I> {
 
     void start(DeferredRunner deferredRunner) {
         context.environment().getEventLoop().scheduleRepeatedly(AdmissionController.UPDATE_INTERVAL, () -> {
-            window.setLingerNanos(BATCH_LINGER_NANOS + context.router().getExtraLingerNanos());
+            window.setLingerNanos(BATCH_LINGER_NANOS);
+            window.setDeliveryLingerNanos(context.router().getExtraLingerNanos());
             window.updateSize(
                     context.pipeline().getBlockingNanos(),
                     context.pipeline().getDrainNanosPerItem(),
