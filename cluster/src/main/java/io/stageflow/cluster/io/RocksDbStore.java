@@ -35,6 +35,9 @@ import org.slf4j.LoggerFactory;
 public final class RocksDbStore implements KeyValueStore, AutoCloseable {
     private static final int MEMTABLE_COUNT = 3;
     private static final long MAX_MEMTABLE_SIZE_BYTES = 64L << 20;
+    /** A start verifies a store up to this size, in about a second. Damage in a larger one is found by a read. */
+    private static final long MAX_VERIFIED_SIZE_BYTES = 1L << 30;
+
     private static final int BLOOM_BITS_PER_KEY = 10;
     private static final int CACHE_SHARD_BITS = 1;
     private static final String DAMAGE_MARKER = "DAMAGED";
@@ -81,6 +84,14 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
                         .setPinL0FilterAndIndexBlocksInCache(true));
         database = RocksDB.open(options, directory.toString());
         currentView = new View(null);
+        try {
+            if (database.getLongProperty("rocksdb.live-sst-files-size") <= MAX_VERIFIED_SIZE_BYTES) {
+                database.verifyChecksum();
+            }
+        } catch (RocksDBException exception) {
+            close();
+            throw exception;
+        }
     }
 
     /**

@@ -66,6 +66,23 @@ class RocksDbStoreTest {
             putKeys(store, 1, 2);
             store.flush();
         }
+        flipBit(storeDirectory, fileNamePart);
+        assertOpensEmpty(storeDirectory);
+    }
+
+    @Test
+    void failsOnDamageInAnOpenStoreAndThenStartsEmpty() throws IOException {
+        Path storeDirectory = directory.resolve("state");
+        try (RocksDbStore store = RocksDbStore.open(storeDirectory, MEMORY_BYTES)) {
+            putKeys(store, 1, 2);
+            store.flush();
+            flipBit(storeDirectory, ".sst");
+            assertThatIllegalStateException().isThrownBy(() -> listKeys(store));
+        }
+        assertOpensEmpty(storeDirectory);
+    }
+
+    private static void flipBit(Path storeDirectory, String fileNamePart) throws IOException {
         try (Stream<Path> files = Files.list(storeDirectory)) {
             Path file = files.filter(path -> path.getFileName().toString().contains(fileNamePart))
                     .findFirst()
@@ -74,11 +91,9 @@ class RocksDbStoreTest {
             content[10] ^= 1;
             Files.write(file, content);
         }
-        if (fileNamePart.equals(".sst")) {
-            try (RocksDbStore store = RocksDbStore.open(storeDirectory, MEMORY_BYTES)) {
-                assertThatIllegalStateException().isThrownBy(() -> listKeys(store));
-            }
-        }
+    }
+
+    private void assertOpensEmpty(Path storeDirectory) throws IOException {
         try (RocksDbStore store = RocksDbStore.open(storeDirectory, MEMORY_BYTES)) {
             assertThat(listKeys(store)).isEmpty();
         }
