@@ -161,22 +161,51 @@ public final class LocalCluster implements AutoCloseable {
     /** Returns the CPU time of the nodes' JIT compiler threads that are still alive. */
     public double sumCompilerSeconds() throws IOException {
         long totalNanos = 0;
-        for (ClusterFile.Node node : openMonitor().cluster().nodes()) {
-            try (Stream<Path> threads = Files.list(Path.of("/proc/" + node.pid() + "/task"))) {
-                totalNanos += threads.mapToLong(LocalCluster::readCompilerNanos).sum();
-            }
+        for (Path thread : listCompilerThreads()) {
+            totalNanos +=
+                    Long.parseLong(Files.readString(thread.resolve("schedstat")).split(" ", 2)[0]);
         }
         return totalNanos / 1e9;
     }
 
-    private static long readCompilerNanos(Path thread) {
+    /**
+     * Lets pinned nodes run as under their allowance while their JIT compilers use any CPU. Does nothing to other
+     * nodes.
+     */
+    public void pinAllButCompilers() throws IOException {
+        if (!allowance.isPinned()) {
+            return;
+        }
+        limitCpu();
+        if (quotas != null) {
+            for (ClusterFile.Node node : openMonitor().cluster().nodes()) {
+                quotas.setQuota(node, allowedCpus.size());
+            }
+        }
+        for (Path thread : listCompilerThreads()) {
+            runCommand(List.of(
+                    "taskset",
+                    "-pc",
+                    String.join(",", allowedCpus.subList(nodeCpuCount, allowedCpus.size())),
+                    thread.getFileName().toString()));
+        }
+    }
+
+    private List<Path> listCompilerThreads() throws IOException {
+        List<Path> compilerThreads = new ArrayList<>();
+        for (ClusterFile.Node node : openMonitor().cluster().nodes()) {
+            try (Stream<Path> threads = Files.list(Path.of("/proc/" + node.pid() + "/task"))) {
+                threads.filter(LocalCluster::isCompilerThread).forEach(compilerThreads::add);
+            }
+        }
+        return compilerThreads;
+    }
+
+    private static boolean isCompilerThread(Path thread) {
         try {
-            return Files.readString(thread.resolve("comm")).contains("Compiler")
-                    ? Long.parseLong(
-                            Files.readString(thread.resolve("schedstat")).split(" ", 2)[0])
-                    : 0;
+            return Files.readString(thread.resolve("comm")).contains("Compiler");
         } catch (IOException threadEnded) {
-            return 0;
+            return false;
         }
     }
 

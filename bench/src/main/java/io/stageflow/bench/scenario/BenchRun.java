@@ -85,6 +85,12 @@ public final class BenchRun implements AutoCloseable {
         }
     }
 
+    void pinAllButCompilers() throws IOException {
+        if (localCluster != null) {
+            localCluster.pinAllButCompilers();
+        }
+    }
+
     void removeCpuLimits() throws IOException {
         if (localCluster != null) {
             localCluster.removeCpuLimits();

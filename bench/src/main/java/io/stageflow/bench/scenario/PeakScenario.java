@@ -60,12 +60,16 @@ final class PeakScenario {
      * backlog is charged or credited at the CPU cost that the final drain shows, so deferring the index gains nothing.
      */
     private static double measurePeak(BenchRun run, Duration duration) throws IOException, InterruptedException {
+        run.pinAllButCompilers();
         PeakRateController controller = new PeakRateController(estimatePeak(run));
         ResourceUsage start;
         ResourceUsage end;
         Phase phase;
         try (LoadGenerator generator = run.createGenerator(createEvenTraffic(run), Long.MAX_VALUE)) {
-            start = searchUntilCompiled(run, controller, generator);
+            searchUntilCompiled(run, controller, generator);
+            run.observePhase("peak_search", run::limitCpu, generator);
+            followController(run, "peak_search", SETTLING_DURATION, controller, generator);
+            start = ResourceUsage.measure(run, generator);
             phase = followController(run, "peak", duration, controller, generator)
                     .reportTo(run);
             end = ResourceUsage.measure(run, generator);
@@ -94,10 +98,9 @@ final class PeakScenario {
 
     /**
      * Saturation takes branches that the warm-up did not, so the JIT compiler starts again. Waits for that to end, for
-     * at most the length of the warm-up, and returns the usage at that time.
+     * at most the length of the warm-up.
      */
-    private static ResourceUsage searchUntilCompiled(
-            BenchRun run, PeakRateController controller, LoadGenerator generator)
+    private static void searchUntilCompiled(BenchRun run, PeakRateController controller, LoadGenerator generator)
             throws IOException, InterruptedException {
         ResourceUsage usage = ResourceUsage.measure(run, generator);
         for (int round = 1; ; round++) {
@@ -107,7 +110,7 @@ final class PeakScenario {
             boolean isCompiling = usage.subtract(previous).getCompilerShare() > MAX_COMPILER_SHARE;
             if (round >= MIN_SEARCH_ROUND_COUNT
                     && (!isCompiling || round >= run.options.warmUp.dividedBy(SEARCH_ROUND_DURATION))) {
-                return usage;
+                return;
             }
         }
     }
@@ -159,10 +162,14 @@ final class PeakScenario {
             double maxRate = WARM_UP_RATE_PER_NODE * run.listNodeIds().size();
             double rate = Math.min(maxRate, run.getModerateRate());
             for (int second = 1; second <= run.options.warmUp.toSeconds(); second++) {
+                if (second == run.options.warmUp.toSeconds() / 2) {
+                    run.pinAllButCompilers();
+                }
                 generator.setRate(second % WARM_UP_BURST_INTERVAL_SECONDS == 0 ? WARM_UP_BURST_FACTOR * rate : rate);
                 rate = Math.clamp(2 * observeAcceptedRate(run, "warm_up", generator), rate, maxRate);
             }
         }
+        run.removeCpuLimits();
         run.monitor.waitUntilDrained();
         run.limitCpu();
     }

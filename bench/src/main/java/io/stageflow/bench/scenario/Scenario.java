@@ -18,6 +18,7 @@ public enum Scenario {
     FLOOD(60, 1_000),
     STRAGGLERS(60, 100),
     BAD_DAY(600, 100),
+    ABLATION(15, 100),
     FAILOVER(10, 100),
     FAULTS(5, 10),
     ROUND_TRIP(20, 1),
@@ -39,7 +40,8 @@ public enum Scenario {
 
     /** Whether the scenario needs processes that the benchmark started. */
     public boolean injectsFaults() {
-        return Set.of(STRAGGLERS, BAD_DAY, FAILOVER, FAULTS, KILL_ALL, KILL_ONE).contains(this);
+        return Set.of(STRAGGLERS, BAD_DAY, ABLATION, FAILOVER, FAULTS, KILL_ALL, KILL_ONE)
+                .contains(this);
     }
 
     /** Applies the load and the faults, and then checks the whole history. */
@@ -58,6 +60,7 @@ public enum Scenario {
             case FLOOD -> OverloadScenarios.runFlood(run, duration);
             case STRAGGLERS -> SlowNodeScenarios.runStragglers(run, duration);
             case BAD_DAY -> SlowNodeScenarios.runBadDay(run, duration);
+            case ABLATION -> AblationScenario.runScenario(run, duration);
             case FAILOVER -> DeliveryScenarios.runFailover(run, duration);
             case FAULTS -> DeliveryScenarios.runFaults(run, duration);
             case ROUND_TRIP -> DeliveryScenarios.runRoundTrip(run, duration);

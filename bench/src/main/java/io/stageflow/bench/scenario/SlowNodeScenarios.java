@@ -70,7 +70,7 @@ final class SlowNodeScenarios {
     }
 
     /** Without CPU quotas, short pauses take the same share of the nodes' time. */
-    private static void slowDownNodes(BenchRun run, List<Integer> nodeIds, Duration duration)
+    static void slowDownNodes(BenchRun run, List<Integer> nodeIds, Duration duration)
             throws IOException, InterruptedException {
         if (run.getLocalCluster().hasCpuQuotas()) {
             run.getLocalCluster().setCpuSpeed(nodeIds, SLOW_SPEED);

@@ -1,0 +1,52 @@
+package io.stageflow.bench.scenario;
+
+import io.stageflow.bench.cluster.ClusterFile;
+import io.stageflow.bench.load.LoadGenerator;
+import io.stageflow.bench.load.Traffic;
+import io.stageflow.bench.mix.Recipients;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * A short phase of each kind of load and fault, for comparing nodes that have {@code disabled_mechanisms}. Each phase
+ * has new connections, and starts once the mail of the previous one is delivered and indexed.
+ */
+final class AblationScenario {
+    private static final double HIGH_LOAD_FACTOR = 0.8;
+    private static final double FLOOD_LOAD_FACTOR = 3.5;
+
+    private AblationScenario() {}
+
+    static void runScenario(BenchRun run, Duration duration) throws IOException, InterruptedException {
+        double peak = PeakScenario.findPeak(run);
+        List<ClusterFile.Node> nodes = run.monitor.cluster().nodes();
+        List<Integer> slowNodeIds = List.of(nodes.getLast().id());
+        Traffic unevenTraffic = new Traffic(
+                run.traffic.mix(), run.traffic.recipients(), nodes.subList(0, Math.ceilDiv(nodes.size(), 4)));
+        runPhase(run, "fault_free", duration, run.traffic, HIGH_LOAD_FACTOR * peak, List.of());
+        runPhase(run, "uneven_entry", duration, unevenTraffic, HIGH_LOAD_FACTOR * peak, List.of());
+        try (LoadGenerator ordinary = run.startLoad(run.traffic, peak / 2);
+                LoadGenerator flood = run.createGenerator(
+                        run.traffic.withRecipients(new Recipients(1, run.options.seed)), Long.MAX_VALUE)) {
+            flood.setRate(FLOOD_LOAD_FACTOR * peak);
+            run.observePhase("flood", duration, ordinary, flood).reportTo(run);
+        }
+        run.monitor.waitUntilDrained();
+        runPhase(run, "slow_node", duration, run.traffic, HIGH_LOAD_FACTOR * peak, slowNodeIds);
+        runPhase(run, "slow_node_surge", duration, run.traffic, run.options.overloadFactor * peak, slowNodeIds);
+    }
+
+    private static void runPhase(
+            BenchRun run, String name, Duration duration, Traffic traffic, double rate, List<Integer> slowNodeIds)
+            throws IOException, InterruptedException {
+        try (LoadGenerator generator = run.startLoad(traffic, rate)) {
+            generator.setFaultyNodes(slowNodeIds);
+            Phase phase = slowNodeIds.isEmpty()
+                    ? run.observePhase(name, duration, generator)
+                    : run.observePhase(
+                            name, () -> SlowNodeScenarios.slowDownNodes(run, slowNodeIds, duration), generator);
+            phase.reportTo(run);
+        }
+    }
+}
