@@ -63,7 +63,6 @@ final class AdmissionWindow {
         }
 
         void complete() {
-            rateController.recordLatency(clock.getNanoTime() - startNanos, clock.getNanoTime());
             if (lingeringSlots.remove(this)) {
                 controller.recordCompletion(processedNanos - startNanos, earlierSlotCount);
             } else if (release()) {
@@ -81,7 +80,6 @@ final class AdmissionWindow {
         }
     }
 
-    final SedaRateController rateController = new SedaRateController();
     private final Clock clock;
     private final boolean isEvictionEnabled;
 

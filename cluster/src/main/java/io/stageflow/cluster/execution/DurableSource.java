@@ -163,11 +163,7 @@ final class DurableSource<I> implements Source<I> {
         if (memory.getLoad() >= 1) {
             return OverloadReason.MEMORY_FULL;
         }
-        return getLoad() < Math.min(maxLoad, SourceSession.MAX_LOAD)
-                        && window.rateController.takeToken(
-                                context.environment().getEventLoop().getNanoTime())
-                ? null
-                : OverloadReason.WINDOW_FULL;
+        return getLoad() < Math.min(maxLoad, SourceSession.MAX_LOAD) ? null : OverloadReason.WINDOW_FULL;
     }
 
     private OverloadReason countRefusal(OverloadReason reason) {
