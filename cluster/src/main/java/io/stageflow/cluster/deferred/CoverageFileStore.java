@@ -1,7 +1,7 @@
 package io.stageflow.cluster.deferred;
 
+import io.stageflow.cluster.io.ChecksummedFile;
 import io.stageflow.cluster.io.Disk;
-import io.stageflow.cluster.io.DiskFile;
 import io.stageflow.cluster.proto.CoverageFile;
 import io.stageflow.core.graph.DeferredStore;
 import io.stageflow.core.util.SequenceSet;
@@ -10,30 +10,25 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.zip.CRC32C;
 
 /** The store of a stage that keeps no results: it records only which outputs have been processed. */
 final class CoverageFileStore implements DeferredStore {
     private static final String DIRECTORY = "deferred";
     private static final int FORMAT_VERSION = 1;
 
-    private final Disk disk;
-    private final String path;
+    private final ChecksummedFile file;
     private final Map<Integer, SequenceSet> coverage = new TreeMap<>();
 
     /** Reads the file. A damaged file or another version counts as empty, so its outputs are processed again. */
     CoverageFileStore(Disk disk, String stageName) throws IOException {
-        this.disk = disk;
-        this.path = DIRECTORY + "/" + stageName + ".coverage";
-        try (DiskFile file = disk.openFile(path)) {
-            ByteBuffer bytes = ByteBuffer.allocate(Math.toIntExact(file.getSizeBytes()));
-            if (file.read(0, bytes) > Integer.BYTES && bytes.flip().getInt() == computeChecksum(bytes.slice())) {
-                CoverageFile content = CoverageFile.parseFrom(bytes);
-                if (content.getFormatVersion() == FORMAT_VERSION) {
-                    content.getPartitionsList()
-                            .forEach(partition -> coverage.put(
-                                    partition.getPartitionId(), SequenceSet.fromDeltas(partition.getCoverageList())));
-                }
+        this.file = new ChecksummedFile(disk, DIRECTORY, stageName + ".coverage");
+        ByteBuffer payload = file.readPayload();
+        if (payload != null) {
+            CoverageFile content = CoverageFile.parseFrom(payload);
+            if (content.getFormatVersion() == FORMAT_VERSION) {
+                content.getPartitionsList()
+                        .forEach(partition -> coverage.put(
+                                partition.getPartitionId(), SequenceSet.fromDeltas(partition.getCoverageList())));
             }
         }
     }
@@ -77,19 +72,7 @@ final class CoverageFileStore implements DeferredStore {
                 .forEach((partitionId, sequences) -> content.addPartitionsBuilder()
                         .setPartitionId(partitionId)
                         .addAllCoverage(sequences.toDeltas()));
-        ByteBuffer encoded = ByteBuffer.wrap(content.build().toByteArray());
-        try (DiskFile file = disk.openFile(path + ".new")) {
-            file.truncate(0);
-            file.write(
-                    0,
-                    ByteBuffer.allocate(Integer.BYTES + encoded.remaining())
-                            .putInt(computeChecksum(encoded.slice()))
-                            .put(encoded)
-                            .flip());
-            file.sync();
-        }
-        disk.renameFile(path + ".new", path);
-        disk.syncDirectory(DIRECTORY);
+        file.writePayload(content.build().toByteArray());
     }
 
     @Override
@@ -99,10 +82,4 @@ final class CoverageFileStore implements DeferredStore {
 
     @Override
     public void close() {}
-
-    private static int computeChecksum(ByteBuffer bytes) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(bytes);
-        return (int) checksum.getValue();
-    }
 }

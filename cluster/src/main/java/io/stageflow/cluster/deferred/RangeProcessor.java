@@ -186,11 +186,10 @@ final class RangeProcessor {
                         .limit(readBatchSize)
                         .map(this::readItem)
                         .toList();
-                return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
-                        .thenCompose(_ -> {
-                            reads.forEach(read -> readItems.add(read.resultNow()));
-                            return runNextStep(batch);
-                        });
+                return Futures.awaitAll(reads).thenCompose(_ -> {
+                    reads.forEach(read -> readItems.add(read.resultNow()));
+                    return runNextStep(batch);
+                });
             }
             boolean isBlocking = mayBlock(readItems.element());
             return selectExecutor(isBlocking)
@@ -277,9 +276,9 @@ final class RangeProcessor {
             ProcessRangeResponse.Builder summary = ProcessRangeResponse.newBuilder()
                     .setOutputCount((int) (builder.getEndSequence() - builder.getStartSequence()))
                     .setCostNanos(workerNanos / environment.getWorkers().getThreadCount());
-            return CompletableFuture.allOf(request.getHolderNodeIdsList().stream()
+            return Futures.awaitAll(request.getHolderNodeIdsList().stream()
                             .map(nodeId -> sendToHolder(nodeId, packet, summary))
-                            .toArray(CompletableFuture<?>[]::new))
+                            .toList())
                     .thenApply(_ -> summary.build());
         }
 

@@ -1,5 +1,6 @@
 package io.stageflow.cluster.execution;
 
+import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.log.MessageLog;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.BodyReference;
@@ -74,7 +75,7 @@ final class BodyBuffer {
         byte[] tail = buffer;
         BodyMemory.Permit heldPermit = permit;
         eventLoop.execute(() -> {
-            CompletableFuture<Void> durable = CompletableFuture.allOf(chunks.toArray(CompletableFuture<?>[]::new));
+            CompletableFuture<Void> durable = Futures.awaitAll(chunks);
             durable.whenComplete((_, failure) -> {
                 if (heldPermit != null) {
                     memory.addBytes(tail.length);

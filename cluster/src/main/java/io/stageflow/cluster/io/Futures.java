@@ -3,6 +3,7 @@ package io.stageflow.cluster.io;
 import io.stageflow.core.graph.UnavailableException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -41,9 +42,14 @@ public final class Futures {
         });
     }
 
+    /** Completes once all {@code futures} have, and fails if any of them did. */
+    public static CompletableFuture<Void> awaitAll(Collection<? extends CompletableFuture<?>> futures) {
+        return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
+    }
+
     /** Returns the results of {@code futures} in order, once all have completed. */
     public static <T> CompletableFuture<List<T>> collectResults(List<CompletableFuture<T>> futures) {
-        return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
+        return awaitAll(futures)
                 .thenApply(_ -> futures.stream().map(CompletableFuture::join).toList());
     }
 

@@ -1,5 +1,6 @@
 package io.stageflow.cluster.log;
 
+import io.stageflow.cluster.io.Futures;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.BodyReference;
 import io.stageflow.core.graph.UnavailableException;
@@ -40,8 +41,7 @@ record ChunkedBody(List<BodyReference> chunks, byte[] tail, Function<BodyReferen
                             chunk -> System.arraycopy(getBytes(chunk), chunkOffset, result, targetOffset, copyLength)));
             copiedLength += copyLength;
         }
-        return CompletableFuture.allOf(copies.toArray(CompletableFuture<?>[]::new))
-                .thenApply(_ -> result);
+        return Futures.awaitAll(copies).thenApply(_ -> result);
     }
 
     @Override

@@ -159,7 +159,7 @@ final class CopysetRepair {
         }
         Futures.handleResult(
                 context.environment(),
-                CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new)),
+                Futures.awaitAll(futures),
                 _ -> {
                     if (!isStopped) {
                         awaitedNodeIds.clear();

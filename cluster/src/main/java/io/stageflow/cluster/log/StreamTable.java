@@ -1,5 +1,6 @@
 package io.stageflow.cluster.log;
 
+import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.log.proto.StreamState;
 import io.stageflow.core.util.SequenceSet;
 import java.util.HashSet;
@@ -115,15 +116,15 @@ final class StreamTable {
     }
 
     CompletableFuture<Void> persistStreams() {
-        return CompletableFuture.allOf(
-                activeStreams.values().stream().map(this::persistStream).toArray(CompletableFuture<?>[]::new));
+        return Futures.awaitAll(
+                activeStreams.values().stream().map(this::persistStream).toList());
     }
 
     /** Stores every stream again, so that an index that is rebuilt after compaction still has them. */
     CompletableFuture<Void> rewriteStreams() {
-        return CompletableFuture.allOf(streams.values().stream()
+        return Futures.awaitAll(streams.values().stream()
                 .map(stream -> store.appendStream(stream.encodeState()))
-                .toArray(CompletableFuture<?>[]::new));
+                .toList());
     }
 
     private void markDurable(KnownStream stream, StreamState state) {

@@ -1,9 +1,7 @@
 package io.stageflow.cluster.membership;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
+import io.stageflow.cluster.io.ChecksummedFile;
 import io.stageflow.cluster.io.Disk;
-import io.stageflow.cluster.io.DiskFile;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.membership.proto.MapFileContent;
@@ -16,7 +14,6 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,11 +24,10 @@ import org.slf4j.LoggerFactory;
  */
 final class MapFile {
     private static final Logger LOGGER = LoggerFactory.getLogger(MapFile.class);
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
     private static final String DIRECTORY = "membership";
     private static final String FILE_NAME = "map";
     private static final String PATH = DIRECTORY + "/" + FILE_NAME;
-    private static final String TEMPORARY_PATH = PATH + ".tmp";
     private static final Duration RETRY_DELAY = Duration.ofSeconds(5);
 
     private final NodeEnvironment environment;
@@ -49,17 +45,16 @@ final class MapFile {
     /** Blocks. Returns knowledge of epoch 0 if there is no intact file. */
     static MapKnowledge readKnowledge(Disk disk) {
         try {
-            if (!disk.listFiles(DIRECTORY).contains(FILE_NAME)) {
+            ByteBuffer payload = new ChecksummedFile(disk, DIRECTORY, FILE_NAME).readPayload();
+            if (payload == null) {
                 return MapKnowledge.getDefaultInstance();
             }
-            try (DiskFile file = disk.openFile(PATH)) {
-                ByteBuffer buffer = ByteBuffer.allocate(Math.toIntExact(file.getSizeBytes()));
-                file.read(0, buffer);
-                return parseContent(MapFileContent.parseFrom(buffer.array()));
+            MapFileContent content = MapFileContent.parseFrom(payload);
+            if (content.getFormatVersion() != FORMAT_VERSION) {
+                throw new IllegalStateException("%s has formatVersion=%d, but this release reads %d"
+                        .formatted(PATH, content.getFormatVersion(), FORMAT_VERSION));
             }
-        } catch (InvalidProtocolBufferException exception) {
-            LOGGER.warn("Ignored the corrupt file {}: {}", PATH, exception.getMessage());
-            return MapKnowledge.getDefaultInstance();
+            return MapKnowledge.parseFrom(content.getPayload());
         } catch (IOException exception) {
             throw new UncheckedIOException("Cannot read " + PATH, exception);
         }
@@ -103,37 +98,11 @@ final class MapFile {
     }
 
     private void writeKnowledge(MapKnowledge knowledge) throws IOException {
-        ByteString payload = knowledge.toByteString();
-        MapFileContent content = MapFileContent.newBuilder()
-                .setFormatVersion(FORMAT_VERSION)
-                .setPayload(payload)
-                .setChecksum(computeChecksum(FORMAT_VERSION, payload))
-                .build();
-        Disk disk = environment.getDisk();
-        try (DiskFile file = disk.openFile(TEMPORARY_PATH)) {
-            file.truncate(0);
-            file.write(0, ByteBuffer.wrap(content.toByteArray()));
-            file.sync();
-        }
-        disk.renameFile(TEMPORARY_PATH, PATH);
-        disk.syncDirectory(DIRECTORY);
-    }
-
-    private static MapKnowledge parseContent(MapFileContent content) throws InvalidProtocolBufferException {
-        if (content.getPayload().isEmpty()
-                || content.getChecksum() != computeChecksum(content.getFormatVersion(), content.getPayload())) {
-            throw new InvalidProtocolBufferException("checksum mismatch");
-        }
-        if (content.getFormatVersion() != FORMAT_VERSION) {
-            throw new IllegalStateException("%s has formatVersion=%d, but this release reads %d"
-                    .formatted(PATH, content.getFormatVersion(), FORMAT_VERSION));
-        }
-        return MapKnowledge.parseFrom(content.getPayload());
-    }
-
-    private static int computeChecksum(int formatVersion, ByteString payload) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(payload.asReadOnlyByteBuffer());
-        return (int) checksum.getValue() + formatVersion;
+        new ChecksummedFile(environment.getDisk(), DIRECTORY, FILE_NAME)
+                .writePayload(MapFileContent.newBuilder()
+                        .setFormatVersion(FORMAT_VERSION)
+                        .setPayload(knowledge.toByteString())
+                        .build()
+                        .toByteArray());
     }
 }

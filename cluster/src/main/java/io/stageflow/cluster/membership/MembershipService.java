@@ -13,6 +13,7 @@ import io.stageflow.cluster.raft.RaftGroups;
 import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.cluster.rpc.Rpc;
 import io.stageflow.cluster.rpc.RpcMethod;
+import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.scheduler.EventLoop;
 import java.time.Duration;
@@ -174,9 +175,9 @@ public final class MembershipService implements Membership {
     CompletableFuture<Void> storeDeclaration(int lostNodeId, List<Integer> witnessNodeIds) {
         mergeKnowledge(MapRecord.getDefaultInstance(), List.of(lostNodeId));
         Packet<MapKnowledge> request = Packet.of(encodeKnowledge());
-        return CompletableFuture.allOf(witnessNodeIds.stream()
+        return Futures.awaitAll(witnessNodeIds.stream()
                 .map(nodeId -> rpc.call(nodeId, STORE_KNOWLEDGE, request, COMMIT_TIMEOUT))
-                .toArray(CompletableFuture<?>[]::new));
+                .toList());
     }
 
     boolean hasUncommittedDeclarations() {

@@ -116,10 +116,12 @@ public final class MaildirExporter {
                 Path file = folder.directory().resolve("cur", baseName + MaildirFolder.formatFlags(message));
                 uidList.write(message.getUid() + " :" + baseName + "\n");
                 Path existingFile = existingFiles.findFile(baseName);
-                if (existingFile == null) {
-                    missingFiles.add(Map.entry(file, message));
-                } else if (!existingFile.equals(file)) {
+                if (existingFile != null && !existingFile.equals(file)) {
                     Files.move(existingFile, file);
+                }
+                // A power loss may have truncated a file of an earlier run.
+                if (existingFile == null || Files.size(file) != message.getSizeBytes()) {
+                    missingFiles.add(Map.entry(file, message));
                 }
             }
             writeFiles(missingFiles, folder.directory().resolve("tmp", "message"));
@@ -143,7 +145,7 @@ public final class MaildirExporter {
             Files.setLastModifiedTime(
                     temporaryFile,
                     FileTime.from(Instant.ofEpochSecond(file.getValue().getReceivedEpochSeconds())));
-            Files.move(temporaryFile, file.getKey());
+            Files.move(temporaryFile, file.getKey(), StandardCopyOption.REPLACE_EXISTING);
             messageCount++;
         }
     }
