@@ -48,6 +48,8 @@ class IntervalStatistics:
         acknowledgment_delays: list[float] = []
         mailbox_delays: list[float] = []
         for transaction in history.transactions.values():
+            if transaction.is_append:
+                continue
             is_faulted = transaction.node in interval.nodes
             is_accepted = transaction.outcome == "accepted"
             if is_faulted and is_accepted and interval.start - IN_FLIGHT_SECONDS <= transaction.end < interval.end:

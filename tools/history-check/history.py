@@ -5,14 +5,14 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Literal
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 FOLDERS = ("INBOX", "Junk")
 MAX_UID = 2**32 - 1
 
 
 @dataclass
 class Transaction:
-    """One SMTP transaction. `start` follows the last byte of the body; `end` is the time of the outcome.
+    """One SMTP transaction or APPEND. `start` follows the last byte of the body; `end` is the time of the outcome.
 
     The outcome is `aborted` if the connection failed before the body, and `unanswered` if it failed later.
     `mailboxes` holds the recipients that RCPT accepted.
@@ -30,17 +30,20 @@ class Transaction:
     refusals: list[str] = field(default_factory=list)
     start: float = 0.0
     end: float = 0.0
+    is_append: bool = False
 
 
 @dataclass
 class Operation:
     """One IMAP command on the UIDs from `low_uid` to `high_uid`. `uids` holds its result.
 
-    Reads are recorded only after an OK. `flag` and `expunge` are always recorded, because they can apply without one.
+    Reads are recorded only after an OK. Changes are always recorded, because they can apply without one.
     `final` is a list of the whole folder after the faults; `contents` holds the key and digest for each of `uids`.
+    `insert` is the effect of APPEND, COPY or MOVE on the target folder; `uids` holds the UID that the reply named.
+    `move` is the effect of MOVE on the source folder. `select` holds EXISTS and UIDNEXT.
     """
 
-    kind: Literal["list", "final", "fetch", "search", "flag", "expunge"]
+    kind: Literal["list", "final", "fetch", "search", "select", "insert", "flag", "expunge", "move"]
     node: int
     mailbox: str
     folder: str
@@ -54,6 +57,8 @@ class Operation:
     flagged_uids: list[int] = field(default_factory=list)
     contents: list[tuple[str, str]] = field(default_factory=list)
     topic: str = ""
+    message_count: int = 0
+    next_uid: int = 0
 
 
 @dataclass

@@ -24,7 +24,7 @@ def create_message(key: str, topic: str, attachment_bytes: int, random: Random) 
         f"X-Check-Key: {key}",
         "From: Sender <sender@example.test>",
         "To: list@example.test",
-        "Subject: Re: release notes",
+        f"Subject: Re: release notes on {topic}",
         "Date: Mon, 4 Jan 2027 10:00:00 +0000",
         "Message-ID: <constant@example.test>",
         "MIME-Version: 1.0",
@@ -32,7 +32,7 @@ def create_message(key: str, topic: str, attachment_bytes: int, random: Random) 
         "",
         "--part",
         "",
-        topic,
+        f"{topic} follows",
         GTUBE if random.random() < SPAM_PROBABILITY else "",
         *random.choices(LINES, k=random.randint(2, 100)),
     ]
@@ -41,6 +41,11 @@ def create_message(key: str, topic: str, attachment_bytes: int, random: Random) 
         lines += ["--part", "Content-Type: application/octet-stream", "Content-Transfer-Encoding: base64", ""]
         attachment = base64.encodebytes(random.randbytes(attachment_bytes)).replace(b"\n", b"\r\n")
     return "\r\n".join(lines).encode() + b"\r\n" + attachment + b"--part--\r\n"
+
+
+def create_search_keys(topic: str) -> list[str]:
+    """Returns equivalent keys: a word, a prefix, a phrase and a header substring."""
+    return [f"BODY {topic}", f"TEXT {topic[:-3]}", f'BODY "{topic} follows"', f"SUBJECT {topic[2:]}"]
 
 
 def identify_message(stored_message: bytes) -> tuple[str, str]:

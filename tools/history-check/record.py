@@ -15,7 +15,7 @@ from random import Random
 
 from clients import Connection, ImapClient, Recorder, ReplyError, SmtpClient, open_connection
 from history import FOLDERS, MAX_UID, Failure, Transaction, format_event
-from messages import TOPICS, compute_digest, create_message
+from messages import TOPICS, compute_digest, create_message, create_search_keys
 
 POLL_INTERVAL_SECONDS = 0.2
 POLL_TIMEOUT_SECONDS = 3.0
@@ -25,6 +25,8 @@ DELIVERY_TIMEOUT_SECONDS = 30.0
 AUDIT_TIMEOUT_SECONDS = 120.0
 CONNECTIONS_PER_NODE = 10
 LARGE_MESSAGE_PROBABILITY = 0.0005
+CHUNKING_PROBABILITY = 0.3
+SMTP_TLS_PROBABILITY = 0.3
 RECENT_UID_COUNT = 40
 AUDIT_BATCH_SIZE = 200
 
@@ -43,6 +45,7 @@ class Workload:
         self.mailboxes = [f"user{number}@{self.cluster['domain']}" for number in user_numbers]
         self.cumulative_weights = list(itertools.accumulate((rank + 1) ** -0.5 for rank in range(options.mailboxes)))
         self.connection_numbers = itertools.count()
+        self.copied_keys: set[tuple[str, str]] = set()
         self.send_deadline = time.time() + options.seconds
         self.read_deadline = self.send_deadline + DELIVERY_TIMEOUT_SECONDS
         self.tls_context = ssl.create_default_context(cafile=options.certificate)
@@ -71,13 +74,19 @@ class Workload:
                 await client.start_session(self.cluster["imap_password"], self.tls_context)
             yield client
 
-    async def send_message(self, client: SmtpClient, node: int, connection_id: str, index: int) -> Transaction:
+    def create_connection_id(self) -> str:
+        return f"{self.options.first_mailbox}.{self.process_index}.{next(self.connection_numbers)}"
+
+    def create_transaction(self, node: int, connection_id: str, index: int) -> tuple[Transaction, bytes]:
         key, topic = f"{connection_id}.{index}", self.random.choice(TOPICS)
         is_large = self.random.random() < LARGE_MESSAGE_PROBABILITY
         message = create_message(key, topic, self.random.randint(50_000, 6_000_000) if is_large else 0, self.random)
+        return Transaction(key, connection_id, index, node, compute_digest(message), topic, len(message)), message
+
+    async def send_message(self, client: SmtpClient, node: int, connection_id: str, index: int) -> Transaction:
+        transaction, message = self.create_transaction(node, connection_id, index)
         recipient_count = self.random.choice([1, 1, 1, 1, 1, 1, 2, 4])
         recipients = self.random.choices(self.mailboxes, cum_weights=self.cumulative_weights, k=recipient_count)
-        transaction = Transaction(key, connection_id, index, node, compute_digest(message), topic, len(message))
         async with asyncio.timeout(REQUEST_TIMEOUT_SECONDS):
             await client.send_message(transaction, recipients, message)
         return transaction
@@ -86,9 +95,10 @@ class Workload:
         rate = self.options.rate / (self.options.processes * len(self.nodes) * CONNECTIONS_PER_NODE)
         while time.time() < self.send_deadline:
             async with self.record_failures(node), self.connect_node(node, "smtp") as connection:
-                client = SmtpClient(connection, self.record_event)
-                await asyncio.wait_for(client.start_session(), REQUEST_TIMEOUT_SECONDS)
-                connection_id = f"{self.options.first_mailbox}.{self.process_index}.{next(self.connection_numbers)}"
+                client = SmtpClient(connection, self.record_event, self.random.random() < CHUNKING_PROBABILITY)
+                tls_context = self.tls_context if self.random.random() < SMTP_TLS_PROBABILITY else None
+                await asyncio.wait_for(client.start_session(tls_context), REQUEST_TIMEOUT_SECONDS)
+                connection_id = self.create_connection_id()
                 for index in range(self.random.randint(1, 40)):
                     # Bursts of four keep several messages of one connection in the pipeline.
                     if index % 4 == 0:
@@ -106,13 +116,27 @@ class Workload:
             async with self.record_failures(node), self.select_folder(node, mailbox, folder) as client:
                 while time.time() < self.read_deadline and self.random.random() > 0.01:
                     async with asyncio.timeout(POLL_TIMEOUT_SECONDS):
-                        uids = await client.read_range("list", max(1, last_uid - RECENT_UID_COUNT), MAX_UID)
-                    last_uid = max([last_uid, *uids])
+                        read = await client.read_range("list", max(1, last_uid - RECENT_UID_COUNT), MAX_UID)
+                    last_uid = max([last_uid, *read.uids])
                     await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
+    async def search_topic(self, client: ImapClient, low_uid: int, high_uid: int, topic: str) -> None:
+        await client.read_range("search", low_uid, high_uid, topic, self.random.choice(create_search_keys(topic)))
+
+    async def insert_message(self, client: ImapClient, uid: int, content: tuple[str, str]) -> None:
+        """Competes with deliveries for UIDs. A key is copied or moved only once, so its folder identifies the copy."""
+        if self.random.random() < 1 / 3 or (content[0], client.mailbox) in self.copied_keys:
+            await client.append_message(*self.create_transaction(client.node, self.create_connection_id(), 0))
+        else:
+            self.copied_keys.add((content[0], client.mailbox))
+            transfer_message = self.random.choice((client.copy_message, client.move_message))
+            await transfer_message(uid, content, FOLDERS[1 - FOLDERS.index(client.folder)])
+
     async def use_recent_messages(self, client: ImapClient, uids: list[int]) -> None:
-        await client.read_range("fetch", uids[0], uids[-1])
-        await client.read_range("search", max(1, uids[-1] - 300), uids[-1], self.random.choice(TOPICS))
+        fetch = await client.read_range("fetch", uids[0], uids[-1])
+        await self.search_topic(client, max(1, uids[-1] - 300), uids[-1], self.random.choice(TOPICS))
+        if fetch.uids:
+            await self.insert_message(client, *self.random.choice(list(zip(fetch.uids, fetch.contents))))
         await client.modify_message(self.random.choice(("flag", "expunge")), self.random.choice(uids))
 
     async def run_user(self, mailbox: str, folder: str) -> None:
@@ -122,7 +146,7 @@ class Workload:
             async with self.record_failures(node), self.select_folder(node, mailbox, folder) as client:
                 while time.time() < self.send_deadline and self.random.random() > 0.1:
                     async with asyncio.timeout(REQUEST_TIMEOUT_SECONDS):
-                        if uids := await client.read_range("list", last_uid + 1, MAX_UID):
+                        if uids := (await client.read_range("list", last_uid + 1, MAX_UID)).uids:
                             last_uid = uids[-1]
                             await self.use_recent_messages(client, uids[-5:])
                     await asyncio.sleep(self.random.uniform(0, 3))
@@ -137,10 +161,11 @@ class Workload:
             node = self.random.choice(list(self.nodes))
             async with self.record_failures(node), self.select_folder(node, mailbox, folder) as client:
                 async with asyncio.timeout(AUDIT_TIMEOUT_SECONDS):
-                    uids = await client.read_range("final", 1, MAX_UID)
-                    for low_uid in range(1, max(uids, default=0) + 1, AUDIT_BATCH_SIZE):
-                        await client.read_range("fetch", low_uid, low_uid + AUDIT_BATCH_SIZE - 1)
-                    await client.read_range("search", 1, MAX_UID, self.random.choice(TOPICS))
+                    uids = (await client.read_range("final", 1, MAX_UID)).uids
+                    for index in range(0, len(uids), AUDIT_BATCH_SIZE):
+                        await client.read_range("fetch", uids[index], uids[index : index + AUDIT_BATCH_SIZE][-1])
+                    for topic in TOPICS:
+                        await self.search_topic(client, 1, MAX_UID, topic)
                     return
         self.record_event(Failure("audit", -1, f"{mailbox} {folder}", time.time()))
 

@@ -9,6 +9,7 @@ from collections.abc import Iterator
 from history import FOLDERS, Event, Failure, Operation, Transaction
 
 Finding = tuple[str, str]
+READ_KINDS = ("list", "final", "fetch", "search", "insert")
 
 
 def keep_earliest(times: dict[int, float], uids: list[int], event_time: float) -> None:
@@ -40,13 +41,15 @@ class Transition:
 
 
 class FolderHistory:
-    """The operations on one folder under one UIDVALIDITY."""
+    """The operations on one folder under one UIDVALIDITY. A confirmed `insert` counts as a fetch of its UID."""
 
     def __init__(self, operations: list[Operation]) -> None:
-        self.reads = [operation for operation in operations if operation.kind not in ("flag", "expunge")]
+        self.reads = [operation for operation in operations if operation.kind in READ_KINDS]
         self.reads.sort(key=lambda read: read.end)
         self.flags = Transition([operation for operation in operations if operation.kind == "flag"])
-        self.expunges = Transition([operation for operation in operations if operation.kind == "expunge"])
+        self.expunges = Transition([operation for operation in operations if operation.kind in ("expunge", "move")])
+        self.deleted_uids = {operation.low_uid for operation in operations if operation.kind == "expunge"}
+        self.selects = [operation for operation in operations if operation.kind == "select"]
         self.visible_times: dict[int, float] = {}
         self.keys: dict[int, str] = {}
         for read in self.reads:
@@ -81,6 +84,18 @@ class FolderHistory:
                 yield from self.check_flags(read)
                 yield from self.check_contents(read, transactions)
 
+    def check_selects(self) -> Iterator[Finding]:
+        """EXISTS and UIDNEXT cover every UID seen before SELECT, and EXISTS counts nothing else below UIDNEXT."""
+        # An element is the first time at which that UID or a higher one was seen.
+        times = list(itertools.accumulate((self.visible_times[uid] for uid in reversed(self.uids)), min))[::-1]
+        for select in self.selects:
+            seen_count = bisect.bisect_left(times, select.start)
+            assigned_count = bisect.bisect_left(self.uids, select.next_uid)
+            min_count = seen_count - sum(time <= select.end for time in self.expunges.possible_times.values())
+            max_count = assigned_count - sum(time < select.start for time in self.expunges.certain_times.values())
+            if assigned_count < seen_count or not min_count <= select.message_count <= max_count:
+                yield "wrong_count", f"{select}: expected {min_count} to {max_count} messages"
+
     def check_flags(self, read: Operation) -> Iterator[Finding]:
         flagged_uids = set(read.flagged_uids)
         for uid in read.uids:
@@ -102,19 +117,31 @@ class History:
         self.operations = [event for event in events if isinstance(event, Operation)]
         groups: dict[tuple[str, str, int], list[Operation]] = defaultdict(list)
         for operation in self.operations:
-            groups[operation.mailbox, operation.folder, operation.uid_validity].append(operation)
+            if operation.kind != "insert" or operation.uids:
+                groups[operation.mailbox, operation.folder, operation.uid_validity].append(operation)
         self.folders = {folder_id: FolderHistory(groups[folder_id]) for folder_id in sorted(groups)}
         self.current_folders = {folder_id[:2]: folder for folder_id, folder in self.folders.items()}
         # By key and mailbox.
         self.visible_times: dict[tuple[str, str], float] = {}
+        self.inserts: dict[tuple[str, str], list[Operation]] = defaultdict(list)
+        for operation in self.operations:
+            if operation.kind == "insert":
+                self.inserts[operation.contents[0][0], operation.mailbox].append(operation)
         for (mailbox, _, _), folder in self.folders.items():
             for uid, key in folder.keys.items():
-                self.visible_times.setdefault((key, mailbox), folder.visible_times[uid])
+                earlier_time = self.visible_times.get((key, mailbox), math.inf)
+                self.visible_times[key, mailbox] = min(earlier_time, folder.visible_times[uid])
+
+    def find_copy(self, transaction: Transaction, mailbox: str) -> Operation | None:
+        """Returns the only COPY or MOVE of the message in `mailbox`, if there is one."""
+        inserts = self.inserts.get((transaction.key, mailbox), [])
+        return max(inserts, key=lambda insert: insert.start) if len(inserts) > transaction.is_append else None
 
     def check_safety(self) -> Iterator[Finding]:
         yield from self.check_completeness()
         for (mailbox, name, uid_validity), folder in self.folders.items():
             yield from folder.check_reads(self.transactions)
+            yield from folder.check_selects()
             if folder is not self.current_folders[mailbox, name]:
                 yield "changed_uid_validity", f"{mailbox} {name}: uid_validity={uid_validity} was replaced"
         yield from self.check_deliveries()
@@ -129,21 +156,28 @@ class History:
         for folder_id in sorted(set(itertools.product(mailboxes, FOLDERS)) - audited):
             yield "incomplete_history", f"{folder_id} has no final list"
         yield from (("unreadable_folder", failure.text) for failure in self.failures if failure.source == "audit")
+        for insert in itertools.chain.from_iterable(self.inserts.values()):
+            if insert.is_confirmed and not insert.uids:
+                yield "missing_uid", str(insert)
         for transaction in self.transactions.values():
             # Later replies in a pipeline, such as 554 to DATA, only follow from the first refusal.
             if transaction.refusals and not transaction.refusals[0].startswith("4"):
                 yield "permanent_refusal", str(transaction)
 
     def check_deliveries(self) -> Iterator[Finding]:
-        locations: dict[tuple[str, str], str] = {}
+        locations: dict[tuple[str, str, bool], str] = {}
         for (mailbox, name), folder in self.current_folders.items():
             last_indexes: dict[str, int] = {}
             for uid, key in sorted(folder.keys.items()):
                 if (transaction := self.transactions.get(key)) is None:
                     continue  # check_contents reports it.
                 location = f"{mailbox} {name} uid={uid}"
-                if locations.setdefault((key, mailbox), location) != location:
-                    yield "duplicate", f"{location} and {locations[key, mailbox]}: {transaction}"
+                copy = self.find_copy(transaction, mailbox)
+                is_copy = copy is not None and copy.folder == name and copy.start <= folder.visible_times[uid]
+                if locations.setdefault((key, mailbox, is_copy), location) != location:
+                    yield "duplicate", f"{location} and {locations[key, mailbox, is_copy]}: {transaction}"
+                    continue
+                if is_copy:
                     continue
                 if transaction.outcome in ("refused", "aborted") or mailbox not in transaction.mailboxes:
                     yield "delivered_refusal", f"{location}: {transaction}"
@@ -154,7 +188,7 @@ class History:
     def check_losses(self) -> Iterator[Finding]:
         accounted: set[tuple[str | None, str]] = set()
         for (mailbox, name, _), folder in self.folders.items():
-            uids = set(folder.expunges.possible_times)
+            uids = set(folder.deleted_uids)
             if folder is self.current_folders[mailbox, name]:
                 uids.update(next((read.uids for read in reversed(folder.reads) if read.kind == "final"), []))
             accounted.update((folder.keys.get(uid), mailbox) for uid in uids)

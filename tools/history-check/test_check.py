@@ -34,6 +34,17 @@ class CheckerTest(unittest.TestCase):
         self.events.append(replace(self.fetch, start=4, end=5))
         self.final.uids = self.fetch.uids = [1, 2]
 
+    def copy_last_message(self, is_confirmed: bool, junk_uids: list[int]) -> None:
+        uids = [1] if is_confirmed else []
+        self.events.append(Operation("insert", 1, "user", "Junk", 1, 1, 1, 6, 7, is_confirmed, uids, [], [("c", "C")]))
+        self.junk.uids = junk_uids
+        self.events.append(replace(self.junk, kind="fetch", contents=[("c", "C")] * len(junk_uids)))
+
+    def move_last_message(self, is_confirmed: bool, junk_uids: list[int]) -> None:
+        self.remove_last_message()
+        self.events.append(Operation("move", 1, "user", "INBOX", 1, 3, 3, 6, 7, is_confirmed))
+        self.copy_last_message(is_confirmed, junk_uids)
+
     def test_accepts_correct_history(self) -> None:
         self.assert_rules()
 
@@ -55,6 +66,43 @@ class CheckerTest(unittest.TestCase):
         self.remove_last_message()
         self.events.append(Operation("expunge", 1, "user", "INBOX", 1, 3, 3, 6, 7))
         self.assert_rules()
+
+    def test_accepts_copy(self) -> None:
+        self.copy_last_message(True, [1])
+        self.assert_rules()
+
+    def test_accepts_unconfirmed_move(self) -> None:
+        self.move_last_message(False, [1])
+        self.assert_rules()
+
+    def test_detects_repeated_copy(self) -> None:
+        self.copy_last_message(False, [1, 2])
+        self.assert_rules("duplicate")
+
+    def test_detects_lost_copy(self) -> None:
+        self.copy_last_message(True, [])
+        self.assert_rules("stale_read")
+
+    def test_detects_loss_in_unconfirmed_move(self) -> None:
+        self.move_last_message(False, [])
+        self.assert_rules("lost")
+
+    def test_detects_wrong_or_missing_append_uid(self) -> None:
+        self.transactions[2].is_append = True
+        insert = Operation("insert", 0, "user", "INBOX", 1, 3, 3, 1, 1.1, True, [3], [], [("c", "C")])
+        self.events.append(insert)
+        self.assert_rules()
+        insert.uids = []
+        self.assert_rules("missing_uid")
+        insert.uids = [2]
+        self.assert_rules("changed_uid", "duplicate", "lost")
+
+    def test_detects_wrong_message_count_or_next_uid(self) -> None:
+        select = replace(self.poll, kind="select", start=4, end=5, uids=[], message_count=3, next_uid=4)
+        self.events.append(select)
+        self.assert_rules()
+        for select.message_count, select.next_uid in (2, 4), (4, 5), (3, 3):
+            self.assert_rules("wrong_count")
 
     def test_detects_duplicate(self) -> None:
         self.set_folder("abcb")
