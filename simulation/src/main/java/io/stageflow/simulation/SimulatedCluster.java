@@ -92,4 +92,14 @@ public final class SimulatedCluster<N> {
                 .map(SimulatedMachine::getNode)
                 .toList();
     }
+
+    /** Returns the sum of a metric over the running nodes. */
+    public double sumMetric(String name) {
+        return listMachines().stream()
+                .filter(SimulatedMachine::isRunning)
+                .flatMap(machine -> machine.getProcess().getMetrics().listMetrics().stream())
+                .filter(metric -> metric.name().equals(name))
+                .mapToDouble(metric -> metric.supplier().getAsDouble())
+                .sum();
+    }
 }

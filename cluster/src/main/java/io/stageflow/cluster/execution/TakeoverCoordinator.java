@@ -2,14 +2,18 @@ package io.stageflow.cluster.execution;
 
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.keyed.proto.DeliveryBatch;
+import io.stageflow.cluster.keyed.proto.PartitionOperation;
 import io.stageflow.cluster.log.StreamId;
 import io.stageflow.cluster.log.StreamRecovery;
 import io.stageflow.cluster.log.StreamRecovery.OpenStream;
 import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.raft.RaftGroups;
 import io.stageflow.cluster.rpc.Rpc;
+import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.metrics.Metrics;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +42,11 @@ final class TakeoverCoordinator<I> {
     private static final long FENCE_DELAY_NANOS = Duration.ofMillis(1500).toNanos();
 
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
+    private static final int PROBE_COUNT = 3;
+    private static final byte[] PROBE_OPERATION = PartitionOperation.newBuilder()
+            .setDeliveries(DeliveryBatch.getDefaultInstance())
+            .build()
+            .toByteArray();
 
     /** The takeover of one stream and its schedule. */
     private final class Watch {
@@ -136,10 +145,23 @@ final class TakeoverCoordinator<I> {
             pass = takeOverStream(stream.streamId(), watch);
         } else {
             int partitionId = stalledPartitionIds.get(environment.getRandom().nextInt(stalledPartitionIds.size()));
-            pass = groups.runQuery(partitionId, new byte[0], PROBE_TIMEOUT)
-                    .thenCompose(_ -> takeOverStream(stream.streamId(), watch));
+            pass = probePartition(partitionId).thenCompose(_ -> takeOverStream(stream.streamId(), watch));
         }
         Futures.handleResult(environment, pass, _ -> scheduleNextPass(watch), _ -> scheduleNextPass(watch));
+    }
+
+    /**
+     * Succeeds if the partition commits promptly for this node. One that is slow for every node gains nothing from a
+     * takeover, which repeats all unfinished deliveries of the writer.
+     */
+    private CompletableFuture<Void> probePartition(int partitionId) {
+        return Futures.runSequentially(
+                environment,
+                Collections.nCopies(PROBE_COUNT, PROBE_OPERATION),
+                operation -> context.router().isPartitionBehind(partitionId)
+                        ? CompletableFuture.failedFuture(
+                                new UnavailableException("partitionId=" + partitionId + " is behind for this node too"))
+                        : groups.replicate(partitionId, operation, PROBE_TIMEOUT));
     }
 
     private void scheduleNextPass(Watch watch) {

@@ -162,6 +162,10 @@ public final class DeliveryRouter {
                 && partitionIds.contains(membership.getMap().findPartitionId(key));
     }
 
+    public boolean isPartitionBehind(int partitionId) {
+        return behindPartitionIds.contains(partitionId);
+    }
+
     /** Returns up to {@code maxCount} partitions to which this node's deliveries make no progress. */
     public List<Integer> listStalledPartitions(int maxCount) {
         long nowNanos = eventLoop.getNanoTime();

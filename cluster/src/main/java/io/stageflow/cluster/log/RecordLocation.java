@@ -7,6 +7,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.stageflow.cluster.log.proto.BatchHeader;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.core.graph.BodyReference;
+import io.stageflow.core.graph.UnavailableException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -74,7 +75,15 @@ record RecordLocation(int copysetId, int excludedSlot, boolean isCopy, MessageId
                 messageId.sequence() - getFirst(batch).messageId().sequence());
     }
 
+    /** Whether {@code map} is recent enough to have this location's copyset. */
+    boolean isKnownTo(ClusterMap map) {
+        return copysetId < map.copysets().size();
+    }
+
     List<Integer> listNodeIds(ClusterMap map) {
+        if (!isKnownTo(map)) {
+            throw new UnavailableException("mapEpoch=" + map.epoch() + " lacks copysetId=" + copysetId);
+        }
         List<Integer> nodeIds = map.copysets().get(copysetId).nodeIds();
         return List.of(nodeIds.get((excludedSlot + 1) % 3), nodeIds.get((excludedSlot + 2) % 3));
     }

@@ -44,6 +44,9 @@ final class ReleaseSender {
 
     /** Makes one attempt, and returns whether each member that is not lost has stored the release. */
     CompletableFuture<Boolean> sendRelease(RecordLocation location, RecordReleases releases) {
+        if (!location.isKnownTo(context.getMap())) {
+            return CompletableFuture.completedFuture(false);
+        }
         List<CompletableFuture<Confirmation>> confirmations = new ArrayList<>();
         for (int nodeId : location.listNodeIds(context.getMap())) {
             if (!context.isLost(nodeId)) {

@@ -84,7 +84,7 @@ final class ReplicaSelector {
         if (pushedRecord != null) {
             return CompletableFuture.completedFuture(pushedRecord);
         }
-        if (location.copysetId() >= context.getMap().copysets().size()) {
+        if (!location.isKnownTo(context.getMap())) {
             return CompletableFuture.failedFuture(
                     new UnavailableException("this node's map lacks copysetId=" + location.copysetId()));
         }

@@ -57,6 +57,19 @@ class TakeoverTest {
     }
 
     @Test
+    void partitionThatIsSlowForEveryNodeCausesNoTakeover() {
+        LoadFixture fixture = new LoadFixture(6, false, (_, _) -> {});
+        List<Integer> slowNodeIds = fixture.map.getGroupCopyset(0).nodeIds().subList(0, 2);
+        slowNodeIds.forEach(
+                nodeId -> fixture.cluster.getMachine(nodeId).getDisk().setSlowdown(10_000));
+
+        LoadFixture.Period period = fixture.runLoad(200, 25);
+
+        assertThat(computePercentile(period.deliveryMillis, 1)).isGreaterThan(5000);
+        assertThat(fixture.cluster.sumMetric("takeover_passes")).isZero();
+    }
+
+    @Test
     void acknowledgesEveryRequestWhileCopysetsChange() {
         LoadFixture fixture = new LoadFixture(5, false, (_, _) -> {});
         fixture.entryNodeCount = 4;

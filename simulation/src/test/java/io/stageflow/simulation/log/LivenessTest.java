@@ -25,7 +25,7 @@ class LivenessTest {
                 .toList();
         long reservedBytes = disks.getFirst().getReservedBytes();
         cluster.sendRequests(0, List.of("a"), 5, 100);
-        assertThat(cluster.sumMetric("source_undelivered_requests")).isPositive();
+        assertThat(cluster.machines.sumMetric("source_undelivered_requests")).isPositive();
 
         disks.forEach(disk -> disk.setCapacityBytes(disk.getUsedBytes()));
 

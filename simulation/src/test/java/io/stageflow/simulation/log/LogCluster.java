@@ -69,7 +69,7 @@ final class LogCluster {
                         .filter(machine -> machine.isRunning()
                                 && machine.getNode().getMembership().getMap().holdsData(machine.getNodeId()))
                         .allMatch(machine -> machine.getNode().listProblems().isEmpty())
-                && sumMetric("log_unrepaired_copysets") == 0);
+                && machines.sumMetric("log_unrepaired_copysets") == 0);
     }
 
     <T> CompletableFuture<T> startCall(int nodeId, Function<ClusterNode<Integer>, CompletableFuture<T>> call) {
@@ -176,15 +176,6 @@ final class LogCluster {
                 .filter(key -> initialMap.findPartitionId(key) == partitionId)
                 .findFirst()
                 .orElseThrow();
-    }
-
-    double sumMetric(String name) {
-        return machines.listMachines().stream()
-                .filter(SimulatedMachine::isRunning)
-                .flatMap(machine -> machine.getProcess().getMetrics().listMetrics().stream())
-                .filter(metric -> metric.name().equals(name))
-                .mapToDouble(metric -> metric.supplier().getAsDouble())
-                .sum();
     }
 
     long getLogSizeBytes(int nodeId) {

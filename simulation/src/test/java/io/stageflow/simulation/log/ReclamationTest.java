@@ -81,7 +81,7 @@ class ReclamationTest {
         cluster.machines.getMachine(1).start();
         cluster.awaitReady();
         cluster.waitUntil(() -> cluster.getTotalLogSizeBytes() < RESIDUAL_BYTES);
-        assertThat(cluster.sumMetric("log_repaired_bytes")).isLessThan(BODY_SIZE_BYTES);
+        assertThat(cluster.machines.sumMetric("log_repaired_bytes")).isLessThan(BODY_SIZE_BYTES);
     }
 
     @Test
@@ -104,8 +104,9 @@ class ReclamationTest {
             cluster.simulation.advanceTime(Duration.ofSeconds(5));
         }
         assertThat(cluster.getTotalLogSizeBytes())
-                .isGreaterThan(
-                        30L * 4 * BODY_SIZE_BYTES + 2 * RESIDUAL_BYTES - (long) cluster.sumMetric("log_deleted_bytes"));
+                .isGreaterThan(30L * 4 * BODY_SIZE_BYTES
+                        + 2 * RESIDUAL_BYTES
+                        - (long) cluster.machines.sumMetric("log_deleted_bytes"));
         List<Element> elements = cluster.awaitElements("a", 30);
         cluster.assertReadable(elements);
         cluster.releaseElements("a", elements);

@@ -59,7 +59,7 @@ class RepairTest {
         machine.cutPower();
         machine.start();
         cluster.awaitReady();
-        assertThat(cluster.sumMetric("log_repaired_bytes")).isZero();
+        assertThat(cluster.machines.sumMetric("log_repaired_bytes")).isZero();
     }
 
     @Test
@@ -68,7 +68,7 @@ class RepairTest {
         for (int index = 0; index < 5; index++) {
             machine.getDisk().flipBit("log/00000001.segment", 10_000 + 60_000L * index);
         }
-        cluster.waitUntil(() -> cluster.sumMetric("log_repaired_bytes") >= 5 * 20_000);
+        cluster.waitUntil(() -> cluster.machines.sumMetric("log_repaired_bytes") >= 5 * 20_000);
         cluster.assertTwoCopies(elements);
     }
 

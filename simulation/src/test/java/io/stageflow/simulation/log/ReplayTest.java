@@ -184,7 +184,7 @@ class ReplayTest {
         if (seed % 2 == 0) {
             cluster.simulation.runUntil(
                     () -> cluster.simulation.getEventCount() % 16 == 0
-                            && cluster.sumMetric("keyed_replayed_records") > 0,
+                            && cluster.machines.sumMetric("keyed_replayed_records") > 0,
                     LogCluster.TIMEOUT);
             survivor.cutPower();
             survivor.start();
