@@ -36,6 +36,11 @@ import org.jspecify.annotations.Nullable;
  * with one call, of its callback or of the failure handler.
  */
 public final class SmtpClient {
+    /** The server answered MAIL with 421, which ends the connection. */
+    public static final class RefusedException extends IOException {
+        private static final long serialVersionUID = 1;
+    }
+
     private static final String HELLO = "EHLO sender.bench.example\r\n";
     private static final byte[] END_OF_DATA = ".\r\n".getBytes(UTF_8);
     private static final SslContext TLS_CONTEXT = createTlsContext();
@@ -100,17 +105,21 @@ public final class SmtpClient {
                     .append(">\r\n");
         }
         IntArrayList accepted = new IntArrayList(mailboxes.length);
-        sendCommand(
-                commands.append("DATA\r\n"),
-                senderCode -> readRecipientReplies(mailboxes, 0, accepted, dataCode -> {
-                    if (dataCode == 354) {
-                        callback.accept(accepted.toIntArray());
-                    } else if (senderCode == 250) {
-                        sendCommand("RSET\r\n", _ -> callback.accept(new int[0]));
-                    } else {
-                        callback.accept(new int[0]);
-                    }
-                }));
+        sendCommand(commands.append("DATA\r\n"), senderCode -> {
+            if (senderCode == 421) {
+                fail(new RefusedException());
+                return;
+            }
+            readRecipientReplies(mailboxes, 0, accepted, dataCode -> {
+                if (dataCode == 354) {
+                    callback.accept(accepted.toIntArray());
+                } else if (senderCode == 250) {
+                    sendCommand("RSET\r\n", _ -> callback.accept(new int[0]));
+                } else {
+                    callback.accept(new int[0]);
+                }
+            });
+        });
     }
 
     /** Sends {@code header}, the dot-stuffed {@code content} and the end-of-data line, and passes on the reply code. */

@@ -205,7 +205,7 @@ final class SenderConnection {
         // Netty reports EADDRNOTAVAIL, the lack of a local port, only in the message.
         Counter failure = String.valueOf(cause.getMessage()).contains("assign requested address")
                 ? Counter.NOT_OFFERED
-                : Counter.UNANSWERED;
+                : cause instanceof SmtpClient.RefusedException ? Counter.REFUSED : Counter.UNANSWERED;
         connectionFailure = failure;
         recordOutcome(Transaction.Outcome.UNANSWERED);
         if (finishedCount < startedCount) {

@@ -66,6 +66,9 @@ final class RangeScheduler {
     private int rangeLength;
     private boolean isStopped;
 
+    /** The last sequence that was emitted while the backlog was below its cap. */
+    private long lastDeferredSequence;
+
     RangeScheduler(
             DeferredContext context,
             int partitionId,
@@ -115,6 +118,13 @@ final class RangeScheduler {
         return backlog;
     }
 
+    /** Returns the part of the recent backlog that was emitted after the cap was reached. */
+    SequenceSet findExcessBacklog() {
+        SequenceSet backlog = findRecentBacklog();
+        backlog.removeRange(1, lastDeferredSequence + 1);
+        return backlog;
+    }
+
     /** Returns the sequences that fewer than two live members cover. */
     SequenceSet findUnderReplicated() {
         SequenceSet coveredOnce = new SequenceSet();
@@ -139,6 +149,9 @@ final class RangeScheduler {
     }
 
     void setLastSequence(long lastSequence) {
+        if (this.lastSequence == 0 || !deferral.isAtCap()) {
+            lastDeferredSequence = lastSequence;
+        }
         this.lastSequence = lastSequence;
     }
 
@@ -198,26 +211,30 @@ final class RangeScheduler {
     }
 
     private void assignRanges() {
-
-        SequenceSet backlog = findRecentBacklog();
-        for (Range range = findNextRange(backlog); range != null; range = findNextRange(backlog)) {
-            // A short range at the end of the sequence waits up to a second for more outputs.
-            if (range.start() > history.getNewestSequence() && range.start() + rangeLength > lastSequence + 1) {
-                break;
-            }
-            Urgency urgency =
-                    context.environment().isEnabled(Mechanism.DEFERRAL) ? deferral.getUrgency() : Urgency.CAPPED;
-            if (!deferral.canStartRange() || !assignRange(range, urgency, selectHolders(range))) {
-                return;
-            }
-            deferral.chargeBudget(deferral.getUrgency(), range.end() - range.start());
+        if (!assignSequences(findExcessBacklog(), Urgency.CAPPED) || deferral.isOverloaded()) {
+            return;
         }
-        if (!deferral.isOverloaded()
+        Urgency urgency = context.environment().isEnabled(Mechanism.DEFERRAL) ? Urgency.NORMAL : Urgency.CAPPED;
+        if (assignSequences(findRecentBacklog(), urgency)
                 && assignments.stream()
                         .noneMatch(assignment ->
                                 assignment.urgency == Urgency.REPAIR && assignment.outstandingCount > 0)) {
             assignRepair();
         }
+    }
+
+    /** Returns false if the members have no credit for all of {@code sequences}. */
+    private boolean assignSequences(SequenceSet sequences, Urgency urgency) {
+        for (Range range = findNextRange(sequences); range != null; range = findNextRange(sequences)) {
+            // A short range at the end of the sequence waits up to a second for more outputs.
+            if (range.start() > history.getNewestSequence() && range.start() + rangeLength > lastSequence + 1) {
+                break;
+            }
+            if (!assignRange(range, urgency, selectHolders(range))) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private void assignRepair() {
@@ -333,10 +350,7 @@ final class RangeScheduler {
         }
         processor.recordProcessLatency(Math.max(0, latencyNanos - storeNanos));
         deferral.recordCost(response.getOutputCount(), response.getCostNanos());
-        if (assignments.remove(assignment)) {
-            deferral.chargeBudget(
-                    assignment.urgency, assignment.range.start() + response.getOutputCount() - assignment.range.end());
-        }
+        assignments.remove(assignment);
         if (isReady()) {
             assignRanges();
         }

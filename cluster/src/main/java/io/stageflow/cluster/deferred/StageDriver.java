@@ -40,6 +40,7 @@ final class StageDriver implements DeferredClient {
     private List<List<Integer>> holderOrders = List.of();
     private long holderOrderEpoch = -1;
     private long backlogAgeNanos;
+    private long excessAgeNanos;
 
     StageDriver(
             DeferredContext context,
@@ -76,6 +77,10 @@ final class StageDriver implements DeferredClient {
 
     long getBacklogAgeNanos() {
         return backlogAgeNanos;
+    }
+
+    long getNewOutputWaitNanos() {
+        return deferral.isAtCap() ? excessAgeNanos : backlogAgeNanos;
     }
 
     void start() {
@@ -135,7 +140,10 @@ final class StageDriver implements DeferredClient {
             }
         }
         long nowNanos = context.getNanoTime();
+        long totalCount = 0;
         long recentCount = 0;
+        long excessCount = 0;
+        excessAgeNanos = 0;
         long newOutputCount = 0;
         backlogAgeNanos = 0;
         for (int partitionId : partitionIds) {
@@ -152,12 +160,20 @@ final class StageDriver implements DeferredClient {
             newOutputCount += scheduler.getLastSequence() == 0 ? 0 : lastSequence - scheduler.getLastSequence();
             scheduler.setLastSequence(lastSequence);
             if (scheduler.isReady()) {
+                SequenceSet excess = scheduler.findExcessBacklog();
+                excessCount += SequenceSets.countSequences(excess);
+                excessAgeNanos = Math.max(excessAgeNanos, scheduler.getAgeNanos(excess));
+                totalCount += SequenceSets.countSequences(scheduler.findUncovered());
                 recentCount += SequenceSets.countSequences(scheduler.findRecentBacklog());
                 backlogAgeNanos = Math.max(backlogAgeNanos, scheduler.getAgeNanos(scheduler.findUncovered()));
             }
         }
         double load = environment.isEnabled(Mechanism.DEFERRAL) ? sourceLoad.getAsDouble() : 0;
-        deferral.updateState(TICK_INTERVAL.toNanos(), load, recentCount, newOutputCount);
+        deferral.updateState(
+                TICK_INTERVAL.toNanos(),
+                load,
+                new DeferralController.Backlog(totalCount, recentCount, excessCount),
+                newOutputCount);
         // The oldest backlog has the first claim on the budget.
         schedulers.values().stream()
                 .map(scheduler -> Map.entry(-scheduler.getAgeNanos(scheduler.findRecentBacklog()), scheduler))

@@ -86,7 +86,7 @@ final class DurableSource<I> implements Source<I> {
             double load = BatchController.computeLoad(window.getLoad(), deferredRunner.getBacklogAgeNanos());
             context.log().setSourceLoad(load);
             context.router().setSourceLoad(load);
-            context.router().setDeferredBacklogAge(deferredRunner.getBacklogAgeNanos());
+            context.router().setDeferredBacklogAge(deferredRunner.getNewOutputWaitNanos());
             closedReason =
                     context.pipeline().isAvailable() ? context.log().checkWritable() : OverloadReason.STAGE_UNAVAILABLE;
         });

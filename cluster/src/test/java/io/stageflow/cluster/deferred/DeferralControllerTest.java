@@ -6,35 +6,50 @@ import org.junit.jupiter.api.Test;
 
 class DeferralControllerTest {
     private static final long TICK_NANOS = 200_000_000;
+    private static final int OUTPUTS_PER_TICK = 200;
     private final DeferralController controller = new DeferralController();
-    private long backlogCount;
+    private long deferredCount;
+    private long excessCount;
 
     @Test
-    void holdsTheBacklogWhenContentionRaisesTheMeasuredCost() {
-        runOverload(400, 500_000, true);
-        long settledCount = backlogCount;
+    void holdsTheBacklogWhenContentionChangesTheMeasuredCost() {
+        runOverload(200, 500_000, true);
+        long cappedCount = deferredCount;
         runOverload(200, 5_000_000, true);
-        assertThat(settledCount).isBetween(95_000L, 100_000L);
-        assertThat(backlogCount).isBetween(settledCount - 100, settledCount + 100);
-        assertThat(controller.getPressure()).isBetween(1.0, 1.01);
+        runOverload(200, 50_000, true);
+        assertThat(deferredCount).isEqualTo(cappedCount).isBetween(85_000L, 90_000L);
+        assertThat(controller.getPressure()).isEqualTo(1);
     }
 
     @Test
-    void raisesThePressureAboveOneWhenTheBudgetIsNotSpent() {
+    void raisesThePressureAboveOneWhenTheStageFallsBehind() {
         runOverload(400, 500_000, true);
-        runOverload(60, 500_000, false);
+        runOverload(10, 500_000, false);
         assertThat(controller.getPressure()).isBetween(1.4, 1.6);
     }
 
-    /** Emits 1,000 outputs per second. */
+    @Test
+    void defersAgainOnceHalfOfTheBacklogIsGone() {
+        runOverload(200, 500_000, true);
+        deferredCount = 40_000;
+        runOverload(10, 500_000, true);
+        assertThat(deferredCount).isEqualTo(50_000);
+    }
+
     private void runOverload(int seconds, long costNanos, boolean isProcessing) {
         for (int tick = 0; tick < 5 * seconds; tick++) {
-            backlogCount += 200;
-            controller.updateState(TICK_NANOS, 1, backlogCount, 200);
-            while (isProcessing && backlogCount > 0 && controller.canStartRange()) {
-                controller.chargeBudget(controller.getUrgency(), RangeScheduler.MIN_RANGE_LENGTH);
-                controller.recordCost(RangeScheduler.MIN_RANGE_LENGTH, RangeScheduler.MIN_RANGE_LENGTH * costNanos);
-                backlogCount -= RangeScheduler.MIN_RANGE_LENGTH;
+            long totalCount = deferredCount + excessCount;
+            controller.updateState(
+                    TICK_NANOS,
+                    1,
+                    new DeferralController.Backlog(totalCount, totalCount, excessCount),
+                    OUTPUTS_PER_TICK);
+            if (!controller.isAtCap()) {
+                deferredCount += OUTPUTS_PER_TICK;
+            } else if (isProcessing) {
+                controller.recordCost(OUTPUTS_PER_TICK, OUTPUTS_PER_TICK * costNanos);
+            } else {
+                excessCount += OUTPUTS_PER_TICK;
             }
         }
     }

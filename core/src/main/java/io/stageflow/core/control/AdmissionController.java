@@ -21,6 +21,9 @@ public final class AdmissionController {
     /** A pause makes one group of requests late and lowers the measured rate. Only a standing queue lasts this long. */
     private static final long MIN_LATE_NANOS = Duration.ofMillis(250).toNanos();
 
+    /** The requests in flight with the smallest window, including those of preferred clients beyond it. */
+    private static final int MAX_UNQUEUED_COUNT = 2 * MIN_WINDOW_SIZE;
+
     private static final double DRAINING_LOAD = 0.8;
     private static final double RATE_TIME_CONSTANT_NANOS = 300e6;
 
@@ -50,6 +53,12 @@ public final class AdmissionController {
 
     private long periodMinLatencyNanos = Long.MAX_VALUE;
     private long periodStartNanos;
+
+    /**
+     * The period's completions with at most {@link #MAX_UNQUEUED_COUNT} others in flight, less its other completions.
+     */
+    private long unqueuedBalance;
+
     private long lingerNanos;
 
     public AdmissionController(long nowNanos) {
@@ -82,7 +91,8 @@ public final class AdmissionController {
             onTimeCount++;
             earlyCount += latencyNanos < getTargetDelayNanos() / 2 ? 1 : 0;
         }
-        if (inFlightCount <= MIN_WINDOW_SIZE) {
+        unqueuedBalance += inFlightCount <= MAX_UNQUEUED_COUNT ? 1 : -1;
+        if (inFlightCount <= MAX_UNQUEUED_COUNT) {
             periodMinLatencyNanos = Math.min(periodMinLatencyNanos, latencyNanos);
         }
         baseLatencyNanos = Math.min(baseLatencyNanos, latencyNanos);
@@ -110,6 +120,8 @@ public final class AdmissionController {
 
         double drainableCount = completionsPerNano * (double) getTargetDelayNanos();
         lateNanos = lateCount > onTimeCount ? lateNanos + (long) elapsedNanos : onTimeCount > 0 ? 0 : lateNanos;
+        // Nodes that share a queue measure the same delay. This term favors the smaller window, so they converge.
+        drainableCount += Math.sqrt(drainableCount);
         if (lateCount <= onTimeCount) {
             double maxRecoveredSize =
                     Math.min(INITIAL_WINDOW_SIZE, (double) getTargetDelayNanos() / (double) drainNanosPerItem);
@@ -135,9 +147,11 @@ public final class AdmissionController {
 
     private void updateBaseLatency(long nowNanos, long serviceTimeNanos) {
         if (nowNanos - periodStartNanos >= BASE_LATENCY_PERIOD_NANOS) {
-            if (periodMinLatencyNanos <= MAX_BASE_LATENCY_NANOS) {
+            // A few such requests in a busy period waited in the queues of other nodes.
+            if (unqueuedBalance > 0 && periodMinLatencyNanos <= MAX_BASE_LATENCY_NANOS) {
                 baseLatencyNanos = periodMinLatencyNanos;
             }
+            unqueuedBalance = 0;
             periodMinLatencyNanos = Long.MAX_VALUE;
             periodStartNanos = nowNanos;
         }

@@ -49,6 +49,15 @@ class AdmissionControllerTest {
     }
 
     @Test
+    void ignoresOneSlowRequestInAnEmptyWindow() {
+        for (int inFlightCount = 0; inFlightCount < 1000; inFlightCount += 100) {
+            controller.recordCompletion(800_000_000, inFlightCount);
+        }
+        controller.updateWindow(10_000_000_000L, 0, 0, 0, 0);
+        assertThat(controller.getTargetDelayNanos()).isEqualTo(AdmissionController.MIN_TARGET_DELAY_NANOS);
+    }
+
+    @Test
     void learnsFixedDelayAboveTarget() {
         runOverload(30_000, 2, 400);
         assertThat(runOverload(10_000, 2, 400)).isGreaterThan(0.95);

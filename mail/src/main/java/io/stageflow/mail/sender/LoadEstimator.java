@@ -22,7 +22,7 @@ public final class LoadEstimator {
     /** Bounds the weight of one high sample, such as the first after a pause of the process. */
     private static final double MAX_SAMPLE_WEIGHT = 0.1;
 
-    private static final double BURST_GAIN = 3;
+    private static final double BURST_GAIN = 5;
 
     private final Source<?> source;
     private final LongSupplier eventLoopDelayNanos;

@@ -41,6 +41,9 @@ public final class SenderAdmission {
     private static final double OVER_SHARE_CONNECT_MARGIN = 0.12;
     private static final double OVER_SHARE_MESSAGE_MARGIN = 0.03;
     private static final int MIN_FAIR_SHARE = 2;
+
+    /** Closing at every refusal would close all connections in one burst, and each costs a handshake to replace. */
+    private static final int REFUSALS_PER_DISCONNECT = 8;
     /** Unknown senders may exceed their threshold for this many connections per message of a higher class. */
     private static final double UNKNOWN_SHARE = 0.1;
 
@@ -66,6 +69,7 @@ public final class SenderAdmission {
     private final Map<SenderClass, ClassCounts> countsByClass = new EnumMap<>(SenderClass.class);
     private int connectionCount;
     private double unknownCredit;
+    private long overloadRefusalCount;
     private long memoryPressureEndNanos;
 
     public SenderAdmission(
@@ -191,6 +195,16 @@ public final class SenderAdmission {
                     reportMemoryPressure();
                 }
                 return admission;
+            }
+        }
+
+        /**
+         * Counts a message that was refused because of load, and returns whether its connection should close. Surplus
+         * connections would otherwise cost a refusal for each of their messages.
+         */
+        public boolean countOverloadRefusal() {
+            synchronized (SenderAdmission.this) {
+                return ++overloadRefusalCount % REFUSALS_PER_DISCONNECT == 0;
             }
         }
 

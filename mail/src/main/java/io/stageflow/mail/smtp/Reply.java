@@ -13,6 +13,7 @@ enum Reply {
     CANNOT_VERIFY("252 2.0.0 Addresses are verified at RCPT"),
     START_DATA("354 End data with <CR><LF>.<CR><LF>"),
     CONNECTION_REFUSED("421 4.3.2 Server is busy, try again later"),
+    CONNECTION_SHED("421 4.3.2 Too busy for this connection, try again later"),
     SHUTTING_DOWN("421 4.3.2 Server is shutting down, try again later"),
     TIMEOUT("421 4.4.2 Timeout: the connection is idle or too slow"),
     TOO_MANY_COMMANDS("421 4.7.0 Too many commands without a message"),

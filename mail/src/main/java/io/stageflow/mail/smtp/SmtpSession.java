@@ -97,7 +97,14 @@ final class SmtpSession {
 
     private void executeCommand(Command command) {
         switch (command) {
-            case Command.Mail mail -> connection.sendReply(openTransaction(mail));
+            case Command.Mail mail -> {
+                Reply reply = openTransaction(mail);
+                if (reply == Reply.OVERLOADED && permit.countOverloadRefusal()) {
+                    connection.closeWithReply(Reply.CONNECTION_SHED);
+                } else {
+                    connection.sendReply(reply);
+                }
+            }
             case Command.Recipient(String address) -> addRecipient(address);
             case Command.Keyword keyword -> executeKeyword(keyword);
             case Command.Hello greeting -> greetClient(greeting);

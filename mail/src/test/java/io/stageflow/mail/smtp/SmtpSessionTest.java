@@ -185,6 +185,13 @@ class SmtpSessionTest {
     }
 
     @Test
+    void closesAConnectionAtEveryEighthRefusedMessage() {
+        source.setLoad(4);
+        expectCodes(MAIL.repeat(9), 451, 451, 451, 451, 451, 451, 451, 421);
+        assertThat(session.channel.isOpen()).isFalse();
+    }
+
+    @Test
     void holdsLaterRepliesUntilTheCommitIsAcknowledged() {
         source.holdCommits();
         expectCodes(ENVELOPE + ".\r\nSEND\r\n", 250, 250, 354);
