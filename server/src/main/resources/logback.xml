@@ -20,7 +20,6 @@
     </encoder>
   </appender>
   <logger name="io.microraft" level="ERROR"/>
-  <!-- Its only message recommends a JVM option for vector search, which the index does not use. -->
   <root level="${STAGEFLOW_LOG_LEVEL:-INFO}">
     <appender-ref ref="${STAGEFLOW_LOG_FORMAT:-text}"/>
   </root>
