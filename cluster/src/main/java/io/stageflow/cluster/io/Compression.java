@@ -14,17 +14,16 @@ import net.jpountz.lz4.LZ4Factory;
  * <p>{@code journal/body-compression.md} has the measurements.
  */
 public enum Compression {
-    /** Off by default, because mail then takes 1.4 to 1.8 times the disk space. Use it for encrypted bodies. */
+    /** Saves about 2% of the CPU. Off by default, because mail takes twice the space. Use it for encrypted bodies. */
     NONE,
-    /**
-     * Takes a quarter less disk space than LZ4, for more than twice its CPU time. Use it when disks limit the cluster.
-     */
     ZSTD,
+    /**
+     * Saves up to 2.5% of the CPU. Off by default, because mail takes a third more space. Use it if mail is not kept.
+     */
     LZ4;
 
     public static final Compression DEFAULT = ZSTD;
 
-    private static final LZ4Factory LZ4_FACTORY = LZ4Factory.nativeInstance();
     private static final ThreadLocal<ZstdCompressCtx> ZSTD_COMPRESSOR =
             ThreadLocal.withInitial(() -> new ZstdCompressCtx().setLevel(1));
     private static final ThreadLocal<ZstdDecompressCtx> ZSTD_DECOMPRESSOR =
@@ -40,7 +39,7 @@ public enum Compression {
         return switch (this) {
             case NONE -> ByteBuffer.wrap(target).put(source).position();
             case ZSTD -> ZSTD_COMPRESSOR.get().compressByteArray(target, 0, target.length, source, 0, source.length);
-            case LZ4 -> LZ4_FACTORY.fastCompressor().compress(source, target);
+            case LZ4 -> LZ4Factory.nativeInstance().fastCompressor().compress(source, target);
         };
     }
 
@@ -55,7 +54,8 @@ public enum Compression {
                     yield length;
                 }
                 case ZSTD -> ZSTD_DECOMPRESSOR.get().decompressByteArray(target, 0, sizeBytes, source, offset, length);
-                case LZ4 -> LZ4_FACTORY.safeDecompressor().decompress(source, offset, length, target, 0);
+                case LZ4 ->
+                    LZ4Factory.nativeInstance().safeDecompressor().decompress(source, offset, length, target, 0);
             };
             if (actualSizeBytes != sizeBytes) {
                 throw new IOException("decompressed sizeBytes=%d, expected %d".formatted(actualSizeBytes, sizeBytes));

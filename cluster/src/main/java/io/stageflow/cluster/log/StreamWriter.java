@@ -93,7 +93,6 @@ final class StreamWriter {
         return append;
     }
 
-    /** Compresses the records together, while the compressor's code and tables are in the processor's cache. */
     private CompletableFuture<PairAppender.Batch> encodeBatch() {
         MessageId first = appends.getFirst().messageId();
         List<RecordContent> batchContents = List.copyOf(contents);

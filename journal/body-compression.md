@@ -1,0 +1,41 @@
+# Compression of bodies
+
+## Problem
+
+zstd took 7% to 8% of a node's CPU, all on the event loop. Disk bytes must stay under 2.5 times the message bytes.
+
+## In isolation
+
+Thread CPU time per record, best of four passes. An `inbound` record averages 20.8 KB, in the mix before its text was
+fitted to the corpus. A base64 record is a 260 KB chunk of an incompressible attachment.
+
+| Codec | `corpus`: size; compress; decompress (µs) | `inbound` | Base64 |
+|---|---|---|---|
+| zstd 3 | 0.41; 24.0; 7.4 | 0.51; 81; 27 | 0.76; 220; 202 |
+| zstd 1 | 0.42; 18.5; 7.3 | 0.52; 60; 25 | 0.76; 267; 241 |
+| zstd -1 | 0.54; 13.7; 4.3 | 0.68; 45; 12 | 1.00; 27; 10 |
+| zstd -5 | 0.63; 10.4; 3.6 | 0.73; 32; 9 | 1.00; 21; 9 |
+| LZ4, native | 0.56; 9.8; 2.0 | 0.71; 28; 5 | 1.00; 11; 10 |
+| LZ4, Java | 0.57; 32.8; 11.0 | 0.71; 53; 17 | 1.00; 137; 51 |
+
+The plan was to skip attachments as incompressible. zstd takes a quarter off base64 at 1 µs per KB, a third of its cost
+on text, so they are compressed too. A result that saves less than a sixteenth is discarded, which spares every reader.
+
+## On running nodes
+
+`bench peak --nodes 5 --pin`, one run each on one host; percent of all CPU samples.
+
+| Codec | `corpus`: codec; write calls; disk bytes | `inbound` |
+|---|---|---|
+| zstd 1 | 4.9%; 3.1%; 2.04x | 5.2%; 7.1%; 1.34x |
+| LZ4 | 2.9%; 4.6%; 2.49x | 2.8%; 7.1%; 1.69x |
+| None | 0.7%; 5.7%; 3.66x | Not run |
+
+LZ4 became the default on the isolated figures, which was premature. It saves 0.5% to 2.4% of the CPU, and costs a third
+more disk space for as long as the mail is kept. zstd is the default again, and `body_compression` selects the others.
+
+## Where it runs
+
+A batch is compressed at once, on a worker if it has 32 KB and the node has more than one core. The first reader of a body
+decompresses it. On one core that gained nothing: 4.4% before and 4.9% after for `corpus`, 6.2% and 5.2% for `inbound`. Its
+purpose is to free the event loop of a larger node; that gain has not been measured.
