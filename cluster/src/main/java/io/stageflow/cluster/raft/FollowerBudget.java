@@ -13,8 +13,8 @@ final class FollowerBudget {
     /** Averages over about 5 s, because under a CPU quota only a few messages meet a stall. */
     private static final double DECAY_PER_TICK = 0.98;
 
-    private static final double GAIN_PER_TICK = 0.05;
-    private static final double MIN_GROUP_WEIGHT = 0.1;
+    private static final double GAIN_PER_NANOSECOND = 1e-9;
+    private static final double MIN_GROUP_WEIGHT = 0.02;
     private static final double RECOVERY_SPEEDUP = 3;
     private static final double MIN_SPEED_GROWTH_PER_TICK = 1.002;
     private static final double MAX_BATCH_NANOS = 100e6;
@@ -49,7 +49,10 @@ final class FollowerBudget {
         int groupCount = Math.max(1, replicaCount);
         minSpeed = isNodeSlow && minSpeed > 0 ? Math.min(minSpeed * MIN_SPEED_GROWTH_PER_TICK, speed) : speed;
         groupWeight = isCongested
-                ? Math.clamp(groupWeight * Math.exp(GAIN_PER_TICK * (1 - usage)), MIN_GROUP_WEIGHT, groupCount)
+                ? Math.clamp(
+                        groupWeight * Math.exp(GAIN_PER_NANOSECOND * (double) tickNanos * (1 - usage)),
+                        MIN_GROUP_WEIGHT,
+                        groupCount)
                 : 1;
         isCongested = isNodeSlow
                 && (meanLoopDelayNanos > CONGESTED_LOOP_DELAY_NANOS

@@ -29,15 +29,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class Leadership {
     private static final int QUORUM_TIMEOUT_TICKS = 12;
+    private static final int SLOW_QUORUM_TIMEOUT_TICKS = 50;
     private static final int LIVE_FOLLOWER_TICKS = 5;
 
-    // Transfers count time and not ticks, which a slow node has few of.
-    private static final Duration TRANSFER_TIMEOUT = Duration.ofMillis(500);
+    /** In ticks, so that a transfer has longer on a node whose event loop is behind. */
+    private static final int TRANSFER_TIMEOUT_TICKS = 5;
     /** Bounds the share of time for which failing transfers block operations. */
     private static final Duration TRANSFER_RETRY_DELAY = Duration.ofSeconds(3);
 
     private static final int THROTTLE_TIMEOUT_TICKS = 6;
     private static final int MAX_CREDIT_TICKS = 4;
+    private static final int CLOSE_ENTRY_COUNT = 32;
     private static final int MAX_BATCH_SIZE_BYTES = 256 << 10;
 
     private static final class Contact {
@@ -66,7 +68,7 @@ final class Leadership {
     private final Map<Integer, Contact> contacts = new HashMap<>();
     private long uncommittedBytes;
     private @Nullable Integer transferTargetId;
-    private long transferDeadlineNanos;
+    private int transferTicksLeft;
     private long nextTransferNanos;
 
     Leadership(RaftContext context, int groupId, GroupLog log, RaftNodeImpl node) {
@@ -75,8 +77,7 @@ final class Leadership {
         this.log = log;
         this.node = node;
         this.leaderState = node.state().leaderState();
-        this.transferDeadlineNanos = getNanoTime();
-        this.nextTransferNanos = transferDeadlineNanos + TRANSFER_TIMEOUT.toNanos();
+        this.nextTransferNanos = getNanoTime() + TRANSFER_TIMEOUT_TICKS * RaftContext.TICK_INTERVAL.toNanos();
     }
 
     boolean isCurrent() {
@@ -190,13 +191,14 @@ final class Leadership {
                         && (context.slowNodes.getBudgetBytesPerSecond(id) == 0 || isAhead(id, followerId)));
     }
 
-    /** A tie goes to the follower with the larger budget, which has fewer groups that need it. */
+    /** Of two followers that are close, the one with the larger budget counts as ahead: fewer groups need it. */
     private boolean isAhead(int followerId, int otherId) {
-        return Comparator.<Integer>comparingLong(
-                                id -> Objects.requireNonNull(findFollower(id)).matchIndex())
-                        .thenComparingLong(context.slowNodes::getBudgetBytesPerSecond)
-                        .compare(followerId, otherId)
-                > 0;
+        long leadCount = Objects.requireNonNull(findFollower(followerId)).matchIndex()
+                - Objects.requireNonNull(findFollower(otherId)).matchIndex();
+        return Math.abs(leadCount) > CLOSE_ENTRY_COUNT
+                ? leadCount > 0
+                : context.slowNodes.getBudgetBytesPerSecond(followerId)
+                        > context.slowNodes.getBudgetBytesPerSecond(otherId);
     }
 
     private void sendBatch(int followerId, AppendEntries.Builder request, List<RaftEntry> entries) {
@@ -261,7 +263,8 @@ final class Leadership {
 
     /** Whether a majority of the voters has answered recently. */
     boolean hasQuorum() {
-        return hasMajority(id -> getContact(id).silentTicks < QUORUM_TIMEOUT_TICKS);
+        return hasMajority(id -> getContact(id).silentTicks
+                < (context.slowNodes.isPartnerSlow(id) ? SLOW_QUORUM_TIMEOUT_TICKS : QUORUM_TIMEOUT_TICKS));
     }
 
     private boolean hasMajority(IntPredicate isLive) {
@@ -280,7 +283,9 @@ final class Leadership {
             contact.creditBytes = Math.min(
                     contact.creditBytes + tickBytes, Math.min(MAX_CREDIT_TICKS * tickBytes, MAX_BATCH_SIZE_BYTES));
         });
-        if (!isTransferring() && isSettled()) {
+        if (isTransferring()) {
+            transferTicksLeft--;
+        } else if (isSettled()) {
             changeMembers();
         }
     }
@@ -296,7 +301,7 @@ final class Leadership {
     /** Refuses operations for a short time, and tells {@code followerId} to campaign once it has the whole log. */
     void transferTo(int followerId) {
         transferTargetId = followerId;
-        transferDeadlineNanos = getNanoTime() + TRANSFER_TIMEOUT.toNanos();
+        transferTicksLeft = TRANSFER_TIMEOUT_TICKS;
         nextTransferNanos = getNanoTime() + TRANSFER_RETRY_DELAY.toNanos();
         continueTransfer();
     }
@@ -351,7 +356,7 @@ final class Leadership {
     }
 
     private boolean isTransferring() {
-        return getNanoTime() - transferDeadlineNanos < 0;
+        return transferTicksLeft > 0;
     }
 
     private long getNanoTime() {

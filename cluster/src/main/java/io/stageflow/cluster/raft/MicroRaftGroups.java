@@ -6,6 +6,7 @@ import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.Copyset;
 import io.stageflow.cluster.membership.Membership;
+import io.stageflow.cluster.raft.proto.AppendEntries;
 import io.stageflow.cluster.raft.proto.GroupMessage;
 import io.stageflow.cluster.raft.proto.GroupMessageBatch;
 import io.stageflow.cluster.raft.proto.GroupRequest;
@@ -215,7 +216,7 @@ public final class MicroRaftGroups implements RaftGroups {
         for (GroupMessage message : batch.getMessagesList()) {
             Replica replica = replicas.get(message.getGroupId());
             if (replica != null
-                    && (hasCapacity || message.hasAppendResult())
+                    && (hasCapacity || (!wal.isFailing() && isAwaitedByCommit(message)))
                     && !(isMapStale
                             && message.getAppend().getEntriesList().stream().anyMatch(RaftEntry::hasMembers))) {
                 replica.handleMessage(senderId, message);
@@ -223,6 +224,13 @@ public final class MicroRaftGroups implements RaftGroups {
         }
         followerBudget.recordMessages(
                 batch.getSerializedSize(), context.environment.getEventLoop().getNanoTime() - startNanos);
+    }
+
+    /** Such messages need no capacity, because the leader's budget bounds the uncommitted entries. */
+    private static boolean isAwaitedByCommit(GroupMessage message) {
+        AppendEntries append = message.getAppend();
+        return message.hasAppendResult()
+                || (append.getEntriesCount() > 0 && append.getPrevious().getIndex() >= append.getCommitIndex());
     }
 
     private CompletableFuture<Packet<LeaderHint>> serveRequest(

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -36,6 +37,7 @@ final class RequestRouter {
         final long deadlineNanos;
         final CompletableFuture<byte[]> future = new CompletableFuture<>();
         int attemptCount;
+        boolean isBackingOff;
         int targetId;
         long sendTimeNanos;
         long attemptTimeoutNanos = FIRST_ATTEMPT_TIMEOUT_NANOS;
@@ -50,7 +52,7 @@ final class RequestRouter {
 
     private static final class Route {
         final int groupId;
-        final Set<Request> pendingRequests = new LinkedHashSet<>();
+        final SequencedSet<Request> pendingRequests = new LinkedHashSet<>();
         int targetId;
         /** The term in which {@code targetId} is known to lead, or 0 for a guess. */
         int term;
@@ -134,6 +136,7 @@ final class RequestRouter {
     }
 
     private void sendRequest(Route route, Request request) {
+        request.isBackingOff = false;
         request.sendTimeNanos = eventLoop.getNanoTime();
         long remainingNanos = request.deadlineNanos - request.sendTimeNanos;
         if (remainingNanos <= 0) {
@@ -155,10 +158,22 @@ final class RequestRouter {
                     } else {
                         route.pendingRequests.remove(request);
                         applyHint(route, response.message());
+                        retryOldestRequest(route);
                         request.future.complete(response.attachments().getFirst());
                     }
                 },
                 _ -> handleRefusal(route, request, attempt, LeaderHint.getDefaultInstance()));
+    }
+
+    /**
+     * A success shows that the leader has capacity again. New requests would otherwise take it from those that back
+     * off.
+     */
+    private void retryOldestRequest(Route route) {
+        if (!route.pendingRequests.isEmpty() && route.pendingRequests.getFirst().isBackingOff) {
+            retryCount++;
+            sendRequest(route, route.pendingRequests.getFirst());
+        }
     }
 
     private void handleRefusal(Route route, Request request, int attempt, LeaderHint hint) {
@@ -185,6 +200,7 @@ final class RequestRouter {
 
     private void scheduleRetry(Route route, Request request) {
         int attempt = request.attemptCount;
+        request.isBackingOff = true;
         eventLoop.schedule(
                 Math.clamp(request.deadlineNanos - eventLoop.getNanoTime(), 0, request.retryDelayNanos), () -> {
                     if (attempt == request.attemptCount && !request.future.isDone()) {
