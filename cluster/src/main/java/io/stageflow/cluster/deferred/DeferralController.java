@@ -17,6 +17,9 @@ final class DeferralController {
     /** The worker time beyond the cap at which the pressure is 2. */
     private static final double MAX_EXCESS_WORK_NANOS = 10e9;
 
+    /** An output waits up to a second for its range to fill, and then for the range to be processed. */
+    private static final double NORMAL_WAIT_NANOS = 2e9;
+
     private static final double MIN_CAP_COUNT = 1000;
     private static final double INTAKE_TIME_CONSTANT_NANOS = 20e9;
     private static final double OVERLOAD_START_LOAD = 0.5;
@@ -62,7 +65,8 @@ final class DeferralController {
         if (!isAtCap() || backlog.totalCount() < cappedCount / 2) {
             cappedCount = fillRatio >= 1 ? backlog.recentCount() : 0;
         }
-        pressure = isAtCap() ? 1 + (double) backlog.excessCount() * getCostNanos() / MAX_EXCESS_WORK_NANOS : fillRatio;
+        double lateCount = Math.max(0, (double) backlog.excessCount() - NORMAL_WAIT_NANOS * outputsPerNano);
+        pressure = isAtCap() ? 1 + lateCount * getCostNanos() / MAX_EXCESS_WORK_NANOS : fillRatio;
     }
 
     boolean isOverloaded() {

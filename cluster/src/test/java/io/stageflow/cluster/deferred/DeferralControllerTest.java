@@ -24,7 +24,7 @@ class DeferralControllerTest {
     @Test
     void raisesThePressureAboveOneWhenTheStageFallsBehind() {
         runOverload(400, 500_000, true);
-        runOverload(10, 500_000, false);
+        runOverload(12, 500_000, false);
         assertThat(controller.getPressure()).isBetween(1.4, 1.6);
     }
 

@@ -41,6 +41,10 @@ public final class LoadEstimator {
         source.reportRefusal();
     }
 
+    int getWindowSize() {
+        return source.getWindowSize();
+    }
+
     double getSourceLoad() {
         return source.getLoad();
     }

@@ -44,6 +44,13 @@ public final class SenderAdmission {
 
     /** Closing at every refusal would close all connections in one burst, and each costs a handshake to replace. */
     private static final int REFUSALS_PER_DISCONNECT = 8;
+
+    /** Connections close only beyond these refusals per admitted message and per open connection. */
+    private static final double TOLERATED_REFUSALS_PER_MESSAGE = 0.25;
+
+    private static final int TOLERATED_REFUSALS_PER_CONNECTION = 4;
+
+    private static final double MIN_PREFERRED_SHARE = 0.4;
     /** Unknown senders may exceed their threshold for this many connections per message of a higher class. */
     private static final double UNKNOWN_SHARE = 0.1;
 
@@ -69,7 +76,11 @@ public final class SenderAdmission {
     private final Map<SenderClass, ClassCounts> countsByClass = new EnumMap<>(SenderClass.class);
     private int connectionCount;
     private double unknownCredit;
-    private long overloadRefusalCount;
+    private double excessRefusalCount;
+
+    /** The share of good and trusted senders in the messages of about the last two windows. */
+    private double preferredShare = 1;
+
     private long memoryPressureEndNanos;
 
     public SenderAdmission(
@@ -120,7 +131,7 @@ public final class SenderAdmission {
         }
         double currentLoad = load.estimateLoad(nowNanos, connectionCount);
         load.recordLoad(currentLoad, nowNanos);
-        boolean isOverloaded = currentLoad >= load.addBurstAllowance(maxLoad);
+        boolean isOverloaded = currentLoad >= computeLoadLimit(senderClass, maxLoad);
         if (isOverloaded && senderClass != SenderClass.BLOCKED) {
             load.reportRefusal();
         }
@@ -148,6 +159,21 @@ public final class SenderAdmission {
         return senderClass != SenderClass.TRUSTED
                 && senderConnectionCount
                         > Math.max(MIN_FAIR_SHARE, Math.ceilDiv(connectionCount, connectionCountsBySender.size() + 1));
+    }
+
+    /** The load of lower classes does not count against a preferred one, because refusing those classes removes it. */
+    private double computeLoadLimit(SenderClass senderClass, double threshold) {
+        double ownShare =
+                senderClass.isPreferred() ? Math.clamp(preferredShare + UNKNOWN_SHARE, MIN_PREFERRED_SHARE, 1) : 1;
+        return Math.min(SourceSession.MAX_LOAD, load.addBurstAllowance(threshold / ownShare));
+    }
+
+    private void recordAdmittedMessage(SenderClass senderClass) {
+        excessRefusalCount = Math.max(0, excessRefusalCount - TOLERATED_REFUSALS_PER_MESSAGE);
+        preferredShare += ((senderClass.isPreferred() ? 1 : 0) - preferredShare) / (2.0 * load.getWindowSize());
+        if (senderClass.isPreferred()) {
+            unknownCredit = Math.min(MAX_UNKNOWN_CREDIT, unknownCredit + UNKNOWN_SHARE);
+        }
     }
 
     private boolean hasMemoryPressure(long nowNanos) {
@@ -181,15 +207,15 @@ public final class SenderAdmission {
                 SenderClass senderClass = registry.classifySender(addressHigh, addressLow);
                 long nowNanos = nanoClock.getAsLong();
                 load.recordLoad(load.estimateLoad(nowNanos, connectionCount), nowNanos);
-                Admission<I> admission =
-                        session.admitRequest(declaredSizeBytes, load.addBurstAllowance(getMaxMessageLoad(senderClass)));
+                Admission<I> admission = session.admitRequest(
+                        declaredSizeBytes, computeLoadLimit(senderClass, getMaxMessageLoad(senderClass)));
                 endGreeting();
                 boolean isAdmitted = admission instanceof Admission.Admitted;
                 registry.countAttempt(senderKey, isAdmitted);
                 (isAdmitted ? getCounts(senderClass).admittedMessages : getCounts(senderClass).refusedMessages)
                         .increment();
-                if (isAdmitted && (senderClass == SenderClass.GOOD || senderClass == SenderClass.TRUSTED)) {
-                    unknownCredit = Math.min(MAX_UNKNOWN_CREDIT, unknownCredit + UNKNOWN_SHARE);
+                if (isAdmitted) {
+                    recordAdmittedMessage(senderClass);
                 } else if (admission instanceof Admission.Refused(OverloadReason reason)
                         && reason == OverloadReason.MEMORY_FULL) {
                     reportMemoryPressure();
@@ -204,7 +230,10 @@ public final class SenderAdmission {
          */
         public boolean countOverloadRefusal() {
             synchronized (SenderAdmission.this) {
-                return ++overloadRefusalCount % REFUSALS_PER_DISCONNECT == 0;
+                boolean isSurplus = ++excessRefusalCount
+                        >= REFUSALS_PER_DISCONNECT + TOLERATED_REFUSALS_PER_CONNECTION * connectionCount;
+                excessRefusalCount -= isSurplus ? REFUSALS_PER_DISCONNECT : 0;
+                return isSurplus;
             }
         }
 

@@ -21,4 +21,8 @@ public enum SenderClass {
         this.connectLoad = connectLoad;
         this.messageLoad = messageLoad;
     }
+
+    boolean isPreferred() {
+        return this == GOOD || this == TRUSTED;
+    }
 }

@@ -57,6 +57,15 @@ class SenderAdmissionTest {
     }
 
     @Test
+    void admitsGoodSendersWhileLowerClassesCauseTheLoad() {
+        source.setWindowSize(10);
+        SenderAdmission.Permit spam = openConnection(SPAM).orElseThrow();
+        IntStream.range(0, 100).forEach(_ -> assertThat(sendMessage(spam)).isTrue());
+        holdLoad(2);
+        assertThat(listAdmitted(2)).containsExactly(GOOD, RELAY);
+    }
+
+    @Test
     void guaranteesUnknownSendersAShare() {
         SenderAdmission.Permit good = openConnection(GOOD).orElseThrow();
         source.setLoad(1.25);

@@ -185,9 +185,9 @@ class SmtpSessionTest {
     }
 
     @Test
-    void closesAConnectionAtEveryEighthRefusedMessage() {
+    void closesAConnectionAfterPersistentRefusals() {
         source.setLoad(4);
-        expectCodes(MAIL.repeat(9), 451, 451, 451, 451, 451, 451, 451, 421);
+        expectCodes(MAIL.repeat(13), 451, 451, 451, 451, 451, 451, 451, 451, 451, 451, 451, 421);
         assertThat(session.channel.isOpen()).isFalse();
     }
 

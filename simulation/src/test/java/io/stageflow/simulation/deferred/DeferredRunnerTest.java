@@ -90,7 +90,7 @@ class DeferredRunnerTest {
             fixture.emitOutputs(500, 2);
             assertThat(Arrays.stream(fixture.processedCounts).sum() - processedCount)
                     .isBetween(850L, 1150L);
-            assertThat(fixture.cluster.getNode(0).getBacklogPressure()).isBetween(0.9, 1.05);
+            assertThat(fixture.cluster.getNode(0).getBacklogPressure()).isBetween(0.95, 1.05);
         }
         fixture.sourceLoad = 0;
         fixture.awaitTwoCopies(Duration.ofSeconds(20));
