@@ -155,11 +155,22 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
     void flushOutput() throws IOException {
         if (output.size() > 0) {
-            ChannelFuture written = channel.writeAndFlush(takeOutput());
-            if (!written.awaitUninterruptibly(WRITE_TIMEOUT_SECONDS, TimeUnit.SECONDS) || !written.isSuccess()) {
-                channel.close();
-                throw new IOException("The client does not read", written.cause());
-            }
+            awaitWrite(channel.writeAndFlush(takeOutput()));
+        }
+    }
+
+    /**
+     * Sends the pending output and then {@code buffer}, without a copy. The caller bounds its writes with
+     * {@link #awaitWrite}.
+     */
+    ChannelFuture sendBuffer(ByteBuffer buffer) {
+        return channel.writeAndFlush(Unpooled.wrappedBuffer(takeOutput(), Unpooled.wrappedBuffer(buffer)));
+    }
+
+    void awaitWrite(ChannelFuture written) throws IOException {
+        if (!written.awaitUninterruptibly(WRITE_TIMEOUT_SECONDS, TimeUnit.SECONDS) || !written.isSuccess()) {
+            channel.close();
+            throw new IOException("The client does not read", written.cause());
         }
     }
 

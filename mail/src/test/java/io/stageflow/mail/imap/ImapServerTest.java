@@ -103,6 +103,19 @@ class ImapServerTest {
     }
 
     @Test
+    void listsEveryNumberOfALargeSearchResult() throws IOException {
+        fixture.deliverMessage("\nkeep");
+        Client client = fixture.selectInbox();
+        for (int count = 1; count < 4096; count *= 2) {
+            client.runCommand("COPY 1:* INBOX");
+        }
+        assertThat(client.runCommand("SEARCH ALL"))
+                .isEqualTo(java.util.stream.IntStream.rangeClosed(1, 4096)
+                        .mapToObj(Integer::toString)
+                        .collect(java.util.stream.Collectors.joining(" ", "* SEARCH ", "\n")));
+    }
+
+    @Test
     void releasesABodyWithItsLastCopy() throws IOException {
         fixture.deliverMessage("\nkeep");
         Client client = fixture.selectInbox();
