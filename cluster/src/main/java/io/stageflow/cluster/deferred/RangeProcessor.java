@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -137,6 +138,8 @@ final class RangeProcessor {
 
         private final ArrayDeque<Item> readItems = new ArrayDeque<>();
         private final List<Throwable> failures = new ArrayList<>();
+        private byte[] lastReference = new byte[0];
+        private @Nullable CompletableFuture<Body> lastRead;
         private int addedCount;
         private long deadlineNanos;
         private long workerNanos;
@@ -201,7 +204,12 @@ final class RangeProcessor {
         }
 
         private CompletableFuture<Item> readItem(KeyedOutput output) {
-            return bodyReader.openBody(output.body(), priority).handle((body, failure) -> {
+            // The outputs of a request with several keys in this partition are adjacent.
+            if (lastRead == null || !Arrays.equals(lastReference, output.body().encoded())) {
+                lastReference = output.body().encoded();
+                lastRead = bodyReader.openBody(output.body(), priority);
+            }
+            return lastRead.handle((body, failure) -> {
                 if (failure != null && !RecordLostException.isPermanent(Futures.unwrapFailure(failure))) {
                     throw new java.util.concurrent.CompletionException(Futures.unwrapFailure(failure));
                 }

@@ -40,6 +40,11 @@ final class DocumentSummary {
         return summaryStart;
     }
 
+    /** Appends a copy of the previous summary, which starts at {@code offset}. */
+    void repeatSummary(int offset) {
+        entries.append(entries.bytes(), offset, summaryStart - offset);
+    }
+
     static boolean hasField(String name) {
         // Comparing lengths first is faster than hashing the name.
         return switch (name.length()) {

@@ -84,6 +84,14 @@ final class FieldInverter {
         postingCount = newPostingCount;
     }
 
+    /** Gives the current document, which must get no other terms, those of the previous one. */
+    void repeatPreviousTerms() {
+        int count = postingCount - documentStarts[document - 1];
+        postings = ArrayUtil.grow(postings, postingCount + count);
+        System.arraycopy(postings, postingCount - count, postings, postingCount, count);
+        postingCount += count;
+    }
+
     int countDocumentTerms() {
         return postingCount - documentStarts[document];
     }

@@ -6,8 +6,10 @@ import io.stageflow.core.graph.KeyedOutput;
 import io.stageflow.mail.mime.HeaderField;
 import io.stageflow.mail.proto.SegmentTrailer;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 
 /** Turns the messages of one range into a {@link Segment}. It keeps its arrays for the next range. Not thread-safe. */
 final class SegmentBuilder extends MessageTokenizer implements DocumentTable {
@@ -31,6 +33,10 @@ final class SegmentBuilder extends MessageTokenizer implements DocumentTable {
     private final byte[] plainFields = new byte[4 * BLOCK_LENGTH];
 
     private int plainFieldsLength;
+    /** The content of the previous document, if that was analyzed. */
+    private @Nullable Body previousBody;
+
+    private byte[] previousValue = new byte[0];
     private int partitionId;
     private byte[] partitionTerm = new byte[0];
     private int documentCount;
@@ -44,6 +50,15 @@ final class SegmentBuilder extends MessageTokenizer implements DocumentTable {
 
     /** Adds a message; sequences must ascend. After an exception, the next call must be {@link #addUnanalyzed}. */
     void addMessage(KeyedOutput output, Body body) throws IOException {
+        if (body.equals(previousBody) && Arrays.equals(output.value(), previousValue)) {
+            headerWords.repeatPreviousTerms();
+            bodyWords.repeatPreviousTerms();
+            summaries.repeatSummary(summaryOffsets[documentCount - 1]);
+            endDocument(output);
+            return;
+        }
+        previousBody = body;
+        previousValue = output.value();
         plainFieldsLength = 0;
         tokenizeMessage(IndexOutputs.decodeOutput(output).getHeaderPrefix().toByteArray(), body);
         flushPlainFields();
@@ -55,6 +70,7 @@ final class SegmentBuilder extends MessageTokenizer implements DocumentTable {
     }
 
     void addUnanalyzed(KeyedOutput output) {
+        previousBody = null;
         headerWords.discardDocumentTerms();
         bodyWords.discardDocumentTerms();
         summaries.truncate(summaryOffsets[documentCount]);
@@ -71,6 +87,7 @@ final class SegmentBuilder extends MessageTokenizer implements DocumentTable {
     }
 
     byte[] finishSegment() throws IOException {
+        previousBody = null;
         encoded.reset();
         SegmentWriter writer = new SegmentWriter(encoded);
         for (FieldInverter field : fields) {

@@ -112,6 +112,29 @@ class IndexStoreTest {
     }
 
     @Test
+    void sharesOneAnalysisBetweenRecipientsButNotAfterAFallback() throws IOException {
+        Body body = Body.wrap("Subject: due\r\n\r\ninvoice".getBytes(UTF_8));
+        DeferredBatch batch = new IndexStage(directory, 0).startBatch(0);
+        batch.addOutput(SearchFixture.createOutput(1, "user7", new byte[0]), body);
+        batch.addOutput(SearchFixture.createOutput(2, "user0", new byte[0]), body);
+        batch.addFallback(SearchFixture.createOutput(3, "user0", new byte[0]));
+        batch.addOutput(SearchFixture.createOutput(4, "user0", new byte[0]), body);
+        try (DeferredStore store = openStore()) {
+            store.addResults(0, new SequenceSet.Range(1, 5), batch.finishBatch());
+            byte[] query = IndexQuery.parseFrom(QUERY).toBuilder()
+                    .addConditions(
+                            IndexCondition.newBuilder().setFieldName("subject").setHeaderText("due"))
+                    .build()
+                    .toByteArray();
+            for (IndexHits hits : IndexAnswer.parseFrom(
+                            store.runQuery(0, "user0", query).value())
+                    .getHitsList()) {
+                assertThat(decodeSequences(hits.getMatches())).containsExactly(2, 4);
+            }
+        }
+    }
+
+    @Test
     void answersCompletelyDuringUpdatesAndCommits() throws Exception {
         try (DeferredStore store = openStore();
                 var threads = java.util.concurrent.Executors.newFixedThreadPool(2)) {
