@@ -33,3 +33,25 @@ Of the recipients, 41% and 10% still got 452. The load went to only 18 mailboxes
 Jazzer found unchecked sizes in `RecordCodec`, an unchecked variant and a short buffer in `RecordLocation`, and that
 `FrameCodec` allocated a declared length of up to 256 MiB at once. After the fixes, 41 s per target found nothing in
 1.7 million inputs.
+
+## Quotas without a read per recipient
+
+The runs above had 10,000 mailboxes on three nodes, which flattered the cache. With a million mailboxes on five nodes
+(one 8-core machine, `inbound` at 1,500 messages a second), most recipients miss it and two in five need a remote read.
+Quotas of 10 GiB were switched on and off in one running cluster, for 30 s at a time.
+
+| Design | Added CPU time in each pair |
+|---|---|
+| Cache, then the local replica or the leader | 2.7, 10.6, 8.5, 9.9% |
+| Sample after delivery, gossip the nearly full mailboxes, and read only those at RCPT | 3.1, 0.1, 3.9, -3.8, 2.3% |
+
+The second replaced the first. A mailbox with a quota of 300 MiB took exactly 300 messages of 1 MiB, sent to the nodes
+in turn. The price is a delay of about 32 messages after a quota is lowered below the usage. Two designs were rejected on
+paper: sampling without gossip, because each of 300 nodes would have to find a full mailbox by itself; and a sketch of
+all mailbox sizes on every node, which needs tens of megabytes and constant updates.
+
+## TLS between nodes, again
+
+Two five-node clusters on that machine took `inbound` at 1,200 messages a second in turn, for 30 s each after 90 s of
+warm-up. TLS added 5.9, 3.3, 5.7 and 1.1% to the CPU time of a message. The generator lagged in the last plain run. This
+mix costs more per message than the corpus, for which the share was 13%.
