@@ -5,7 +5,8 @@ import io.stageflow.cluster.raft.proto.SpeedReport;
 /**
  * Limits the share of a congested node's event loop that its followers use. The node measures its time per byte of
  * entries, and its heartbeats ask the leaders for a rate per group. An integral controller raises that rate when some
- * groups need less, and lowers it when a commit needs this node, whose leader then ignores it. Owned by the event loop.
+ * groups need less, and lowers it when a commit needs this node, whose leader then ignores it, or while the event loop
+ * stays behind. Owned by the event loop.
  */
 final class FollowerBudget {
     private static final double EVENT_LOOP_SHARE = 0.4;
@@ -45,7 +46,9 @@ final class FollowerBudget {
         meanLoopDelayNanos += ((double) (tickNanos - RaftContext.TICK_INTERVAL.toNanos()) - meanLoopDelayNanos) / 4;
         handlingNanos += (double) tickHandlingNanos;
         double speed = Math.min(1, handledBytes / Math.max(1, handlingNanos));
-        double usage = (double) tickHandlingNanos / (double) tickNanos / EVENT_LOOP_SHARE;
+        double usage = Math.max(
+                (double) tickHandlingNanos / (double) tickNanos / EVENT_LOOP_SHARE,
+                meanLoopDelayNanos / CONGESTED_LOOP_DELAY_NANOS);
         int groupCount = Math.max(1, replicaCount);
         minSpeed = isNodeSlow && minSpeed > 0 ? Math.min(minSpeed * MIN_SPEED_GROWTH_PER_TICK, speed) : speed;
         groupWeight = isCongested

@@ -129,6 +129,12 @@ final class GroupLog {
         wal.runWhenDurable(lastWalPosition, task);
     }
 
+    /** Records that the replica is deleted. The log appends nothing afterwards. */
+    void appendDeletion() {
+        wal.appendRecord(createRecord().setIsDeletion(true).build());
+        currentTerm = 0;
+    }
+
     void appendCheckpoint() {
         if (currentTerm > 0) {
             lastWalPosition = wal.appendRecord(createRecord().build());

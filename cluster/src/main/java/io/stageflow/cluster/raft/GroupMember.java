@@ -40,6 +40,7 @@ import org.jspecify.annotations.Nullable;
 final class GroupMember {
     private static final int ELECTION_TIMEOUT_TICKS = 7;
     private static final int MAX_ELECTION_BACKOFF_EXPONENT = 3;
+    private static final int MAX_VOTING_BACKOFF_EXPONENT = 6;
 
     private final RaftContext context;
     private final int groupId;
@@ -53,6 +54,7 @@ final class GroupMember {
     private boolean isRunning;
     private int ticksUntilElection;
     private int electionCount;
+    private int startTerm;
 
     GroupMember(RaftContext context, int groupId, GroupLog log, GroupState state, VoteRestriction restriction) {
         this.context = context;
@@ -81,6 +83,7 @@ final class GroupMember {
     void start(boolean isPreferredLeader) {
         node.start().join();
         isRunning = true;
+        startTerm = log.getCurrentTerm();
         ticksUntilElection = isPreferredLeader ? 3 : drawElectionTimeoutTicks();
     }
 
@@ -188,7 +191,7 @@ final class GroupMember {
             }
         } else if (--ticksUntilElection <= 0) {
             node.toFollower(log.getCurrentTerm());
-            // The backoff lets an election finish on disks whose fsync takes longer than the first timeouts.
+
             int minTicks = 1 << Math.min(electionCount++ / 2, MAX_ELECTION_BACKOFF_EXPONENT);
             ticksUntilElection = 1 + minTicks + context.environment.getRandom().nextInt(minTicks + 1);
             if (!isLogFailing) {
@@ -251,8 +254,20 @@ final class GroupMember {
         electionCount = 0;
     }
 
+    /**
+     * Doubles with each term that committed nothing, so that an election can outlast the round trip of slow members.
+     */
+    private int drawVotingTicks() {
+        int failedTermCount =
+                log.getCurrentTerm() - Math.max(startTerm, state.getApplied().getTerm());
+        int minTicks = 1 << Math.min(failedTermCount, MAX_VOTING_BACKOFF_EXPONENT);
+        return minTicks + context.environment.getRandom().nextInt(2 * minTicks);
+    }
+
+    /** A slow node reads heartbeats late, and would be a poor leader. */
     private int drawElectionTimeoutTicks() {
-        return ELECTION_TIMEOUT_TICKS + context.environment.getRandom().nextInt(3);
+        return (context.slowNodes.isLocalNodeSlow() ? 2 : 1) * ELECTION_TIMEOUT_TICKS
+                + context.environment.getRandom().nextInt(3);
     }
 
     private void releaseMemory() {
@@ -294,8 +309,10 @@ final class GroupMember {
         if (message.hasVote()) {
             message.getVoteBuilder().setLossSuspicion(restriction.getLossSuspicion());
             if (message.getVote().getIsGranted()) {
-                ticksUntilElection = Math.max(ticksUntilElection, drawElectionTimeoutTicks());
+                ticksUntilElection = Math.max(ticksUntilElection, drawElectionTimeoutTicks() + drawVotingTicks());
             }
+        } else if (message.hasVoteRequest()) {
+            ticksUntilElection = Math.max(ticksUntilElection, drawVotingTicks());
         } else if (message.hasAppendResult() && !message.getAppendResult().getIsSuccess()) {
             boolean isLogShorter =
                     log.getLastIndex() + 1 < message.getAppendResult().getIndex();

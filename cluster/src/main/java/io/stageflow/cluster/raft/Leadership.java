@@ -187,8 +187,9 @@ final class Leadership {
      */
     private boolean isThrottled(int followerId) {
         return context.slowNodes.getBudgetBytesPerSecond(followerId) > 0
-                && hasMajority(id -> getContact(id).silentTicks < THROTTLE_TIMEOUT_TICKS
-                        && (context.slowNodes.getBudgetBytesPerSecond(id) == 0 || isAhead(id, followerId)));
+                && hasMajority(id -> context.slowNodes.getBudgetBytesPerSecond(id) == 0
+                        ? getContact(id).silentTicks < THROTTLE_TIMEOUT_TICKS
+                        : getContact(id).silentTicks < SLOW_QUORUM_TIMEOUT_TICKS / 2 && isAhead(id, followerId));
     }
 
     /** Of two followers that are close, the one with the larger budget counts as ahead: fewer groups need it. */
@@ -225,6 +226,10 @@ final class Leadership {
             } else if (getCommitIndex() == log.getLastIndex()) {
                 // Heartbeats keep only an idle leader: one whose entries do not commit steps down.
                 getContact(followerId).silentTicks = 0;
+            } else if (context.slowNodes.isPartnerSlow(followerId) && !context.slowNodes.isLocalNodeSlow()) {
+                // Another leader would wait for the same follower.
+                Contact contact = getContact(followerId);
+                contact.silentTicks = Math.min(contact.silentTicks, QUORUM_TIMEOUT_TICKS);
             }
         }
     }

@@ -91,7 +91,8 @@ public final class MicroRaftGroups implements RaftGroups {
         try {
             context.highWaterMarks.loadMarks();
             wal.open(() -> {
-                replicas.values().forEach(replica -> replica.log.alignWithState());
+                replicas.values().forEach(Replica::endReplay);
+                replicas.values().removeIf(Replica::isRemoved);
                 updateMap(context.membership.getMap());
             });
         } catch (IOException exception) {
@@ -364,7 +365,7 @@ public final class MicroRaftGroups implements RaftGroups {
     private final class WalOwner implements WriteAheadLog.Owner {
         @Override
         public void visitRecord(WalRecord record, long position) {
-            openReplica(record.getGroupId()).log.replayRecord(record, position);
+            openReplica(record.getGroupId()).replayRecord(record, position);
         }
 
         @Override

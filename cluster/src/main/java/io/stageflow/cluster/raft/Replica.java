@@ -9,6 +9,7 @@ import io.stageflow.cluster.raft.proto.LossSuspicion;
 import io.stageflow.cluster.raft.proto.RaftEntry;
 import io.stageflow.cluster.raft.proto.ReplicaReport;
 import io.stageflow.cluster.raft.proto.TermStart;
+import io.stageflow.cluster.raft.proto.WalRecord;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
@@ -75,6 +76,21 @@ final class Replica {
     /** Whether the state includes all that the other members had when this replica probed them. */
     boolean isCaughtUp() {
         return restriction.allowsVoteFor(state.getPosition());
+    }
+
+    void replayRecord(WalRecord record, long walPosition) {
+        log.replayRecord(record, walPosition);
+        isRemoved = record.getIsDeletion();
+    }
+
+    /** Deletes the state again if the replay rebuilt that of a deleted replica. */
+    void endReplay() {
+        log.alignWithState();
+        isRemoved &= !context.getCopysetNodeIds(groupId).contains(context.nodeId)
+                && context.highWaterMarks.getMark(groupId).getIndex() == 0;
+        if (isRemoved) {
+            state.deleteAll();
+        }
     }
 
     void handleMessage(int senderId, GroupMessage message) {
@@ -216,7 +232,13 @@ final class Replica {
             isRestarting = true;
             restriction = VoteRestriction.forbidAll();
             context.highWaterMarks.removeMark(groupId);
-            context.runInBackground(state::deleteAll, () -> isRemoved = true, this::stopAfterStorageFailure);
+            context.runInBackground(
+                    state::deleteAll,
+                    () -> {
+                        log.appendDeletion();
+                        isRemoved = true;
+                    },
+                    this::stopAfterStorageFailure);
             return;
         }
         restriction = new VoteRestriction(outcome.getBestPosition(), restriction.getLossSuspicion());

@@ -112,7 +112,10 @@ final class SlowNodeDetector {
                         ? MIN_HOLD_TICKS
                         : Math.min(2 * holdTicks, MAX_HOLD_TICKS);
             }
-            holdTicks = Math.max(holdTicks, isCongested ? MIN_CONGESTED_HOLD_TICKS : 0);
+            slowUntilTick = tick + holdTicks;
+        }
+        if (isCongested && holdTicks < MIN_CONGESTED_HOLD_TICKS) {
+            holdTicks = MIN_CONGESTED_HOLD_TICKS;
             slowUntilTick = tick + holdTicks;
         }
     }

@@ -6,6 +6,7 @@ import io.stageflow.cluster.io.Mechanism;
 import io.stageflow.cluster.membership.Membership;
 import io.stageflow.simulation.SimulatedMachine;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -67,6 +68,24 @@ class RaftLeadershipTest {
                 .forEach(nodeId -> cluster.nodes.getMachine(nodeId).setCpuSlowdown(12));
         cluster.simulation.advanceTime(Duration.ofSeconds(12));
         assertThat(cluster.measureLatency(Duration.ofSeconds(10), 0.99)).isLessThan(Duration.ofSeconds(1));
+    }
+
+    @Test
+    void electionOutlastsARoundTripOfSeveralSeconds() {
+        RaftCluster cluster = startCluster(_ -> {});
+        List<Integer> memberIds = cluster.initialMap.getGroupCopyset(0).nodeIds();
+        int leaderId = cluster.nodes.getNode(0).groups().getLeaderHint(0);
+        List<Integer> followerIds =
+                memberIds.stream().filter(nodeId -> nodeId != leaderId).toList();
+        cluster.nodes.getNetwork().setNodeDelay(followerIds.getFirst(), Duration.ofMillis(1_500));
+        cluster.nodes.getMachine(leaderId).kill();
+        cluster.simulation.runUntil(
+                () -> followerIds.stream()
+                        .anyMatch(
+                                nodeId -> cluster.nodes.getNode(nodeId).groups().isLocalLeader(0)),
+                Duration.ofSeconds(60));
+        assertThat(followerIds)
+                .anyMatch(nodeId -> cluster.nodes.getNode(nodeId).groups().isLocalLeader(0));
     }
 
     @ParameterizedTest

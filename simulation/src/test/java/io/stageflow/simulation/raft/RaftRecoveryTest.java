@@ -104,6 +104,9 @@ class RaftRecoveryTest {
         cluster.verifyReplicas();
         assertThat(cluster.nodes.getMachine(0).getKeyValueStore().getEntryCount())
                 .isZero();
+        cluster.nodes.getMachine(0).cutPower();
+        cluster.nodes.startNodes();
+        assertThat(cluster.nodes.getNode(0).groups().listLocalGroups()).isEmpty();
     }
 
     private void advanceSeconds(int seconds) {
