@@ -21,12 +21,16 @@ import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.util.SequenceSet;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,7 +49,8 @@ public final class PartitionReplay {
 
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
     private static final int WINDOW_SEQUENCE_COUNT = 4096;
-    private static final int MAX_CONCURRENT_RECORD_COUNT = 32;
+    private static final int MAX_CONCURRENT_RECORD_COUNT = 16;
+    private static final int MAX_CONCURRENT_STREAM_COUNT = 4;
     private static final int MAX_REQUEST_SIZE_BYTES = 64 * 1024;
 
     private final NodeEnvironment environment;
@@ -54,6 +59,7 @@ public final class PartitionReplay {
     private final LogInventory inventory;
     private final Function<RecordContent, CompletableFuture<byte[]>> itemFactory;
     private final Set<Integer> busyPartitionIds = new HashSet<>();
+    private final Map<Integer, Long> lastReplayIds = new HashMap<>();
     private String lastFailure = "";
     private long replayedCount;
 
@@ -79,9 +85,11 @@ public final class PartitionReplay {
         environment.getEventLoop().scheduleRepeatedly(POLL_INTERVAL, () -> {
             for (int partitionId : listReplayingPartitions()) {
                 if (busyPartitionIds.add(partitionId)) {
+                    long replayId = getReplayId(partitionId);
+                    boolean isRetry = Objects.equals(lastReplayIds.put(partitionId, replayId), replayId);
                     environment
                             .getEventLoop()
-                            .schedule(START_DELAY.toNanos(), new Pass(partitionId, getReplayId(partitionId))::run);
+                            .schedule(isRetry ? 0 : START_DELAY.toNanos(), new Pass(partitionId, replayId)::run);
                 }
             }
         });
@@ -121,7 +129,7 @@ public final class PartitionReplay {
                     environment,
                     inventory
                             .listStreams()
-                            .thenCompose(streams -> Futures.runSequentially(environment, streams, this::replayStream))
+                            .thenCompose(this::replayStreams)
                             .thenCompose(_ -> replicateOperation(PartitionOperation.newBuilder()
                                     .setReplayEnd(ReplayEnd.newBuilder()
                                             .setReplayId(replayId)
@@ -139,6 +147,19 @@ public final class PartitionReplay {
                         LOGGER.info("Replayed the message log into partitionId={}", partitionId);
                     },
                     failure -> lastFailure = ": " + failure.getMessage());
+        }
+
+        /** The streams of one writer keep their order, because a session can span them. */
+        private CompletableFuture<List<Void>> replayStreams(List<LogInventory.StoredStream> streams) {
+            return Futures.collectResults(IntStream.range(0, MAX_CONCURRENT_STREAM_COUNT)
+                    .mapToObj(index -> Futures.runSequentially(
+                            environment,
+                            streams.stream()
+                                    .filter(stream ->
+                                            stream.getStreamId().nodeId() % MAX_CONCURRENT_STREAM_COUNT == index)
+                                    .toList(),
+                            this::replayStream))
+                    .toList());
         }
 
         private CompletableFuture<Void> replayStream(LogInventory.StoredStream stream) {

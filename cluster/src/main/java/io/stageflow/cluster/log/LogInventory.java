@@ -155,7 +155,11 @@ public final class LogInventory {
         long startSequence = Math.min(
                 covered.findNextAbsent(stream.nextSequence), stream.deliverable.findNextAbsent(stream.nextSequence));
         long endSequence = Math.min(stream.endSequence, startSequence + sequenceCount);
+        SequenceSet coveredInWindow = covered.copy();
+        coveredInWindow.removeRange(0, startSequence);
+        coveredInWindow.removeRange(endSequence, Long.MAX_VALUE);
         WindowRequest request = WindowRequest.newBuilder()
+                .addAllCoveredDeltas(coveredInWindow.toDeltas())
                 .setStream(StreamState.newBuilder()
                         .setNodeId(stream.streamId.nodeId())
                         .setEpoch(stream.streamId.epoch()))

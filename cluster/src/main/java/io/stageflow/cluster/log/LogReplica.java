@@ -164,20 +164,25 @@ final class LogReplica {
                         .build()));
         return context.store()
                 .queryIndex(Priority.CATCH_UP, index -> listWindow(index, request))
-                .thenCompose(window -> addUnrelatedSequences(window, request.getPartitionId()));
+                .thenCompose(window -> addUnrelatedSequences(
+                        window, request.getPartitionId(), SequenceSet.fromDeltas(request.getCoveredDeltasList())));
     }
 
     /**
      * Reads records locally, so that the replay need not fetch those of other partitions. Stops early to meet the
      * caller's timeout.
      */
-    private CompletableFuture<WindowResponse> addUnrelatedSequences(WindowResponse window, int partitionId) {
+    private CompletableFuture<WindowResponse> addUnrelatedSequences(
+            WindowResponse window, int partitionId, SequenceSet covered) {
         WindowResponse.Builder response = window.toBuilder();
         List<List<RecordLocation>> steps = new ArrayList<>();
         long sizeBytes = 0;
         for (BatchHeader batch : window.getBatchesList()) {
             RecordLocation first = RecordLocation.getFirst(batch);
             for (int index = 0; index < batch.getRecordSizesCount() && sizeBytes < MAX_FILTERED_BYTES; index++) {
+                if (covered.contains(first.messageId().sequence() + index)) {
+                    continue;
+                }
                 if (batch.getPredecessorDistances(index) >= 0) {
                     if (sizeBytes >= (long) steps.size() * FILTER_STEP_SIZE_BYTES) {
                         steps.add(new ArrayList<>());
