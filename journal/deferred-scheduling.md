@@ -14,7 +14,7 @@ per message.
 - **A member that is down is not replaced as a holder of history.** Otherwise each restart would index two thirds of a
   partition's history again. Only ranges without any live copy are processed.
 - **Old gaps do not count as backlog pressure.** Otherwise a rebuild would slow intake for hours.
-- **Deferral ends gradually.** The cap comes from a measured cost, so a threshold would turn a 10% change of that cost
+- **Deferral ended gradually** in the first design; see [Overshoot](#overshoot-in-a-long-surge). The cap comes from a measured cost, so a threshold would turn a 10% change of that cost
   into 6 s of pure indexing. The share rises linearly from half of the cap. In `DeferredRunnerTest`, at 500 outputs/s and
   1 ms each, pressure settles at 0.7-0.8 and each 2 s interval processes within 15% of the intake. A threshold was not
   measured.
@@ -43,5 +43,22 @@ In three 10-node `bad-day` runs the backlog peaked after about 150 s and then sh
 goodput fell to 502/s against a peak of 1,390/s. The backlog's age also raised the index's share then, and age keeps
 growing after the share is sufficient, so it now only permits work in idle time. That was a partial guess: ages were
 116-237 s and pressures 0.63-0.92, so pressure set the share on most nodes. The cost per output is wall-clock time,
-which rises once indexing competes with intake. That probably shrinks the cap during the surge; thread CPU time has not
-been tried.
+which rises once indexing competes with intake. That probably shrinks the cap during the surge. A second cause was found by reading: refusals at connect can keep the window
+half empty, so a node could conclude that the overload had ended and drain its backlog in the foreground.
+
+Thread CPU time would only have made the cap more accurate. Both replacements make an error in the cap harmless, and count
+refusals as overload.
+
+| Design | Backlog in a 10x `surge` | Goodput |
+|---|---|---|
+| A share of worker time (`514a4dc`) | Peaks at 160,000, falls to 117,000 | Worst minute 75% of peak |
+| A budget of at most one output per new output, oldest first (`b457158`) | Level at 130,000 | Worst minute 100% |
+| Chosen: nothing until the cap, then every new output (`4deb8a4`) | Level from 100 s after the step | Not comparable: the peak was redefined |
+
+The first two rows are one run each of four half-core nodes for 4 minutes, on two hosts. The budget approached its cap
+exponentially: on three one-core nodes the backlog still grew after 150 s. It also always read the oldest bodies, which
+no cache holds and no delivery has pushed. The chosen design needs no budget. Its saving in reads was not measured by itself.
+Its cost is that the deferred mail stays unindexed for the whole overload, during which searches scan it.
+
+At the cap, the second that a range waits to fill counted as pressure (1.03-1.09) and narrowed the window by up to 17%.
+Two seconds of intake are now exempt.

@@ -45,3 +45,31 @@ could close most of the last gap, but needs a parser of our own; it is not built
   RFC 3030; the server stores what it gets.
 
 Jazzer ran 74,881 inputs in 76 s against the session, comparing two read sizes per input, and found nothing.
+
+## Surplus connections
+
+With long connections (`corpus`), a step to 10x opened thousands of them before the load rose, and each then cost a 451
+per message. Reading and answering SMTP took about 40% of a node's CPU. Three one-core nodes, 150 s, one run each:
+
+| Policy | Worst minute, share of peak | Attempts without an answer |
+|---|---|---|
+| 451 only | 60% | 17%: refused clients send no content, so the stall timeout closed them |
+| Every eighth refusal closes its connection (with the other changes of `4deb8a4`) | 98% | None |
+
+That closed too many. Goodput was 66-73% of peak for the first 20 s, and in `storm` each short burst of refusals
+disconnected good senders. Connections now close only once refusals exceed a quarter of admissions and four per connection.
+
+## What remains is the kernel
+
+In a profile of an `inbound` surge, refusal at connect was 12.9% of CPU: `close` 7.6, `accept4` 2.6, `send` 1.4 and our
+decision about 1.3. Of the close, 5.1 points are the client's receive path, which loopback runs on the server's CPU. For a
+30 KB message over TLS, `send` and `recv` were 44% of the SMTP thread, finding the end of data about 7% and decryption 2%.
+
+| Tried | Event loop µs per connection with one message | Outcome |
+|---|---|---|
+| Handshake without delegated tasks | 925-1,128 against 906-1,012 | No gain |
+| RSA-2048 instead of ECDSA P-256 | 1,487-1,688 | Use ECDSA |
+| Netty's pooled allocator, without TLS | 131-152 against 130-147 | No gain, although the adaptive one does not pool our 32 KiB buffers on a 512 MiB heap (0.7% of a surge) |
+
+Session resumption was not measured: the benchmark's senders never resume, and the senders that overload admits share
+a handshake among 37 messages.

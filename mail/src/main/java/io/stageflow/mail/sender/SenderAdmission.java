@@ -42,14 +42,6 @@ public final class SenderAdmission {
     private static final double OVER_SHARE_MESSAGE_MARGIN = 0.03;
     private static final int MIN_FAIR_SHARE = 2;
 
-    /** Closing at every refusal would close all connections in one burst, and each costs a handshake to replace. */
-    private static final int REFUSALS_PER_DISCONNECT = 8;
-
-    /** Connections close only beyond these refusals per admitted message and per open connection. */
-    private static final double TOLERATED_REFUSALS_PER_MESSAGE = 0.25;
-
-    private static final int TOLERATED_REFUSALS_PER_CONNECTION = 4;
-
     private static final double MIN_PREFERRED_SHARE = 0.4;
     /** Unknown senders may exceed their threshold for this many connections per message of a higher class. */
     private static final double UNKNOWN_SHARE = 0.1;
@@ -76,7 +68,7 @@ public final class SenderAdmission {
     private final Map<SenderClass, ClassCounts> countsByClass = new EnumMap<>(SenderClass.class);
     private int connectionCount;
     private double unknownCredit;
-    private double excessRefusalCount;
+    private final ConnectionShedder shedder;
 
     /** The share of good and trusted senders in the messages of about the last two windows. */
     private double preferredShare = 1;
@@ -89,6 +81,7 @@ public final class SenderAdmission {
         this.load = load;
         this.maxConnectionCount = maxConnectionCount;
         this.nanoClock = nanoClock;
+        this.shedder = new ConnectionShedder(nanoClock.getAsLong());
         this.memoryPressureEndNanos = nanoClock.getAsLong();
         for (SenderClass senderClass : SenderClass.values()) {
             countsByClass.put(senderClass, new ClassCounts());
@@ -169,7 +162,7 @@ public final class SenderAdmission {
     }
 
     private void recordAdmittedMessage(SenderClass senderClass) {
-        excessRefusalCount = Math.max(0, excessRefusalCount - TOLERATED_REFUSALS_PER_MESSAGE);
+        shedder.recordAdmission();
         preferredShare += ((senderClass.isPreferred() ? 1 : 0) - preferredShare) / (2.0 * load.getWindowSize());
         if (senderClass.isPreferred()) {
             unknownCredit = Math.min(MAX_UNKNOWN_CREDIT, unknownCredit + UNKNOWN_SHARE);
@@ -230,10 +223,7 @@ public final class SenderAdmission {
          */
         public boolean countOverloadRefusal() {
             synchronized (SenderAdmission.this) {
-                boolean isSurplus = ++excessRefusalCount
-                        >= REFUSALS_PER_DISCONNECT + TOLERATED_REFUSALS_PER_CONNECTION * connectionCount;
-                excessRefusalCount -= isSurplus ? REFUSALS_PER_DISCONNECT : 0;
-                return isSurplus;
+                return shedder.recordRefusal(connectionCount, nanoClock.getAsLong());
             }
         }
 

@@ -1,0 +1,13 @@
+# Controllers against fixed values
+
+The batch and concurrency controllers should come within 10% of the best fixed values. One `StageRunner` ran on real
+threads and four cores, with a closed loop of items. For the fixed values, a copy of each controller returned a constant.
+Items per second; medians of three 2 s runs for the CPU-bound stages, and 16 s runs for the one that waits.
+
+| Stage | Controllers | Fixed batch size | Fixed concurrency | Share of the best |
+|---|---|---|---|---|
+| About 2 µs of CPU | 1,636,000 | 1: 93,000; 16: 1,135,000; 128: 1,520,000; 1,024: 1,694,000 | 2: 885,000; 3: 1,318,000; 8: 1,639,000 | 97% |
+| About 65 µs of CPU | 58,100 | 1: 34,800; 16: 55,400; 128: 61,400; 1,024: 59,900 | 2: 30,700; 3: 44,600; 8: 57,100 | 95% |
+| Waits 200 ms for a service with 100 slots | 489 | | 50: 248; 100: 500; 150: 499; 400: 498 | 98% |
+
+The two values were varied one at a time, with the other left to its controller.
