@@ -1,10 +1,12 @@
 package io.stageflow.cluster.io;
 
+import io.stageflow.core.util.OverlayTransaction;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenCustomHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -13,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * A write-back cache in front of a {@link KeyValueStore}. Every Raft operation reads and rewrites the same few entries,
  * which then never leave the heap, and RocksDB inserts one large sorted batch faster than many small ones.
  *
- * <p>All dirty entries go to the target in one batch, so a crash still leaves a prefix of the batches. Callers do not
- * modify the arrays that they pass or receive.
+ * <p>All dirty entries go to the target in one batch, so a crash still leaves a prefix of the batches. A read never
+ * writes, so it works on a full disk. Callers do not modify the arrays that they pass or receive.
  */
 public final class WriteBackStore implements KeyValueStore {
     /** The event loop writes this much back in about a millisecond. */
@@ -68,8 +70,13 @@ public final class WriteBackStore implements KeyValueStore {
 
     @Override
     public void scan(byte[] startKey, byte[] endKey, EntryVisitor visitor) {
-        writeBackIfDirty(startKey, endKey);
-        target.scan(startKey, endKey, visitor);
+        if (!isDirty(startKey, endKey)) {
+            target.scan(startKey, endKey, visitor);
+            return;
+        }
+        try (Snapshot snapshot = openOverlay(dirtyEntries.subMap(startKey, endKey))) {
+            snapshot.scan(startKey, endKey, visitor);
+        }
     }
 
     @Override
@@ -99,8 +106,7 @@ public final class WriteBackStore implements KeyValueStore {
 
     @Override
     public Snapshot openSnapshot() {
-        writeBack();
-        return target.openSnapshot();
+        return openOverlay(dirtyEntries);
     }
 
     @Override
@@ -117,11 +123,37 @@ public final class WriteBackStore implements KeyValueStore {
         }
     }
 
-    private synchronized void writeBackIfDirty(byte[] startKey, byte[] endKey) {
+    private synchronized boolean isDirty(byte[] startKey, byte[] endKey) {
         byte[] dirtyKey = dirtyEntries.ceilingKey(startKey);
-        if (dirtyKey != null && Arrays.compareUnsigned(dirtyKey, endKey) < 0) {
-            writeBack();
-        }
+        return dirtyKey != null && Arrays.compareUnsigned(dirtyKey, endKey) < 0;
+    }
+
+    private synchronized Snapshot openOverlay(Map<byte[], byte @Nullable []> entries) {
+        Snapshot base = target.openSnapshot();
+        OverlayTransaction overlay = new OverlayTransaction(base);
+        entries.forEach((key, value) -> {
+            if (value == null) {
+                overlay.delete(key);
+            } else {
+                overlay.put(key, value);
+            }
+        });
+        return new Snapshot() {
+            @Override
+            public byte @Nullable [] get(byte[] entryKey) {
+                return overlay.get(entryKey);
+            }
+
+            @Override
+            public void scan(byte[] startKey, byte[] endKey, EntryVisitor visitor) {
+                overlay.scan(startKey, endKey, visitor);
+            }
+
+            @Override
+            public void close() {
+                base.close();
+            }
+        };
     }
 
     private synchronized void writeBack() {

@@ -57,6 +57,20 @@ class WriteBackStoreTest {
         }
     }
 
+    @Test
+    void readsDoNotWriteToTheTarget() throws IOException {
+        try (RocksDbStore target = RocksDbStore.open(directory, 16 << 20)) {
+            WriteBackStore store = new WriteBackStore(target, 4000);
+            store.write(List.of(new KeyValueStore.Mutation(createKey(1), createKey(2))));
+            try (KeyValueStore.Snapshot snapshot = store.openSnapshot()) {
+                store.write(List.of(new KeyValueStore.Mutation(createKey(1), createKey(3))));
+                assertThat(listEntries(snapshot, 0, KEY_COUNT)).containsExactly("1=2");
+                assertThat(listEntries(store, 0, KEY_COUNT)).containsExactly("1=3");
+            }
+            assertThat(listEntries(target, 0, KEY_COUNT)).isEmpty();
+        }
+    }
+
     private static byte[] createKey(int value) {
         return new byte[] {(byte) value};
     }
