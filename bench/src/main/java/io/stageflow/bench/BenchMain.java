@@ -123,7 +123,9 @@ public final class BenchMain implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         if (!mergedFiles.isEmpty()) {
-            return publishReport(Report.mergeFiles(mergedFiles));
+            Report merged = Report.mergeFiles(mergedFiles);
+            loadOptions.getAssumedPeak().ifPresent(peak -> merged.figures().put(Report.PEAK_FIGURE, peak));
+            return publishReport(merged);
         }
         if (scenario == null) {
             throw new IOException("Name a scenario: " + List.of(Scenario.values()));

@@ -11,7 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * mailboxes that are otherwise empty, and the messages carry no mark. Thread-safe.
  */
 final class DeliveryProbe {
-    private static final long SAMPLE_INTERVAL_NANOS = Duration.ofMillis(40).toNanos();
+
     /** A node that is slow to serve IMAP says nothing about the delivery, so the probe asks the next one. */
     private static final Duration MIN_NODE_TIMEOUT = Duration.ofMillis(300);
 
@@ -26,10 +26,11 @@ final class DeliveryProbe {
         this.statistics = statistics;
     }
 
-    boolean claimSample() {
+    boolean claimSample(int samplesPerSecond) {
         long dueNanos = nextSampleNanos.get();
         long nowNanos = System.nanoTime();
-        return nowNanos >= dueNanos && nextSampleNanos.compareAndSet(dueNanos, nowNanos + SAMPLE_INTERVAL_NANOS);
+        return nowNanos >= dueNanos
+                && nextSampleNanos.compareAndSet(dueNanos, nowNanos + 1_000_000_000L / samplesPerSecond);
     }
 
     /** Blocks until {@code mailbox} holds a message. One that does not arrive counts with the age that it reached. */

@@ -44,7 +44,7 @@ public final class LoadGenerator implements AutoCloseable {
     private volatile Set<Integer> faultyNodeIds = Set.of();
     private volatile RecipientSource recipientSource;
     private volatile boolean isStopped;
-    private volatile boolean samplesDeliveries;
+    private volatile int samplesPerSecond;
 
     /** Prepares to send {@code messageCount} different messages. */
     public LoadGenerator(ClusterFile cluster, Traffic traffic, History history, long seed, long messageCount) {
@@ -82,8 +82,8 @@ public final class LoadGenerator implements AutoCloseable {
     }
 
     /** Starts measuring delivery latency, which costs the nodes some CPU. */
-    public void enableDeliverySampling() {
-        samplesDeliveries = true;
+    public void enableDeliverySampling(int maxSamplesPerSecond) {
+        samplesPerSecond = maxSamplesPerSecond;
     }
 
     /**
@@ -147,10 +147,10 @@ public final class LoadGenerator implements AutoCloseable {
 
     void completeMessage(int mailbox) {
         completedCount.increment();
-        if (samplesDeliveries
+        if (samplesPerSecond > 0
                 && !isStopped
                 && traffic.recipients().isRarelyUsed(mailbox)
-                && deliveryProbe.claimSample()) {
+                && deliveryProbe.claimSample(samplesPerSecond)) {
             long acceptedNanos = System.nanoTime();
             probeThreads.execute(() -> deliveryProbe.measureDelivery(mailbox, acceptedNanos));
         }

@@ -157,7 +157,7 @@ public final class BenchRun implements AutoCloseable {
     /** Starts endless load whose delivery latency is sampled. */
     LoadGenerator startLoad(Traffic generatorTraffic, double messagesPerSecond) {
         LoadGenerator generator = createGenerator(generatorTraffic, Long.MAX_VALUE);
-        generator.enableDeliverySampling();
+        generator.enableDeliverySampling(options.samplesPerSecond);
         generator.setRate(messagesPerSecond);
         return generator;
     }

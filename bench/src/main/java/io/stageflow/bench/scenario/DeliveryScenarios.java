@@ -62,7 +62,7 @@ final class DeliveryScenarios {
         run.waitUntilStartTime();
         try (LoadGenerator generator = run.createGenerator(run.traffic, Long.MAX_VALUE)) {
             generator.setRecipientSource(sweep);
-            generator.enableDeliverySampling();
+            generator.enableDeliverySampling(run.options.samplesPerSecond);
             generator.setRate(run.getModerateRate());
             long deadlineNanos = System.nanoTime() + timeout.toNanos();
             BenchRun.Activity waitUntilAccepted = () -> {

@@ -3,6 +3,7 @@ package io.stageflow.bench.scenario;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -39,6 +40,19 @@ public final class LoadOptions {
             split = ",",
             description = "In `load`: additional spam messages/s in each phase.")
     List<Double> spamRates = new ArrayList<>();
+
+    @Option(
+            names = "--phase-duration",
+            paramLabel = "D",
+            split = ",",
+            description = "In `load`: the length of each phase, instead of --duration.")
+    List<Duration> phaseDurations = new ArrayList<>();
+
+    @Option(
+            names = "--samples-per-second",
+            paramLabel = "N",
+            description = "Measure the delivery latency of at most this many messages per second.")
+    int samplesPerSecond = 25;
 
     @Option(names = "--overload", paramLabel = "FACTOR", description = "The overload as a multiple of the peak.")
     double overloadFactor = 10;
@@ -104,6 +118,10 @@ public final class LoadOptions {
             paramLabel = "N",
             description = "Read back only one mailbox in N. For experiments only.")
     int mailboxCheckInterval = 1;
+
+    public Optional<Double> getAssumedPeak() {
+        return Optional.ofNullable(assumedPeak);
+    }
 
     public long getSeed() {
         return seed;

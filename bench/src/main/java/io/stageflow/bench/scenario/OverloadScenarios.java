@@ -25,7 +25,13 @@ final class OverloadScenarios {
                 if (index < run.options.spamRates.size()) {
                     spam.setRate(run.options.spamRates.get(index));
                 }
-                run.observePhase("load_" + (index + 1), duration, generator, spam)
+                run.observePhase(
+                                "load_" + (index + 1),
+                                index < run.options.phaseDurations.size()
+                                        ? run.options.phaseDurations.get(index)
+                                        : duration,
+                                generator,
+                                spam)
                         .reportTo(run);
             }
         }

@@ -20,6 +20,11 @@ final class PeakRateController {
     private static final int ACCEPTANCE_WINDOW_SECONDS = 2;
     private static final double MAX_CHANGE = 0.1;
     private static final double GAIN = 0.1;
+    /** With less backlog than this and almost no refusals, as after a stall, the nodes have idle time. */
+    private static final double IDLE_BACKLOG_SECONDS = 1;
+
+    private static final double MAX_IDLE_REFUSED_SHARE = 0.01;
+    private static final double IDLE_GROWTH_FACTOR = 1.2;
 
     private final List<TimelinePoint> points = new ArrayList<>();
     private double rate;
@@ -41,11 +46,16 @@ final class PeakRateController {
                 .mapToDouble(TimelinePoint::accepted)
                 .average()
                 .orElseThrow();
+        if (point.indexBacklog() / Recipients.MEAN_COUNT < IDLE_BACKLOG_SECONDS * acceptedRate
+                && point.refused() < MAX_IDLE_REFUSED_SHARE * rate) {
+            rate = Math.max(rate, IDLE_GROWTH_FACTOR * acceptedRate);
+            return;
+        }
         double missingBacklog = TARGET_BACKLOG_SECONDS * acceptedRate - point.indexBacklog() / Recipients.MEAN_COUNT;
         double proposedRate =
                 Phase.computeIndexRate(getLastPoints(INDEX_WINDOW_SECONDS)) + missingBacklog / CORRECTION_SECONDS;
         rate = Math.max(
-                (1 - MAX_CHANGE) * rate,
+                (1 - MAX_CHANGE / 2) * rate,
                 Math.min(rate + GAIN * (proposedRate - rate), (1 + MAX_CHANGE) * acceptedRate));
     }
 

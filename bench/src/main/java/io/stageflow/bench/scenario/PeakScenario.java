@@ -158,7 +158,7 @@ final class PeakScenario {
             traffic = traffic.withMix(mix.withSizeFactor(WARM_UP_SIZE_FACTOR));
         }
         try (LoadGenerator generator = run.createWarmUpGenerator(traffic)) {
-            generator.enableDeliverySampling();
+            generator.enableDeliverySampling(run.options.samplesPerSecond);
             double maxRate = WARM_UP_RATE_PER_NODE * run.listNodeIds().size();
             double rate = Math.min(maxRate, run.getModerateRate());
             for (int second = 1; second <= run.options.warmUp.toSeconds(); second++) {
