@@ -7,7 +7,6 @@ import io.stageflow.simulation.SimulatedCluster;
 import io.stageflow.simulation.SimulatedNetwork;
 import io.stageflow.simulation.Simulation;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Predicate;
@@ -33,10 +32,10 @@ public final class ScaleRunner {
     public static void main(String[] arguments) {
         Stream.of(arguments)
                 .mapToInt(Integer::parseInt)
-                .forEach(nodeCount -> System.out.println(new ScaleRunner().measureCluster(nodeCount)));
+                .forEach(nodeCount -> new ScaleRunner().measureCluster(nodeCount));
     }
 
-    String measureCluster(int nodeCount) {
+    private void measureCluster(int nodeCount) {
         ClusterMap map = SimulatedCluster.createMap(nodeCount);
         map.nodes().forEach((_, _) -> cluster.addMachine(map));
         long coldStartMillis = awaitEveryNode(node -> node.listProblems().isEmpty());
@@ -49,22 +48,21 @@ public final class ScaleRunner {
         for (Client client : cluster.machines.listRunningNodes()) {
             client.environment.scheduleRepeatedly(REQUEST_INTERVAL, () -> sendRequest(client));
         }
-        List<String> lines = new ArrayList<>();
-        lines.add(String.format(
+
+        System.out.println(String.format(
                 Locale.ROOT,
                 "nodes=%d coldStartMillis=%d mapSpreadMillis=%d idleFramesPerNodeSecond=%.1f",
                 nodeCount,
                 coldStartMillis,
                 mapSpreadMillis,
                 idle.frames() / nodeCount / (double) MEASUREMENT_DURATION.toSeconds()));
-        lines.add(measureLoad("direct", Integer.MAX_VALUE));
-        lines.add(measureLoad("relayed", 0));
+        System.out.println(measureLoad("direct", Integer.MAX_VALUE));
+        System.out.println(measureLoad("relayed", 0));
         map.getGroupCopyset(ClusterMap.MAP_GROUP_ID).nodeIds().stream()
                 .limit(2)
                 .forEach(nodeId -> cluster.machines.getMachine(nodeId).cutPower());
         simulation.advanceTime(WARMUP_DURATION);
-        lines.add(measureLoad("map group down", DeliveryForwarder.DEFAULT_MIN_RELAY_NODE_COUNT));
-        return String.join("\n  ", lines);
+        System.out.println(measureLoad("map group down", DeliveryForwarder.DEFAULT_MIN_RELAY_NODE_COUNT));
     }
 
     private String measureLoad(String phaseName, int minRelayNodeCount) {
