@@ -27,13 +27,17 @@ TABLE_HEADER = (
 
 @dataclass
 class Interval:
-    """The duration of a fault on `nodes`. With `is_failover`, one node has stopped and the failover targets apply."""
+    """The duration of a fault on `nodes`. With `is_failover`, one node has stopped and the failover targets apply.
+
+    With `keeps_running`, as for a full disk, `nodes` must not refuse a TCP connection.
+    """
 
     name: str
     start: float
     end: float
     nodes: list[int] = field(default_factory=list)
     is_failover: bool = False
+    keeps_running: bool = False
 
 
 def compute_quantile(values: list[float], fraction: float) -> float:
@@ -87,12 +91,22 @@ def get_mailbox_delays(history: History, transaction: Transaction) -> list[float
     return [visible_time - transaction.end for visible_time in visible_times if visible_time is not None]
 
 
+def check_running(history: History, interval: Interval) -> Iterator[Finding]:
+    failures = [failure for failure in history.failures if interval.start <= failure.end < interval.end]
+    stopped_nodes = {failure.node for failure in failures if failure.text == ConnectionRefusedError.__name__}
+    for node in sorted(stopped_nodes.intersection(interval.nodes)):
+        yield "stopped_node", f"{interval.name}: node={node}"
+
+
 def check_history(history: History, intervals: list[Interval]) -> tuple[list[Finding], list[IntervalStatistics]]:
     findings = list(history.check_safety())
     times = [transaction.start or transaction.end for transaction in history.transactions.values()]
     whole_run = Interval("Whole run", min(times, default=0), max(times, default=0) + 0.001)
     rows = [IntervalStatistics(history, interval) for interval in [*intervals, whole_run]]
     findings += [finding for row in rows if row.interval.is_failover for finding in row.check_failover()]
+    for interval in intervals:
+        if interval.keeps_running:
+            findings += check_running(history, interval)
     if rows[-1].mailbox_p99_seconds > MAX_MAILBOX_P99_SECONDS:
         findings.append(("slow_delivery", f"p99={rows[-1].mailbox_p99_seconds:.1f} s"))
     return findings, rows
@@ -112,10 +126,12 @@ def print_counts(history: History) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("history", type=Path, help="the output directory of record.py")
-    parser.add_argument("--faults", type=Path, help="a JSON list of {name, start, end, nodes, is_failover}")
+    parser.add_argument("--faults", type=Path, help="a JSON list of objects with the fields of Interval")
+    parser.add_argument("--lost", type=Path, help="the output of `cluster list-lost`, after two losses in a copyset")
     options = parser.parse_args()
+    listed_losses = re.findall(r"^(\S+)  (\S+)$", options.lost.read_text(), re.MULTILINE) if options.lost else []
     intervals = [Interval(**fields) for fields in json.loads(options.faults.read_text())] if options.faults else []
-    history = History(read_events(options.history))
+    history = History(read_events(options.history), listed_losses)
     findings, rows = check_history(history, intervals)
     print_counts(history)
     print(TABLE_HEADER, *(row.format_row() for row in rows), sep="\n")

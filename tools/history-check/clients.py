@@ -69,6 +69,8 @@ class SmtpClient:
         reply = await self.read_reply()
         if not reply.startswith(code):
             transaction.refusals.append(reply)
+        elif "Queued as" in reply:
+            transaction.queue_id = reply.split()[-1]
         return reply.startswith(code)
 
     async def send_message(self, transaction: Transaction, recipients: list[str], message: bytes) -> None:

@@ -31,6 +31,7 @@ class Transaction:
     start: float = 0.0
     end: float = 0.0
     is_append: bool = False
+    queue_id: str = ""
 
 
 @dataclass

@@ -151,6 +151,16 @@ class Workload:
                             await self.use_recent_messages(client, uids[-5:])
                     await asyncio.sleep(self.random.uniform(0, 3))
 
+    async def fetch_messages(self, client: ImapClient, uids: list[int]) -> None:
+        try:
+            await client.read_range("fetch", uids[0], uids[-1])
+        except ReplyError:
+            if not self.options.skip_unreadable:
+                raise
+            if len(uids) > 1:
+                await self.fetch_messages(client, uids[: len(uids) // 2])
+                await self.fetch_messages(client, uids[len(uids) // 2 :])
+
     async def audit_folder(self, mailbox: str, folder: str) -> None:
         """Lists the folder through every node that answers, then fetches and searches all of it through one."""
         for node in self.nodes:
@@ -163,7 +173,7 @@ class Workload:
                 async with asyncio.timeout(AUDIT_TIMEOUT_SECONDS):
                     uids = (await client.read_range("final", 1, MAX_UID)).uids
                     for index in range(0, len(uids), AUDIT_BATCH_SIZE):
-                        await client.read_range("fetch", uids[index], uids[index : index + AUDIT_BATCH_SIZE][-1])
+                        await self.fetch_messages(client, uids[index : index + AUDIT_BATCH_SIZE])
                     for topic in TOPICS:
                         await self.search_topic(client, 1, MAX_UID, topic)
                     return
@@ -197,6 +207,7 @@ def main() -> None:
     parser.add_argument("--processes", type=int, default=4)
     parser.add_argument("--mailboxes", type=int, default=40)
     parser.add_argument("--first-mailbox", type=int, default=0, help="the first user number; mailboxes must be empty")
+    parser.add_argument("--skip-unreadable", action="store_true", help="read back past bodies that have no copy")
     options = parser.parse_args()
     options.output.mkdir(parents=True)
     with ProcessPoolExecutor(options.processes) as executor:

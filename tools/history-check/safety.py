@@ -4,7 +4,7 @@ import bisect
 import itertools
 import math
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from history import FOLDERS, Event, Failure, Operation, Transaction
 
@@ -59,8 +59,18 @@ class FolderHistory:
                 if key:
                     self.keys.setdefault(uid, key)
         self.uids = sorted(self.visible_times)
+        self.final_uids = next((read.uids for read in reversed(self.reads) if read.kind == "final"), [])
+        audit_reads = itertools.takewhile(lambda read: read.kind != "final", reversed(self.reads))
+        self.audited_uids = {uid for read in audit_reads if read.kind == "fetch" for uid in read.uids}
 
-    def check_reads(self, transactions: dict[str, Transaction]) -> Iterator[Finding]:
+    def inherit_flags(self, previous: "FolderHistory") -> None:
+        """A message may keep a flag that it got under an earlier UIDVALIDITY."""
+        for uid, start_time in previous.flags.possible_times.items():
+            key = previous.keys.get(uid)
+            uids = [new_uid for new_uid, new_key in self.keys.items() if new_key == key]
+            keep_earliest(self.flags.possible_times, uids if uid in self.keys else [uid, *uids], start_time)
+
+    def check_reads(self, transactions: dict[str, Transaction], lost_uids: set[int]) -> Iterator[Finding]:
         """Checks linearizability: UIDs are assigned in ascending order, so a read covers every UID seen before it."""
         end_times = [read.end for read in self.reads]
         max_uids = list(itertools.accumulate((max(read.uids, default=0) for read in self.reads), max, initial=0))
@@ -69,7 +79,7 @@ class FolderHistory:
             high_uid = min(read.high_uid, max([max_uids[bisect.bisect_left(end_times, read.start)], *read.uids]))
             expected_uids = self.uids[bisect.bisect_left(self.uids, read.low_uid) : bisect.bisect(self.uids, high_uid)]
             if read.kind == "search":
-                expected_uids = [uid for uid in expected_uids if topics.get(uid) == read.topic]
+                expected_uids = [uid for uid in expected_uids if topics.get(uid) == read.topic and uid not in lost_uids]
             for uid in sorted(set(expected_uids).difference(read.uids)):
                 if self.expunges.is_possible(uid, read):
                     keep_earliest(self.expunges.certain_times, [uid], read.end)
@@ -111,7 +121,9 @@ class FolderHistory:
 
 
 class History:
-    def __init__(self, events: list[Event]) -> None:
+    def __init__(self, events: list[Event], listed_losses: Iterable[tuple[str, str]] = ()) -> None:
+        """`listed_losses` holds the queue id and mailbox of each message that the cluster reports without a copy."""
+        self.listed_losses = set(listed_losses)
         self.transactions = {event.key: event for event in events if isinstance(event, Transaction)}
         self.failures = [event for event in events if isinstance(event, Failure)]
         self.operations = [event for event in events if isinstance(event, Operation)]
@@ -127,7 +139,9 @@ class History:
         for operation in self.operations:
             if operation.kind == "insert":
                 self.inserts[operation.contents[0][0], operation.mailbox].append(operation)
-        for (mailbox, _, _), folder in self.folders.items():
+        for (mailbox, name, _), folder in self.folders.items():
+            if folder is not self.current_folders[mailbox, name]:
+                self.current_folders[mailbox, name].inherit_flags(folder)
             for uid, key in folder.keys.items():
                 earlier_time = self.visible_times.get((key, mailbox), math.inf)
                 self.visible_times[key, mailbox] = min(earlier_time, folder.visible_times[uid])
@@ -137,15 +151,23 @@ class History:
         inserts = self.inserts.get((transaction.key, mailbox), [])
         return max(inserts, key=lambda insert: insert.start) if len(inserts) > transaction.is_append else None
 
+    def is_excused(self, key: str, mailbox: str) -> bool:
+        """Whether the loss list can cover the message. An APPEND has no queue id, so any list can."""
+        if not self.listed_losses or (transaction := self.transactions.get(key)) is None:
+            return False
+        return transaction.is_append or (transaction.queue_id, mailbox) in self.listed_losses
+
     def check_safety(self) -> Iterator[Finding]:
         yield from self.check_completeness()
         for (mailbox, name, uid_validity), folder in self.folders.items():
-            yield from folder.check_reads(self.transactions)
+            lost_uids = {uid for uid, key in folder.keys.items() if self.is_excused(key, mailbox)} - folder.audited_uids
+            yield from folder.check_reads(self.transactions, lost_uids)
             yield from folder.check_selects()
-            if folder is not self.current_folders[mailbox, name]:
+            if folder is not self.current_folders[mailbox, name] and not self.listed_losses:
                 yield "changed_uid_validity", f"{mailbox} {name}: uid_validity={uid_validity} was replaced"
         yield from self.check_deliveries()
         yield from self.check_losses()
+        yield from self.check_unreadable_messages()
 
     def check_completeness(self) -> Iterator[Finding]:
         accepted = [transaction for transaction in self.transactions.values() if transaction.outcome == "accepted"]
@@ -187,12 +209,24 @@ class History:
 
     def check_losses(self) -> Iterator[Finding]:
         accounted: set[tuple[str | None, str]] = set()
+        read_back: set[tuple[str | None, str]] = set()
         for (mailbox, name, _), folder in self.folders.items():
             uids = set(folder.deleted_uids)
             if folder is self.current_folders[mailbox, name]:
-                uids.update(next((read.uids for read in reversed(folder.reads) if read.kind == "final"), []))
+                uids.update(folder.final_uids)
+                read_back.update((folder.keys.get(uid), mailbox) for uid in folder.audited_uids)
             accounted.update((folder.keys.get(uid), mailbox) for uid in uids)
         for transaction in self.transactions.values():
             for mailbox in transaction.mailboxes:
-                if transaction.outcome == "accepted" and (transaction.key, mailbox) not in accounted:
+                if (transaction.queue_id, mailbox) in self.listed_losses:
+                    if (transaction.key, mailbox) in read_back:
+                        yield "wrong_loss_list", f"{mailbox}: listed but readable: {transaction}"
+                elif transaction.outcome == "accepted" and (transaction.key, mailbox) not in accounted:
                     yield "lost", f"{mailbox}: {transaction}"
+
+    def check_unreadable_messages(self) -> Iterator[Finding]:
+        """Covers messages that were readable earlier."""
+        for (mailbox, name), folder in self.current_folders.items():
+            for uid in sorted(set(folder.final_uids).intersection(folder.keys) - folder.audited_uids):
+                if not self.is_excused(folder.keys[uid], mailbox):
+                    yield "lost", f"{mailbox} {name} uid={uid} key={folder.keys[uid]} is unreadable"

@@ -5,7 +5,7 @@ from dataclasses import replace
 from random import Random
 
 from check import Interval, check_history
-from history import MAX_UID, Event, Operation, Transaction
+from history import MAX_UID, Event, Failure, Operation, Transaction
 from messages import compute_digest, create_message, identify_message
 from safety import History
 
@@ -20,10 +20,12 @@ class CheckerTest(unittest.TestCase):
         self.final = replace(self.poll, kind="final", start=10, end=11)
         self.fetch = replace(self.poll, kind="fetch", start=12, end=13, contents=[("a", "A"), ("b", "B"), ("c", "C")])
         self.junk = replace(self.final, folder="Junk", uids=[])
+        self.listed_losses: list[tuple[str, str]] = []
         self.events: list[Event] = [*self.transactions, self.poll, self.final, self.fetch, self.junk]
 
     def assert_rules(self, *expected_rules: str, failed_node: int = 0) -> None:
-        findings, _ = check_history(History(self.events), [Interval("fault", 0, 20, [failed_node], True)])
+        history = History(self.events, self.listed_losses)
+        findings, _ = check_history(history, [Interval("fault", 0, 20, [failed_node], True, True)])
         self.assertEqual({rule for rule, _ in findings}, set(expected_rules))
 
     def set_folder(self, keys: str) -> None:
@@ -61,6 +63,16 @@ class CheckerTest(unittest.TestCase):
     def test_detects_loss_after_delivery(self) -> None:
         self.remove_last_message()
         self.assert_rules("lost", "stale_read")
+
+    def test_compares_unreadable_messages_with_loss_list(self) -> None:
+        self.transactions[2].queue_id = "id"
+        self.listed_losses.append(("id", "user"))
+        self.assert_rules("wrong_loss_list")
+        self.events.append(replace(self.fetch, start=4, end=5))
+        self.fetch.uids, self.fetch.high_uid = [1, 2], 2
+        self.assert_rules()
+        self.listed_losses.clear()
+        self.assert_rules("lost")
 
     def test_accepts_expunge(self) -> None:
         self.remove_last_message()
@@ -158,6 +170,10 @@ class CheckerTest(unittest.TestCase):
     def test_detects_missing_audit(self) -> None:
         self.events.remove(self.junk)
         self.assert_rules("incomplete_history")
+
+    def test_detects_stopped_node(self) -> None:
+        self.events.append(Failure("connection", 0, "ConnectionRefusedError", 5))
+        self.assert_rules("stopped_node")
 
     def test_detects_slow_takeover(self) -> None:
         self.poll.end = 4.2
