@@ -40,6 +40,11 @@ final class Leadership {
     private static final int THROTTLE_TIMEOUT_TICKS = 6;
     private static final int MAX_CREDIT_TICKS = 4;
     private static final int CLOSE_ENTRY_COUNT = 32;
+
+    /** A longer round trip of a live follower counts before it ends, or the slowest nodes would be found last. */
+    private static final Duration LATE_ROUND_TRIP = Duration.ofMillis(300);
+
+    private static final Duration MAX_MEASURED_SILENCE = Duration.ofSeconds(3);
     private static final int MAX_BATCH_SIZE_BYTES = 256 << 10;
 
     private static final class Contact {
@@ -283,6 +288,13 @@ final class Leadership {
     void onTick() {
         contacts.forEach((followerId, contact) -> {
             contact.silentTicks++;
+            long pendingNanos = getNanoTime() - contact.timedSinceNanos;
+            if (contact.timedIndex != 0
+                    && pendingNanos > LATE_ROUND_TRIP.toNanos()
+                    && findFollower(followerId) != null
+                    && context.membership.getSilenceNanos(followerId) < MAX_MEASURED_SILENCE.toNanos()) {
+                context.slowNodes.recordRoundTrip(followerId, pendingNanos);
+            }
             long tickBytes = Math.ceilDiv(
                     context.slowNodes.getBudgetBytesPerSecond(followerId) * RaftContext.TICK_INTERVAL.toMillis(), 1000);
             contact.creditBytes = Math.min(

@@ -59,8 +59,26 @@ public final class SequenceSet {
         assignRange(start, end, 1);
     }
 
+    /** Takes linear time. */
     public void addAll(SequenceSet other) {
-        other.listRanges().forEach(range -> addRange(range.start(), range.end()));
+        long[] ownBounds = bounds;
+        int ownCount = boundCount;
+        long[] otherBounds = other.bounds;
+        int otherCount = other.boundCount;
+        bounds = new long[ownCount + otherCount + 4];
+        boundCount = 0;
+        int ownIndex = 0;
+        int otherIndex = 0;
+        while (ownIndex < ownCount || otherIndex < otherCount) {
+            long lastEnd = boundCount == 0 ? Long.MIN_VALUE : bounds[boundCount - 1];
+            if (otherIndex == otherCount || (ownIndex < ownCount && ownBounds[ownIndex] < otherBounds[otherIndex])) {
+                addRange(Math.max(lastEnd, ownBounds[ownIndex]), ownBounds[ownIndex + 1]);
+                ownIndex += 2;
+            } else {
+                addRange(Math.max(lastEnd, otherBounds[otherIndex]), otherBounds[otherIndex + 1]);
+                otherIndex += 2;
+            }
+        }
     }
 
     public boolean contains(long sequence) {

@@ -10,6 +10,19 @@ import net.jqwik.api.constraints.IntRange;
 
 class SequenceSetTest {
     @Property(seed = "1", tries = 300)
+    void addAllComputesTheUnion(
+            @ForAll List<@IntRange(max = 63) Integer> first, @ForAll List<@IntRange(max = 63) Integer> second) {
+        SequenceSet actual = new SequenceSet();
+        first.forEach(actual::add);
+        SequenceSet other = new SequenceSet();
+        second.forEach(other::add);
+        SequenceSet expected = actual.copy();
+        second.forEach(expected::add);
+        actual.addAll(other);
+        assertThat(actual).isEqualTo(expected);
+    }
+
+    @Property(seed = "1", tries = 300)
     void agreesWithBitSet(@ForAll List<@IntRange(max = 2047) Integer> operations) {
         SequenceSet actual = new SequenceSet();
         BitSet expected = new BitSet();
