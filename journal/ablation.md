@@ -2,6 +2,44 @@
 
 `disabled_mechanisms` in a node's configuration turns mechanisms off.
 
+## Real processes
+
+`bench ablation --nodes 8 --pin --cgroup DIR --node-cores 0.5 --warm-up 60s --peak 2800 --overload 6` at commit
+`7d4aa1d`, `inbound` mix. Four clusters ran side by side on a 32-core virtual machine with one disk, in three groups, once
+each. All passed the check of 1 mailbox in 101. The peak is assumed, and the nodes were still compiling: 2,240/s nearly
+saturated them. Phases last 15 s, so the index is deferred throughout.
+
+Each cell is goodput per second, acknowledgment p99 and delivery p99 in seconds. The slow node has 10% of its CPU.
+
+| Group | Disabled | No fault, 2,240/s | Senders on 2 nodes, 2,240/s | Slow node, 2,240/s | Slow node, 16,800/s | Mean accepted KB there | Other mail accepted in a flood |
+|---|---|---|---|---|---|---|---|
+| 1 | Nothing | 1,805; 0.3; 2.0 | 815; 0.4; 1.6 | 1,765; 0.3; 5.0 | 1,827; 0.5; 2.9 | 31 | 49% |
+| 1 | All but batching (static) | 1,923; 0.5; 3.8 | 1,489; 1.0; 5.1 | 1,508; 3.7; 2.7 | 4,494; 5.7; 12.6 | 12 | 41% |
+| 1 | Admission control | 2,081; 0.3; 1.7 | 1,222; 0.9; 6.1 | 1,843; 0.3; 2.8 | 2,255; 8.8; 14.2 | 11 | 61% |
+| 1 | The same, with SEDA's controller | 606; 0.1; 0.4 | 183; 0.4; 0.6 | 210; 2.7; 1.5 | 159; 2.0; 9.5 | 32 | 5% |
+| 2 | Nothing | 2,122; 0.3; 1.7 | 953; 0.4; 1.4 | 1,922; 0.2; 1.8 | 2,112; 0.5; 3.0 | 30 | 55% |
+| 2 | Distributed queue | 2,107; 0.2; 1.2 | 944; 0.4; 1.8 | 1,931; 0.2; 1.7 | 2,188; 0.5; 3.1 | 32 | 48% |
+| 2 | Graduated declustering | 2,108; 0.2; 1.3 | 932; 0.4; 1.3 | 1,881; 0.2; 3.6 | 2,298; 0.5; 2.7 | 31 | 55% |
+| 2 | Pair selection | 2,115; 0.2; 1.6 | 989; 0.4; 1.8 | 1,536; 4.1; 3.0 | 1,768; 4.0; 2.0 | 29 | 51% |
+| 3 | Leadership transfer | 2,175; 0.2; 1.0 | 1,743; 0.3; 0.9 | 1,830; 0.3; 2.5 | 1,893; 0.5; 2.9 | 32 | 70% |
+| 3 | Partition refusal | 2,161; 0.2; 1.0 | 1,580; 0.3; 1.3 | 1,788; 0.4; 3.2 | 2,222; 0.6; 3.1 | 29 | 36% |
+| 3 | Delivery batching | 2,189; 0.2; 1.5 | 1,479; 0.4; 1.3 | 1,863; 0.3; 2.9 | 1,715; 0.8; 3.9 | 29 | 63% |
+| 3 | Deferral | 2,167; 0.2; 1.0 | 1,626; 0.3; 1.1 | 1,754; 0.3; 3.1 | 1,344; 0.4; 2.7 | 30 | 51% |
+
+The two runs with nothing disabled differ by up to 18% in goodput, and group 3 has no such run, so compare within a group.
+
+- **Pair selection** is worth a fifth of the goodput beside a slow node, and acknowledgments in 0.2 s instead of 4 s.
+- **Admission control** bounds latency: without it delivery p99 reached the length of the phase. The nodes did not
+  collapse, because the memory bound cannot be disabled. It refuses large messages first, so the static cluster's
+  4,494/s are the same bytes as the 1,827/s of the complete one.
+- **Deferral** is worth 22-40% of the goodput at the start of a surge, and **partition refusal** a third to a half of
+  the other mail in a flood. Without **batching**, a surge had the highest latencies of its group.
+- **The distributed queue, graduated declustering and leadership transfer showed no gain above the noise.** The queue
+  can move only scoring, about 7% of the CPU, while SMTP, TLS and compression stay on the entry node. The simulation below
+  has an expensive stage, and there it matters.
+- **SEDA's controller** (added in `7d4aa1d`, removed in `f057a9a`) started at 350/s per node with a target of 1 s. It
+  had fallen to about a quarter of that by the first phase and kept falling.
+
 ## Simulated
 
 12 nodes with one worker each, a stage of 4 ms per request, 110% of capacity offered (10x in the last row), one seed,
@@ -23,7 +61,7 @@ event loop, so it understates leadership transfer and cannot show a collapse of 
 - The distributed queue matters when entry load is uneven. With even entry load, local admission already leaves a slow
   node only its own share.
 
-## SEDA's rate controller
+## SEDA's rate controller in a model
 
 A queue model of one node: capacity 2,000/s, a tenth of that from 90 s to 120 s, unlimited offered load. The controller
 is the token bucket of the 2003 paper, started at 1,000/s: every 100 requests or 1 s it divides the rate by 1.2 if the
