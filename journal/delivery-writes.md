@@ -45,5 +45,8 @@ benchmark leaves most of those writes undone, because most of its mailboxes get 
 
 Every operation reads and rewrites the applied index, the last output sequence and its stream's sequences. In a large
 cluster nearly every delivery comes from another stream. `WriteBackStore` keeps those entries, absent ones too, on the
-heap. It landed with the blind write and was not measured by itself. A scan of dirty keys forces a write-back, which at
-first made the message log's seek per body read dearer: 6.0% of the CPU instead of 3.4%.
+heap. It landed with the blind write and was not measured by itself.
+
+At first a scan of dirty keys wrote all dirty entries back, which was less code. That made the message log's seek per body
+read dearer (6.0% of the CPU instead of 3.4%). Worse, the history check filled all disks and three of seven nodes stopped,
+because callers do not expect a read to fail for lack of space. Scans now merge the dirty entries.
