@@ -53,6 +53,9 @@ public final class SimulatedKeyValueStore implements KeyValueStore {
     /** The previous values of the entries that each unflushed batch changed. */
     private final List<List<Mutation>> undoLog = new ArrayList<>();
 
+    /** As in RocksDB, writes fail after a flush has found the disk full. */
+    private boolean isReadOnly;
+
     /** A flush takes the time of a sync of {@code disk}, and fails when that fails or {@code disk} is full. */
     public SimulatedKeyValueStore(SimulatedDisk disk) {
         this.disk = disk;
@@ -71,6 +74,11 @@ public final class SimulatedKeyValueStore implements KeyValueStore {
     @Override
     public void write(List<Mutation> batch) {
         disk.checkWritable();
+        isReadOnly &= disk.getFreeBytes() == 0;
+        if (isReadOnly) {
+            throw new UncheckedIOException(
+                    new IOException("The key-value store is read-only until the disk has space"));
+        }
         List<Mutation> undoBatch = new ArrayList<>(batch.size());
         batch.forEach(mutation -> undoBatch.add(applyMutation(entries, mutation)));
         undoLog.add(undoBatch);
@@ -90,7 +98,8 @@ public final class SimulatedKeyValueStore implements KeyValueStore {
 
     @Override
     public void flush() {
-        if (!disk.attemptSync() || (disk.getFreeBytes() == 0 && !undoLog.isEmpty())) {
+        isReadOnly = disk.getFreeBytes() == 0 && !undoLog.isEmpty();
+        if (!disk.attemptSync() || isReadOnly) {
             throw new UncheckedIOException(new IOException("The flush of the key-value store failed"));
         }
         undoLog.clear();
@@ -101,6 +110,7 @@ public final class SimulatedKeyValueStore implements KeyValueStore {
     }
 
     void discardUnflushedBatches(SplittableRandom random) {
+        isReadOnly = false;
         undoBatches(entries, random.nextBoolean() ? 0 : random.nextInt(undoLog.size() + 1));
         undoLog.clear();
     }

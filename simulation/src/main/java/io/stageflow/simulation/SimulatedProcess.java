@@ -3,8 +3,10 @@ package io.stageflow.simulation;
 import io.stageflow.cluster.io.Disk;
 import io.stageflow.cluster.io.KeyValueStore;
 import io.stageflow.cluster.io.Mechanism;
+import io.stageflow.cluster.io.MemoryShare;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.io.Transport;
+import io.stageflow.cluster.io.WriteBackStore;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.scheduler.EventLoop;
 import io.stageflow.core.scheduler.TaskExecutor;
@@ -46,6 +48,7 @@ public final class SimulatedProcess implements NodeEnvironment, EventLoop {
     private final Simulation simulation;
     private final SplittableRandom random;
     private final long nanoTimeOrigin;
+    private final KeyValueStore store;
     private final Metrics metrics = new Metrics();
     private final List<SimulatedExecutor> executors = new ArrayList<>();
     private final ArrayDeque<Runnable> runQueue = new ArrayDeque<>();
@@ -62,6 +65,7 @@ public final class SimulatedProcess implements NodeEnvironment, EventLoop {
         this.simulation = machine.simulation;
         this.random = simulation.getRandom().split();
         this.nanoTimeOrigin = random.nextLong(-1L << 50, 1L << 50);
+        this.store = new WriteBackStore(machine.getKeyValueStore(), MemoryShare.STORE_CACHE.getBytes(this));
         executors.add(new SimulatedExecutor(simulation, this, machine.coreCount, () -> 0, () -> isPaused));
     }
 
@@ -126,7 +130,7 @@ public final class SimulatedProcess implements NodeEnvironment, EventLoop {
 
     @Override
     public KeyValueStore getKeyValueStore() {
-        return machine.getKeyValueStore();
+        return store;
     }
 
     @Override

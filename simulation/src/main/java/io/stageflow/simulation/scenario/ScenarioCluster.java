@@ -45,6 +45,7 @@ final class ScenarioCluster {
     private final BitSet faultyDiskNodeIds = new BitSet();
     private final Duration replacementDelay;
     private final int minRelayNodeCount;
+    private boolean isStarting;
     private @Nullable SimulatedMachine<Client> latentDamageMachine;
 
     /**
@@ -81,7 +82,9 @@ final class ScenarioCluster {
     void ensureRunning(SimulatedMachine<Client> machine) {
         if (!machine.isRunning() && !isRetired(machine)) {
             traceEvent("start nodeId=" + machine.getNodeId());
+            isStarting = true;
             machine.start();
+            isStarting = false;
         }
     }
 
@@ -94,7 +97,7 @@ final class ScenarioCluster {
         return retiredNodeIds.get(machine.getNodeId());
     }
 
-    /** From now on, an I/O error is a valid reason for the machine's process to halt. */
+    /** From now on, an I/O error is a valid reason for the machine's process to halt while it starts. */
     void markDiskFaulty(SimulatedMachine<Client> machine) {
         faultyDiskNodeIds.set(machine.getNodeId());
     }
@@ -184,7 +187,8 @@ final class ScenarioCluster {
         traceEvent("halt nodeId=" + machine.getNodeId() + ": " + cause);
         boolean isExpected = cause instanceof NodeExcludedException
                 ? isRetired(machine)
-                : faultyDiskNodeIds.get(machine.getNodeId())
+                : isStarting
+                        && faultyDiskNodeIds.get(machine.getNodeId())
                         && (cause instanceof IOException || cause.getCause() instanceof IOException);
         if (isExpected) {
             simulation.schedule(Duration.ofSeconds(1), () -> ensureRunning(machine));
