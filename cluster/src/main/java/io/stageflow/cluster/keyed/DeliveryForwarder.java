@@ -22,7 +22,9 @@ import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.scheduler.EventLoop;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Carries batches from writers to partitions, so that the requests and Raft operations of a node do not grow with the
@@ -49,6 +51,11 @@ public final class DeliveryForwarder {
     private static final long MAX_MERGE_INTERVAL_NANOS = Duration.ofMillis(160).toNanos();
 
     private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(3);
+    /**
+     * A partition that commits more slowly than the timeout gets only duplicates, so each failure doubles the timeout.
+     */
+    private static final int MAX_TIMEOUT_FACTOR = 8;
+
     private static final Duration RELAY_PROBE_INTERVAL = Duration.ofSeconds(10);
     private static final int RELAY_ATTEMPT_COUNT = 2;
     private static final int MAX_PUSHED_BYTES_PER_BATCH = 96 << 10;
@@ -65,6 +72,7 @@ public final class DeliveryForwarder {
     /** The partitions whose leader is being looked up. Their batches skip the step to the leader. */
     private final BitSet leaderlessPartitionIds = new BitSet();
 
+    private final Map<Integer, Integer> timeoutFactorsByPartitionId = new HashMap<>();
     private RelayGrid grid;
     private int minRelayNodeCount = DEFAULT_MIN_RELAY_NODE_COUNT;
     private double sourceLoad;
@@ -203,6 +211,7 @@ public final class DeliveryForwarder {
             }
         }
         operationCount++;
+        int timeoutFactor = timeoutFactorsByPartitionId.getOrDefault(partitionId, 1);
         Futures.handleResult(
                 environment,
                 groups.replicate(
@@ -211,15 +220,19 @@ public final class DeliveryForwarder {
                                 .setMergedBatches(merged)
                                 .build()
                                 .toByteArray(),
-                        COMMIT_TIMEOUT),
+                        COMMIT_TIMEOUT.multipliedBy(timeoutFactor)),
                 result -> {
+                    timeoutFactorsByPartitionId.put(partitionId, Math.max(1, timeoutFactor / 2));
                     leaderlessPartitionIds.clear(partitionId);
                     BatchOutcomes outcomes = PartitionLayout.parseMessage(BatchOutcomes.parser(), result);
                     for (int index = 0; index < batches.size(); index++) {
                         batches.get(index).onOutcome().accept(outcomes.getOutcomes(index));
                     }
                 },
-                _ -> batches.forEach(batch -> batch.onOutcome().accept(BatchOutcome.BATCH_FAILED)));
+                _ -> {
+                    timeoutFactorsByPartitionId.put(partitionId, Math.min(MAX_TIMEOUT_FACTOR, 2 * timeoutFactor));
+                    batches.forEach(batch -> batch.onOutcome().accept(BatchOutcome.BATCH_FAILED));
+                });
     }
 
     /** The probe is empty, so a relay that is still down delays no delivery. */

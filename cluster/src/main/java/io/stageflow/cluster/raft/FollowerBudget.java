@@ -17,6 +17,10 @@ final class FollowerBudget {
     private static final double GAIN_PER_NANOSECOND = 1e-9;
     private static final double MIN_GROUP_WEIGHT = 0.02;
     private static final double RECOVERY_SPEEDUP = 3;
+
+    /** A later tick ends a pause, which says nothing about the CPU. */
+    private static final long MAX_TICK_NANOS = 5_000_000_000L;
+
     private static final double MIN_SPEED_GROWTH_PER_TICK = 1.002;
     private static final double MAX_BATCH_NANOS = 100e6;
 
@@ -43,6 +47,10 @@ final class FollowerBudget {
      * faster.
      */
     void onTick(long tickNanos, boolean isNodeSlow, int replicaCount) {
+        if (tickNanos > MAX_TICK_NANOS) {
+            tickHandlingNanos = 0;
+            return;
+        }
         meanLoopDelayNanos += ((double) (tickNanos - RaftContext.TICK_INTERVAL.toNanos()) - meanLoopDelayNanos) / 4;
         handlingNanos += (double) tickHandlingNanos;
         double speed = Math.min(1, handledBytes / Math.max(1, handlingNanos));

@@ -41,6 +41,7 @@ final class GroupMember {
     private static final int ELECTION_TIMEOUT_TICKS = 7;
     private static final int MAX_ELECTION_BACKOFF_EXPONENT = 3;
     private static final int MAX_VOTING_BACKOFF_EXPONENT = 6;
+    private static final int SLOW_VOTER_BACKOFF_EXPONENT = 3;
 
     private final RaftContext context;
     private final int groupId;
@@ -260,7 +261,16 @@ final class GroupMember {
     private int drawVotingTicks() {
         int failedTermCount =
                 log.getCurrentTerm() - Math.max(startTerm, state.getApplied().getTerm());
-        int minTicks = 1 << Math.min(failedTermCount, MAX_VOTING_BACKOFF_EXPONENT);
+        int minTicks = 1
+                << Math.min(
+                        failedTermCount
+                                + (node.state().remoteVotingMembers().stream()
+                                                .map(MicroRaftCodec::getNodeId)
+                                                .anyMatch(id -> context.slowNodes.isPartnerSlow(id)
+                                                        && !context.membership.isSuspected(id))
+                                        ? SLOW_VOTER_BACKOFF_EXPONENT
+                                        : 0),
+                        MAX_VOTING_BACKOFF_EXPONENT);
         return minTicks + context.environment.getRandom().nextInt(2 * minTicks);
     }
 

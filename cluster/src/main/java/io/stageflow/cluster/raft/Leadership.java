@@ -37,6 +37,8 @@ final class Leadership {
     /** Bounds the share of time for which failing transfers block operations. */
     private static final Duration TRANSFER_RETRY_DELAY = Duration.ofSeconds(3);
 
+    private static final Duration SLOW_TRANSFER_TIMEOUT = Duration.ofSeconds(4);
+
     private static final int THROTTLE_TIMEOUT_TICKS = 6;
     private static final int MAX_CREDIT_TICKS = 4;
     private static final int CLOSE_ENTRY_COUNT = 32;
@@ -274,7 +276,9 @@ final class Leadership {
     /** Whether a majority of the voters has answered recently. */
     boolean hasQuorum() {
         return hasMajority(id -> getContact(id).silentTicks
-                < (context.slowNodes.isPartnerSlow(id) ? SLOW_QUORUM_TIMEOUT_TICKS : QUORUM_TIMEOUT_TICKS));
+                < (context.slowNodes.isPartnerSlow(id) || isTransferring()
+                        ? SLOW_QUORUM_TIMEOUT_TICKS
+                        : QUORUM_TIMEOUT_TICKS));
     }
 
     private boolean hasMajority(IntPredicate isLive) {
@@ -310,6 +314,7 @@ final class Leadership {
     /** Whether {@code followerId} is a live voter that could take over without a long catch-up. */
     boolean canTransferTo(int followerId) {
         return getNanoTime() - nextTransferNanos >= 0
+                && !isTransferring()
                 && isSettled()
                 && node.state().isVotingMember(new Endpoint(followerId))
                 && isCaughtUp(followerId);
@@ -333,6 +338,13 @@ final class Leadership {
                     transferTargetId,
                     createMessage().setElectionTrigger(log.getLastPosition()).build());
             transferTargetId = null;
+            if (context.slowNodes.isLocalNodeSlow()) {
+                // The vote request may be far behind further operations, and with one of those this node would refuse
+                // it.
+
+                nextTransferNanos = getNanoTime()
+                        + SLOW_TRANSFER_TIMEOUT.plus(TRANSFER_RETRY_DELAY).toNanos();
+            }
         }
     }
 
@@ -373,7 +385,7 @@ final class Leadership {
     }
 
     private boolean isTransferring() {
-        return transferTicksLeft > 0;
+        return transferTicksLeft > 0 || nextTransferNanos - getNanoTime() > TRANSFER_RETRY_DELAY.toNanos();
     }
 
     private long getNanoTime() {

@@ -89,6 +89,7 @@ final class RequestRouter {
                 method,
                 RaftMethods.createRequest(groupId, List.of(payload)),
                 eventLoop.getNanoTime() + timeout.toNanos());
+        request.attemptTimeoutNanos = Math.max(request.attemptTimeoutNanos, timeout.toNanos() / 2);
         route.pendingRequests.add(request);
         activeRoutes.add(route);
         sendRequest(route, request);
