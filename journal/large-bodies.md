@@ -30,3 +30,23 @@ number of permits were queued, so even a sender that had declared its SIZE could
 
 On such a node, 300 simultaneous bodies of 1 MB without SIZE all got 250; the old limit was 153. A body without SIZE is
 still refused late once waiting bodies fill 40% of the body memory.
+
+## Measured
+
+Five local nodes on 8 cores took 25 MB messages with an incompressible attachment from 10 connections, with 10,000
+signatures. After 20 s of warm-up they accepted 325-344 MB/s for 456-470 ms of CPU per message. One connection got 125 MB/s.
+With 40 connections to one node, `source_memory_bytes` peaked at 0.64 MB per connection; that excludes socket buffers.
+
+Decoding and scanning the message in memory takes 24 ms, so the cost is 19 times that, and the target of twice is missed.
+No single step dominates:
+
+| Step | Share of CPU |
+|---|---|
+| Event loop without zstd: SMTP, and transport for the copy and remote reads | 26% |
+| Writing and syncing two copies | 20% |
+| zstd: once to compress and twice to decompress, with unresolved native frames | 19% |
+| Scoring | 15% |
+| JIT compiler | 12% |
+| Reading chunks, and indexing | 8% |
+
+Writing 50 MB through the page cache alone costs about 50 ms, so no design with two buffered copies reaches the target.

@@ -28,3 +28,14 @@ sealing the old one fails its appends in flight. The writer waited 750 ms before
 not already triggered, and other holders did not wait at all once triggered. In that run partitions were stalled, which
 triggers them, so this is the likely cause. Every holder now fences 1.5 s after it first sees the stream superseded, and
 delivers without a fence until then. An append that takes longer still fails.
+
+## Takeovers for a slow partition
+
+Partners take over a live writer that cannot reach a partition, if their own probe of it succeeds. With two slow members
+in one copyset of 40 machines, the probe, a query, succeeded now and then: 230,000 duplicate deliveries, and goodput fell
+from 13,300 to 8,700/s. The probe is now three writes in a row, and fails if the partition is behind for the prober too.
+In `TakeoverTest` the passes fell from 116 to 0.
+
+On 16 real nodes the age of the oldest message still rose by a second per second. The first guess was that retries after a
+fixed commit timeout flooded the partition. A timeout that doubles changed nothing and was not kept: those groups had no
+leader, because the slow members' round trips exceeded the election timeout.

@@ -73,3 +73,9 @@ A replay first needed every node, and in a cluster of 300 some node is usually s
 members of a copyset, so two repaired members list them all. A silent writer cannot name its settled sequence, but the
 replay needs that only to pass gaps: without it, it stops at a missing predecessor, as a takeover does. A silent node is
 still awaited if it shares a copyset with a lost or restarting node, or if its own stream has lost a pair.
+
+## Restarts by slot moves
+
+Declaring a node lost also moves its slots, and each change of the map restarts a replay. On seven loaded one-core machines
+the replays ended 13 to 19 s after the last move. A restart now skips the 2 s delay, holders skip the records that the
+partition has covered, and four writers' streams run at once. That run has not been repeated.

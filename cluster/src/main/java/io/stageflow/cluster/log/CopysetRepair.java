@@ -10,6 +10,7 @@ import io.stageflow.cluster.log.proto.ReleaseEntry;
 import io.stageflow.cluster.log.proto.StreamExchange;
 import io.stageflow.cluster.membership.Copyset;
 import io.stageflow.cluster.membership.Placement;
+import io.stageflow.core.control.BatchController;
 import io.stageflow.core.scheduler.EventLoop;
 import io.stageflow.core.scheduler.Priority;
 import java.time.Duration;
@@ -36,11 +37,13 @@ final class CopysetRepair {
     private static final Duration REQUESTED_REPAIR_DELAY = Duration.ofSeconds(5);
     private static final int COPY_STEP_SIZE_BYTES = 1 << 20;
 
-    /** Repair waits this many times the duration of each step, which grows with the load on both nodes. */
-    private static final int REPAIR_PAUSE_FACTOR = 9;
+    /**
+     * Repair pauses for the duration of each step, and for up to this many times longer if either node is saturated.
+     */
+    private static final int SATURATED_PAUSE_FACTOR = 19;
 
-    /** A long step has mostly waited in queues, so its pause is only this long, or as long as the step. */
-    private static final Duration LONG_STEP_PAUSE = Duration.ofMillis(250);
+    /** A long step has mostly waited in queues, so saturation adds at most this much. */
+    private static final Duration MAX_SATURATED_PAUSE = Duration.ofMillis(500);
 
     private final LogContext context;
     private final LogMaintenance maintenance;
@@ -107,7 +110,7 @@ final class CopysetRepair {
                         nodeId,
                         RecordLocation.createPairKey(copysetId, excludedSlot),
                         RecordLocation.createPairKey(copysetId, excludedSlot + 1),
-                        REPAIR_PAUSE_FACTOR),
+                        /* isRepair= */ true),
                 this::repair,
                 () -> {
                     // A second pass finds what this node had confirmed and lost, and its peer stored only during the
@@ -191,20 +194,21 @@ final class CopysetRepair {
                         excludedSlot,
                         false,
                         new MessageId(stream.streamId, stream.checkpoint.findNextAbsent(1)));
-                copied = copied.thenCompose(_ -> copyRange(nodeId, start.toIndexKey(), start.toStreamEndKey(), 0));
+                copied = copied.thenCompose(
+                        _ -> copyRange(nodeId, start.toIndexKey(), start.toStreamEndKey(), /* isRepair= */ false));
             }
             return copied;
         });
     }
 
-    private CompletableFuture<Void> copyRange(int nodeId, byte[] startKey, byte[] endKey, int pauseFactor) {
+    private CompletableFuture<Void> copyRange(int nodeId, byte[] startKey, byte[] endKey, boolean isRepair) {
         RangeCopy copy = new RangeCopy(
                 nodeId,
                 ListRequest.newBuilder()
                         .setStartKey(ByteString.copyFrom(startKey))
                         .setEndKey(ByteString.copyFrom(endKey))
-                        .setRequirement(createRequirement(nodeId, pauseFactor > 0)),
-                pauseFactor);
+                        .setRequirement(createRequirement(nodeId, isRepair)),
+                isRepair);
         copy.runStep();
         return copy.done;
     }
@@ -213,15 +217,15 @@ final class CopysetRepair {
     private final class RangeCopy {
         private final int nodeId;
         private final ListRequest.Builder request;
-        private final int pauseFactor;
+        private final boolean isRepair;
         private final ArrayDeque<BatchHeader> missingBatches = new ArrayDeque<>();
         private final CompletableFuture<Void> done = new CompletableFuture<>();
         private boolean isListed;
 
-        RangeCopy(int nodeId, ListRequest.Builder request, int pauseFactor) {
+        RangeCopy(int nodeId, ListRequest.Builder request, boolean isRepair) {
             this.nodeId = nodeId;
             this.request = request;
-            this.pauseFactor = pauseFactor;
+            this.isRepair = isRepair;
         }
 
         void runStep() {
@@ -229,7 +233,7 @@ final class CopysetRepair {
                 done.complete(null);
                 return;
             }
-            if (pauseFactor > 0 && context.store().isFull() && !missingBatches.isEmpty()) {
+            if (isRepair && context.store().isFull() && !missingBatches.isEmpty()) {
                 context.schedule(RETRY_DELAY.toNanos(), this::runStep);
                 return;
             }
@@ -242,9 +246,14 @@ final class CopysetRepair {
         }
 
         private long computePauseNanos(long stepNanos) {
-            return Math.min(
-                    pauseFactor * stepNanos,
-                    Math.clamp(stepNanos, LONG_STEP_PAUSE.toNanos(), LogMethods.TIMEOUT.toNanos()));
+            if (!isRepair) {
+                return 0;
+            }
+            return stepNanos
+                    + BatchController.scaleInterval(
+                            0,
+                            Math.min(SATURATED_PAUSE_FACTOR * stepNanos, MAX_SATURATED_PAUSE.toNanos()),
+                            Math.max(self.sourceLoad, context.peers().getPeer(nodeId).sourceLoad));
         }
 
         private CompletableFuture<Void> listPage() {

@@ -147,8 +147,9 @@ final class LogStore {
                         List.of()));
     }
 
+    /** Completes when every entry that is queued now has been indexed or has failed. */
     CompletableFuture<Void> awaitPendingEntries() {
-        return lastEntryDurable;
+        return Futures.recoverFromOperatingError(lastEntryDurable, () -> {});
     }
 
     /** Removes batches from the index, which leaves their bytes to compaction. */
@@ -223,6 +224,7 @@ final class LogStore {
                 entry.records().stream().mapToInt(record -> record.length).sum(),
                 new CompletableFuture<>());
         pendingEntries.add(pending);
+        lastEntryDurable = pending.durable();
         pendingBytes += pending.sizeBytes();
         if (!isCommitting) {
             isCommitting = true;
@@ -250,6 +252,7 @@ final class LogStore {
                 _ -> {
                     commitEntries();
                     group.forEach(pending -> pending.durable().complete(null));
+                    flushIndexIfDue();
                 },
                 failure -> {
                     if (remainingFailureChecks == 0) {
@@ -274,6 +277,19 @@ final class LogStore {
 
     private void checkFreeSpace() {
         remainingFailureChecks = Math.max(0, remainingFailureChecks - 1);
+        Futures.handleResult(
+                environment,
+                readExecutor.submit(Priority.ACCEPTED, reserve::adjustReserve),
+                this::recordFreeSpace,
+                _ -> recordFreeSpace(0));
+    }
+
+    private void recordFreeSpace(long measuredBytes) {
+        freeBytes = measuredBytes;
+        environment.getEventLoop().schedule(SPACE_CHECK_INTERVAL.toNanos(), this::checkFreeSpace);
+    }
+
+    private void flushIndexIfDue() {
         if (writtenBytes - writtenBytesAtFlush >= INDEX_FLUSH_INTERVAL_BYTES) {
             writtenBytesAtFlush = writtenBytes;
             Futures.handleResult(
@@ -285,9 +301,5 @@ final class LogStore {
                     _ -> {},
                     failure -> LOGGER.warn("Cannot flush the log index: {}", failure.toString()));
         }
-        readExecutor.submit(Priority.ACCEPTED, reserve::adjustReserve).whenComplete((measuredBytes, failure) -> {
-            freeBytes = failure == null ? measuredBytes : 0;
-            environment.getEventLoop().schedule(SPACE_CHECK_INTERVAL.toNanos(), this::checkFreeSpace);
-        });
     }
 }

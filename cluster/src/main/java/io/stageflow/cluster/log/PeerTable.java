@@ -17,6 +17,7 @@ final class PeerTable {
 
         long currentEpoch = UNKNOWN_EPOCH;
         boolean isFull;
+        double sourceLoad;
         final Set<Integer> readyCopysetIds = new TreeSet<>();
         final Set<Integer> repairedCopysetIds = new TreeSet<>();
         final LatencyEstimate appendLatency = new LatencyEstimate();

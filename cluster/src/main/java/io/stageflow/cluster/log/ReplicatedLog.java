@@ -40,7 +40,6 @@ public final class ReplicatedLog implements MessageLog {
     private final LogMaintenance maintenance;
     private final ReleaseSender releases;
     private @Nullable StreamWriter writer;
-    private double sourceLoad;
 
     public ReplicatedLog(NodeEnvironment environment, Rpc rpc, Membership membership) {
         LogStore store = new LogStore(environment);
@@ -137,7 +136,7 @@ public final class ReplicatedLog implements MessageLog {
         if (writer == null || !writer.getStreamId().equals(stream.streamId)) {
             writer = new StreamWriter(context, appender, recordPush, stream);
         }
-        return writer.append(content, sourceLoad);
+        return writer.append(content, self.sourceLoad);
     }
 
     @Override
@@ -147,7 +146,7 @@ public final class ReplicatedLog implements MessageLog {
 
     @Override
     public void setSourceLoad(double sourceLoad) {
-        this.sourceLoad = sourceLoad;
+        self.sourceLoad = sourceLoad;
     }
 
     @Override
@@ -274,6 +273,7 @@ public final class ReplicatedLog implements MessageLog {
                     .setIncarnation(self.incarnation)
                     .addAllReadyCopysetIds(self.readyCopysetIds)
                     .addAllRepairedCopysetIds(self.repairedCopysetIds)
+                    .setSourceLoad((float) self.sourceLoad)
                     .setIsFull(context.store().isFull());
             KnownStream ownStream = opener.getCurrentStream();
             if (ownStream != null) {
@@ -294,6 +294,7 @@ public final class ReplicatedLog implements MessageLog {
             peer.currentEpoch = heartbeat.getCurrentEpoch();
             peer.incarnation = heartbeat.getIncarnation();
             peer.isFull = heartbeat.getIsFull();
+            peer.sourceLoad = heartbeat.getSourceLoad();
             peer.readyCopysetIds.clear();
             peer.readyCopysetIds.addAll(heartbeat.getReadyCopysetIdsList());
             peer.repairedCopysetIds.clear();

@@ -154,6 +154,7 @@ public final class MicroRaftGroups implements RaftGroups {
     @Override
     public void setSourceLoad(double sourceLoad) {
         wal.setSourceLoad(sourceLoad);
+        context.sourceLoad = sourceLoad;
     }
 
     @Override

@@ -37,6 +37,8 @@ final class RaftContext {
     /** One thread for catch-up reads, state transfers and flushes of the store, in submission order. */
     final TaskExecutor background;
 
+    double sourceLoad;
+
     private final Map<Integer, List<GroupMessage>> outbox = new LinkedHashMap<>();
     private int outboxSizeBytes;
     private long groupBudgetBytes;

@@ -5,6 +5,7 @@ import io.stageflow.cluster.raft.proto.AppliedState;
 import io.stageflow.cluster.raft.proto.StateChunk;
 import io.stageflow.cluster.raft.proto.StateChunkRequest;
 import io.stageflow.cluster.rpc.Packet;
+import io.stageflow.core.control.BatchController;
 import io.stageflow.core.scheduler.EventLoop;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,9 @@ import org.slf4j.LoggerFactory;
  */
 final class StateReceiver {
     private static final Duration CHUNK_TIMEOUT = Duration.ofSeconds(2);
+    /** The group commits without the target of a slot move, so a saturated target copies slowly. */
+    private static final Duration SATURATED_MOVE_PAUSE = Duration.ofMillis(400);
+
     private static final int MAX_ATTEMPT_COUNT = 3;
     private static final Logger LOGGER = LoggerFactory.getLogger(StateReceiver.class);
 
@@ -97,7 +101,14 @@ final class StateReceiver {
                     .setPreviousIndex(chunk.getApplied().getIndex());
             EventLoop eventLoop = context.environment.getEventLoop();
             boolean isMostlyChanges = chunk.getSerializedSize() > 2 * StateSender.CHUNK_SIZE_BYTES;
-            eventLoop.schedule(isMostlyChanges ? 0 : eventLoop.getNanoTime() - startNanos, () -> requestChunk(1));
+            long pauseNanos = eventLoop.getNanoTime() - startNanos;
+            if (context.membership
+                    .getMap()
+                    .getGroupCopyset(request.getGroupId())
+                    .isMoveTarget(context.nodeId)) {
+                pauseNanos += BatchController.scaleInterval(0, SATURATED_MOVE_PAUSE.toNanos(), context.sourceLoad);
+            }
+            eventLoop.schedule(isMostlyChanges ? 0 : pauseNanos, () -> requestChunk(1));
         }
     }
 
