@@ -27,6 +27,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -211,7 +212,7 @@ final class RangeProcessor {
             }
             return lastRead.handle((body, failure) -> {
                 if (failure != null && !RecordLostException.isPermanent(Futures.unwrapFailure(failure))) {
-                    throw new java.util.concurrent.CompletionException(Futures.unwrapFailure(failure));
+                    throw new CompletionException(Futures.unwrapFailure(failure));
                 }
                 return new Item(output, body);
             });

@@ -287,7 +287,11 @@ final class RangeScheduler {
 
     private boolean assignRange(Range range, Urgency urgency, List<MemberView> holders) {
         Assignment assignment = new Assignment(range, urgency);
-        return startAttempt(assignment, holders) && assignments.add(assignment);
+        boolean isStarted = startAttempt(assignment, holders);
+        if (isStarted) {
+            assignments.add(assignment);
+        }
+        return isStarted;
     }
 
     private boolean startAttempt(Assignment assignment, List<MemberView> holders) {

@@ -22,7 +22,7 @@ import java.util.Map;
  */
 final class RetractionSweeper {
     private static final Duration PASS_INTERVAL = Duration.ofSeconds(5);
-    private static final long STEP_INTERVAL_NANOS = Duration.ofMillis(5).toNanos();
+    private static final long STEP_INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
     private static final int STEP_LENGTH = 256;
     private static final int MAX_SKIPPED_RANGE_COUNT = 1024;
 
@@ -76,12 +76,17 @@ final class RetractionSweeper {
             return;
         }
         List<DeferredStore.Retraction> retractions = new ArrayList<>();
+        SequenceSet ordinarySequences = new SequenceSet();
         for (KeyedOutput output : outputs) {
             long sequence = context.vertex().stage().findRetractedSequence(output);
             if (sequence != 0) {
                 retractions.add(new DeferredStore.Retraction(sequence, output.key()));
+            } else {
+                ordinarySequences.add(output.sequence());
             }
         }
+        // During a rebuild, every pass starts from the oldest new result.
+        skipOutputs(pass.target, ordinarySequences);
         NodeEnvironment environment = context.environment();
         Runnable nextStep = endSequence == pass.range.end() ? this::startNextPass : () -> runStep(pass, endSequence);
         Futures.handleResult(

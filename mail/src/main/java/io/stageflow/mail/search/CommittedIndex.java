@@ -1,8 +1,12 @@
 package io.stageflow.mail.search;
 
 import io.stageflow.mail.proto.IndexManifest;
+import java.io.Closeable;
+import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -12,6 +16,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -21,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * The segment files of a node, and the manifest that names them and their coverage. Commits and the ends of merges hold
  * this object's monitor; queries do not.
  */
-final class CommittedIndex implements java.io.Closeable {
+final class CommittedIndex implements Closeable {
     private static final Logger LOGGER = LoggerFactory.getLogger(CommittedIndex.class);
 
     /** @param deletionsFileId 0 if the view has no deletions */
@@ -31,12 +37,11 @@ final class CommittedIndex implements java.io.Closeable {
     private final Object membersLock = new Object();
 
     @SuppressWarnings("ThreadPriorityCheck") // The priority affects latency only.
-    private final java.util.concurrent.ExecutorService mergeThread =
-            java.util.concurrent.Executors.newSingleThreadExecutor(Thread.ofPlatform()
-                    .name("index-merge")
-                    .daemon()
-                    .priority(Thread.MIN_PRIORITY)
-                    .factory());
+    private final ExecutorService mergeThread = Executors.newSingleThreadExecutor(Thread.ofPlatform()
+            .name("index-merge")
+            .daemon()
+            .priority(Thread.MIN_PRIORITY)
+            .factory());
 
     private List<Member> members = new ArrayList<>();
     private List<IndexManifest.Partition> partitions = List.of();
@@ -52,7 +57,7 @@ final class CommittedIndex implements java.io.Closeable {
                 members.add(openMember(entry));
             }
             partitions = manifest.getPartitionsList();
-        } catch (IndexDirectory.UnusableIndexException | java.nio.file.NoSuchFileException failure) {
+        } catch (IndexDirectory.UnusableIndexException | NoSuchFileException failure) {
             LOGGER.warn("The index in directory={} is unusable and will be rebuilt: {}", path, failure.toString());
             releaseMembers(swapMembers(List.of()));
             directory.deleteManifest();
@@ -202,14 +207,13 @@ final class CommittedIndex implements java.io.Closeable {
         if (views.stream().allMatch(view -> view.countLiveDocuments() == 0)) {
             return List.of();
         }
-        long fileId = directory.writeFile(output ->
-                SegmentMerger.mergeSegments(views, new java.io.FilterOutputStream(output) {
-                    @Override
-                    public void write(byte[] bytes, int offset, int length) throws IOException {
-                        requireUsable();
-                        output.write(bytes, offset, length);
-                    }
-                }));
+        long fileId = directory.writeFile(output -> SegmentMerger.mergeSegments(views, new FilterOutputStream(output) {
+            @Override
+            public void write(byte[] bytes, int offset, int length) throws IOException {
+                requireUsable();
+                output.write(bytes, offset, length);
+            }
+        }));
         return List.of(openMember(
                 IndexManifest.SegmentFile.newBuilder().setFileId(fileId).build()));
     }
@@ -217,8 +221,7 @@ final class CommittedIndex implements java.io.Closeable {
     private Member openMember(IndexManifest.SegmentFile entry) throws IOException {
         long[] words = null;
         if (entry.getDeletionsFileId() != 0) {
-            java.nio.LongBuffer content =
-                    directory.readFile(entry.getDeletionsFileId()).asLongBuffer();
+            LongBuffer content = directory.readFile(entry.getDeletionsFileId()).asLongBuffer();
             words = new long[content.remaining()];
             content.get(words);
         }

@@ -2,9 +2,13 @@ package io.stageflow.mail.search;
 
 import io.stageflow.core.graph.DeferredStore;
 import io.stageflow.mail.proto.SegmentTrailer;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import org.apache.lucene.util.FixedBitSet;
@@ -16,7 +20,7 @@ final class Deletions {
     private final Set<Integer> partitionIds = new HashSet<>();
 
     /** By partition id, the mailbox of each sequence. */
-    private final Map<Integer, java.util.NavigableMap<Long, String>> mailboxes = new HashMap<>();
+    private final Map<Integer, NavigableMap<Long, String>> mailboxes = new HashMap<>();
 
     private long sizeBytes;
 
@@ -44,11 +48,11 @@ final class Deletions {
                 view.visitKey(IndexSchema.createPartitionTerm(span.getPartitionId()), deleted::set);
             }
             Map<Long, String> retractions = mailboxes
-                    .getOrDefault(span.getPartitionId(), java.util.Collections.emptyNavigableMap())
+                    .getOrDefault(span.getPartitionId(), Collections.emptyNavigableMap())
                     .subMap(span.getFirstSequence(), true, span.getLastSequence(), true);
-            Map<String, it.unimi.dsi.fastutil.longs.LongSet> sequencesByMailbox = new HashMap<>();
+            Map<String, LongSet> sequencesByMailbox = new HashMap<>();
             retractions.forEach((sequence, mailbox) -> sequencesByMailbox
-                    .computeIfAbsent(mailbox, _ -> new it.unimi.dsi.fastutil.longs.LongOpenHashSet(1))
+                    .computeIfAbsent(mailbox, _ -> new LongOpenHashSet(1))
                     .add(sequence.longValue()));
             sequencesByMailbox.forEach((mailbox, sequences) ->
                     view.visitKey(IndexSchema.createMailboxTerm(mailbox), document -> {

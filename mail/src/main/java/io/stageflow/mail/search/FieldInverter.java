@@ -3,6 +3,7 @@ package io.stageflow.mail.search;
 import io.stageflow.core.graph.DeferredBatch;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.concurrent.ThreadLocalRandom;
 import org.apache.lucene.util.ArrayUtil;
 
 /**
@@ -21,8 +22,7 @@ final class FieldInverter {
     private static final int BYTES_PER_POSTING = 7;
 
     /** Random, so that a sender cannot choose terms that collide. */
-    private final long hashMultiplier =
-            java.util.concurrent.ThreadLocalRandom.current().nextLong() | 1;
+    private final long hashMultiplier = ThreadLocalRandom.current().nextLong() | 1;
 
     /**
      * Pairs of longs. The first has bytes 0 to 7 of a term, or 0 in a free slot. The second has the tag (bytes 8 to 11,

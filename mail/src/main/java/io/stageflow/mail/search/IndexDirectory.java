@@ -20,6 +20,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
+import org.apache.lucene.util.IOUtils;
 
 /** The files of an index. Each ends with the CRC32C of its content. Thread-safe. */
 final class IndexDirectory {
@@ -105,9 +106,9 @@ final class IndexDirectory {
     /** Replaces the manifest atomically and durably. One call at a time. */
     void writeManifest(IndexManifest manifest) throws IOException {
         Path temporary = resolveFile(writeFile(manifest::writeTo));
-        org.apache.lucene.util.IOUtils.fsync(path, true);
+        IOUtils.fsync(path, true);
         Files.move(temporary, path.resolve(MANIFEST_NAME), StandardCopyOption.ATOMIC_MOVE);
-        org.apache.lucene.util.IOUtils.fsync(path, true);
+        IOUtils.fsync(path, true);
     }
 
     void deleteManifest() throws IOException {

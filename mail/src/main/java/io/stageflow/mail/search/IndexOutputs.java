@@ -1,6 +1,7 @@
 package io.stageflow.mail.search;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.stageflow.core.graph.KeyedOutput;
 import io.stageflow.mail.proto.IndexOutput;
 
@@ -21,7 +22,7 @@ public final class IndexOutputs {
     static IndexOutput decodeOutput(KeyedOutput output) {
         try {
             return IndexOutput.parseFrom(output.value());
-        } catch (com.google.protobuf.InvalidProtocolBufferException exception) {
+        } catch (InvalidProtocolBufferException exception) {
             throw new IllegalArgumentException("sequence=" + output.sequence() + " is not an IndexOutput", exception);
         }
     }

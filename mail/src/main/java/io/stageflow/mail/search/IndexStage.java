@@ -7,8 +7,10 @@ import io.stageflow.core.graph.DeferredStore;
 import io.stageflow.core.graph.KeyedOutput;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentLinkedDeque;
 
 /**
  * The deferred stage that makes delivered mail searchable. One member inverts a range of messages into a segment, and
@@ -24,7 +26,7 @@ public final class IndexStage implements DeferredStage {
     private final Path directory;
     private final long memoryBytes;
     private final int batchBytes;
-    private final java.util.Deque<SegmentBuilder> idleBuilders = new java.util.concurrent.ConcurrentLinkedDeque<>();
+    private final Deque<SegmentBuilder> idleBuilders = new ConcurrentLinkedDeque<>();
 
     /**
      * Creates the stage, whose index owns {@code directory}. Half of {@code memoryBytes} is for the batches in

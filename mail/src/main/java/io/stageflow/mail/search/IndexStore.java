@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.lucene.util.FixedBitSet;
 
 /**
@@ -25,7 +26,7 @@ final class IndexStore implements DeferredStore {
     private final long memoryBytes;
     private final Object commitLock = new Object();
     private final Map<Integer, SequenceSet> coverage = new TreeMap<>();
-    private final Map<Integer, Long> retractionCursors = new java.util.concurrent.ConcurrentHashMap<>();
+    private final Map<Integer, Long> retractionCursors = new ConcurrentHashMap<>();
     private final List<SegmentView> buffered = new ArrayList<>();
     private Deletions deletions = new Deletions();
     private volatile boolean isCommitNeeded;

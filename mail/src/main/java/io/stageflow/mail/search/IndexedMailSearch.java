@@ -15,8 +15,10 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 
 /** Merges the members' hits, and scans the messages that they name as candidates or do not cover. */
 public final class IndexedMailSearch implements MailSearch {
@@ -65,7 +67,7 @@ public final class IndexedMailSearch implements MailSearch {
             }
         } catch (IOException failure) {
             throw new UnavailableException("a message could not be scanned: " + failure.getMessage());
-        } catch (java.util.concurrent.CompletionException failure) {
+        } catch (CompletionException failure) {
             throw failure.getCause() instanceof UnavailableException unavailable ? unavailable : failure;
         }
         return matches;
@@ -83,7 +85,7 @@ public final class IndexedMailSearch implements MailSearch {
     private void scanMessages(
             MailSearch.CandidateSource source, SequenceSet sequences, IndexQuery query, List<SequenceBitmap> matches)
             throws IOException {
-        java.util.Iterator<MailSearch.Candidate> candidates = source.listCandidates(sequences);
+        Iterator<MailSearch.Candidate> candidates = source.listCandidates(sequences);
         List<CompiledCondition> conditions = query.getConditionsList().stream()
                 .map(CompiledCondition::compileCondition)
                 .toList();
@@ -108,7 +110,7 @@ public final class IndexedMailSearch implements MailSearch {
         try {
             return MessageScanner.scanMessage(
                     conditions, headerPrefix, scan.body().join());
-        } catch (java.util.concurrent.CompletionException | UnavailableException failure) {
+        } catch (CompletionException | UnavailableException failure) {
             Throwable cause = failure instanceof UnavailableException ? failure : failure.getCause();
             if (!(cause instanceof UnavailableException unavailable && unavailable.isPermanent())) {
                 throw failure;

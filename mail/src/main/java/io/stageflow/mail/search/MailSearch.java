@@ -3,6 +3,7 @@ package io.stageflow.mail.search;
 import io.stageflow.core.graph.BodyReference;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.util.SequenceSet;
+import java.util.Iterator;
 import java.util.List;
 
 /** Complete search of one mailbox, with the same result whether or not indexing has caught up (I12). Thread-safe. */
@@ -16,7 +17,7 @@ public interface MailSearch {
          * Returns the messages whose output sequence is in {@code sequences}, in any order. The iterator may block to
          * read the next page. It may omit messages that the caller has already excluded.
          */
-        java.util.Iterator<Candidate> listCandidates(SequenceSet sequences);
+        Iterator<Candidate> listCandidates(SequenceSet sequences);
 
         /** Receives a candidate whose body no longer exists. Only its {@code headerPrefix} was searched. */
         default void onMissingBody(Candidate candidate) {}

@@ -8,6 +8,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.lucene.util.BytesRef;
 
 /** Evaluates conditions on the content of one message. It defines the results that the index must reproduce. */
 final class MessageScanner extends MessageTokenizer {
@@ -50,7 +51,7 @@ final class MessageScanner extends MessageTokenizer {
         for (int index = 0; index < conditions.size(); index++) {
             if (conditions.get(index) instanceof CompiledCondition.FieldValue field
                     && field.name().equals(name)
-                    && field.predicate().test(new org.apache.lucene.util.BytesRef(TextFolding.foldText(value)))) {
+                    && field.predicate().test(new BytesRef(TextFolding.foldText(value)))) {
                 matches.set(index);
             }
         }

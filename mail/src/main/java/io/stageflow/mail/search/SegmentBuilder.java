@@ -5,6 +5,7 @@ import io.stageflow.core.graph.DeferredBatch;
 import io.stageflow.core.graph.KeyedOutput;
 import io.stageflow.mail.mime.HeaderField;
 import io.stageflow.mail.proto.SegmentTrailer;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -27,7 +28,7 @@ final class SegmentBuilder extends MessageTokenizer implements DocumentTable {
     private final DocumentSummary summaries = new DocumentSummary();
     private final int[] summaryOffsets = new int[DeferredBatch.MAX_OUTPUT_COUNT + 1];
     private final long[] sequences = new long[DeferredBatch.MAX_OUTPUT_COUNT];
-    private final java.io.ByteArrayOutputStream encoded = new java.io.ByteArrayOutputStream();
+    private final ByteArrayOutputStream encoded = new ByteArrayOutputStream();
 
     /** Header fields that need no decoding. Tokenizing them together is faster than one at a time. */
     private final byte[] plainFields = new byte[4 * BLOCK_LENGTH];

@@ -1,6 +1,7 @@
 package io.stageflow.mail.search;
 
 import java.util.Arrays;
+import java.util.function.IntConsumer;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +21,7 @@ record SegmentView(Segment segment, @Nullable FixedBitSet deletions) implements 
     }
 
     /** Visits the documents, deleted or not, that have {@code term} in the field {@code KEYS}. */
-    void visitKey(byte[] term, java.util.function.IntConsumer visitor) {
+    void visitKey(byte[] term, IntConsumer visitor) {
         for (EntryCursor cursor = segment.openCursor(IndexSchema.Field.KEYS, term);
                 readMatchingEntry(cursor, term, false); ) {
             int[] documents = new int[cursor.gapsLength + 1];

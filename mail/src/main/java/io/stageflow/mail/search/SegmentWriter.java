@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.apache.lucene.util.BytesRef;
 
 /** Writes one {@link Segment}. The caller supplies its parts in the order of the format. */
 final class SegmentWriter {
@@ -106,7 +107,7 @@ final class SegmentWriter {
      */
     void finishSegment(List<? extends DocumentTable> tables, Iterable<SegmentTrailer.Span> spans) throws IOException {
         int summaryOffset = getOffset();
-        org.apache.lucene.util.BytesRef summary = new org.apache.lucene.util.BytesRef();
+        BytesRef summary = new BytesRef();
         for (DocumentTable table : tables) {
             for (int document = table.findNextDocument(0);
                     document >= 0;

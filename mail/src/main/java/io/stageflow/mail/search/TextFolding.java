@@ -5,8 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.lang.Character.UnicodeScript;
 import java.text.Normalizer;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.Locale;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.apache.lucene.analysis.miscellaneous.ASCIIFoldingFilter;
 import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +31,7 @@ final class TextFolding {
     /** A code point's role and its folded form in UTF-8. */
     record Folded(Role role, byte[] bytes) {}
 
-    private static final Set<UnicodeScript> UNSPACED_SCRIPTS = java.util.EnumSet.of(
+    private static final Set<UnicodeScript> UNSPACED_SCRIPTS = EnumSet.of(
             UnicodeScript.HAN,
             UnicodeScript.HIRAGANA,
             UnicodeScript.KATAKANA,
@@ -43,7 +45,7 @@ final class TextFolding {
      * Marks that writers may omit, variation selectors and format characters. Indic vowel signs and the kana voicing
      * marks distinguish words, so they stay.
      */
-    private static final java.util.regex.Pattern IGNORABLE = java.util.regex.Pattern.compile(
+    private static final Pattern IGNORABLE = Pattern.compile(
             "[\\p{Cf}\\u0640[\\p{Mn}&&[\\p{IsInherited}\\p{IsHebrew}\\p{IsArabic}]&&[^\\u3099\\u309a]]]");
 
     private static final int ZERO_WIDTH_SPACE = 0x200b;

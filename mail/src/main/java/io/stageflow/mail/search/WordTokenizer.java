@@ -1,6 +1,12 @@
 package io.stageflow.mail.search;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.CharBuffer;
+import java.nio.charset.CharsetEncoder;
+import java.nio.charset.StandardCharsets;
 
 /**
  * Splits a stream of text into folded words in UTF-8, without allocation.
@@ -14,16 +20,15 @@ abstract class WordTokenizer {
 
     static final int BLOCK_LENGTH = 2048;
 
-    private static final java.lang.invoke.VarHandle LONG_VIEW =
-            java.lang.invoke.MethodHandles.byteArrayViewVarHandle(long[].class, java.nio.ByteOrder.LITTLE_ENDIAN);
+    private static final VarHandle LONG_VIEW =
+            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final long LOW_BITS = 0x0101010101010101L;
 
     /** The unfinished word, and behind it room for one block of text. */
     private final byte[] word = new byte[MAX_WORD_BYTES + BLOCK_LENGTH + TermBytes.PADDING_BYTES];
 
     private final ByteBuffer wordView = ByteBuffer.wrap(word);
-    private final java.nio.charset.CharsetEncoder asciiEncoder =
-            java.nio.charset.StandardCharsets.US_ASCII.newEncoder();
+    private final CharsetEncoder asciiEncoder = StandardCharsets.US_ASCII.newEncoder();
 
     /** Bit n is set if byte n of the block is a letter or digit. */
     private final byte[] letterBits = new byte[BLOCK_LENGTH / Byte.SIZE];
@@ -57,7 +62,7 @@ abstract class WordTokenizer {
             if (!isUnspaced && index + 1 < end && (text[index] | text[index + 1]) < 0x80) {
                 // The encoder is vectorized, and stops at the first character that is not ASCII.
                 asciiEncoder.encode(
-                        java.nio.CharBuffer.wrap(text, index, Math.min(end - index, BLOCK_LENGTH)),
+                        CharBuffer.wrap(text, index, Math.min(end - index, BLOCK_LENGTH)),
                         wordView.position(wordLength),
                         false);
                 index += wordView.position() - wordLength;

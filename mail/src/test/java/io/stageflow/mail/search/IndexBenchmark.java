@@ -9,12 +9,17 @@ import io.stageflow.core.util.SequenceSet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -29,7 +34,7 @@ final class IndexBenchmark {
     private static final int RANGE_LENGTH = 256;
 
     private final List<byte[]> messages = new ArrayList<>();
-    private final java.util.Random random = new java.util.Random(1);
+    private final Random random = new Random(1);
     private final int mailboxCount;
 
     IndexBenchmark(Path corpusDirectory, int mailboxCount) throws IOException {
@@ -41,7 +46,7 @@ final class IndexBenchmark {
                 messages.add(Files.readAllBytes(path));
             }
         }
-        java.util.Collections.shuffle(messages, random);
+        Collections.shuffle(messages, random);
     }
 
     static void main(String[] arguments) throws IOException {
@@ -62,7 +67,7 @@ final class IndexBenchmark {
         try (DeferredStore store = stage.openStore()) {
             for (long start = 1; start <= messageCount; start += RANGE_LENGTH) {
                 long generationStart = getThreadCpuNanos();
-                List<KeyedOutput> outputs = java.util.stream.LongStream.range(start, start + RANGE_LENGTH)
+                List<KeyedOutput> outputs = LongStream.range(start, start + RANGE_LENGTH)
                         .mapToObj(this::createOutput)
                         .toList();
                 long analysisStart = getThreadCpuNanos();
@@ -103,11 +108,11 @@ final class IndexBenchmark {
     KeyedOutput createOutput(long sequence) {
         byte[] message = messages.get((int) (sequence % messages.size())).clone();
         List<Character> digits = Arrays.asList('0', '1', '2', '3', '4', '5', '6', '7', '8', '9');
-        java.util.Collections.shuffle(digits, new java.util.SplittableRandom(sequence / messages.size()));
+        Collections.shuffle(digits, new SplittableRandom(sequence / messages.size()));
         boolean isStructural = false;
         for (int index = 2; index < message.length - 16; index++) {
             if (message[index - 1] == '\n' && message[index] > ' ') {
-                String lineStart = new String(message, index, 8, java.nio.charset.StandardCharsets.ISO_8859_1);
+                String lineStart = new String(message, index, 8, StandardCharsets.ISO_8859_1);
                 isStructural = lineStart.startsWith("--") || lineStart.equalsIgnoreCase("content-");
             }
             isStructural |= message[index - 1] == '=' && message[index] == '?';
@@ -156,7 +161,7 @@ final class IndexBenchmark {
             for (int index = 0; index < durations.length; index++) {
                 long startNanos = getThreadCpuNanos();
                 SequenceBitmap matches = search.findMatches(
-                                "user0", List.of(condition), messageCount, _ -> java.util.Collections.emptyIterator())
+                                "user0", List.of(condition), messageCount, _ -> Collections.emptyIterator())
                         .getFirst();
                 durations[index] = getThreadCpuNanos() - startNanos;
                 matchCount = matches.toArray().length;

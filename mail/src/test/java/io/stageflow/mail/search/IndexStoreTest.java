@@ -15,10 +15,13 @@ import io.stageflow.mail.proto.IndexCondition;
 import io.stageflow.mail.proto.IndexHits;
 import io.stageflow.mail.proto.IndexQuery;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -70,9 +73,8 @@ class IndexStoreTest {
             Path file = termFiles.iterator().next();
             Files.writeString(
                     file,
-                    Files.readString(file, java.nio.charset.StandardCharsets.ISO_8859_1)
-                            .replace("invoice", "invoica"),
-                    java.nio.charset.StandardCharsets.ISO_8859_1);
+                    Files.readString(file, StandardCharsets.ISO_8859_1).replace("invoice", "invoica"),
+                    StandardCharsets.ISO_8859_1);
         }
         try (DeferredStore store = openStore()) {
             assertThat(store.getCoverage()).isEmpty();
@@ -137,7 +139,7 @@ class IndexStoreTest {
     @Test
     void answersCompletelyDuringUpdatesAndCommits() throws Exception {
         try (DeferredStore store = openStore();
-                var threads = java.util.concurrent.Executors.newFixedThreadPool(2)) {
+                var threads = Executors.newFixedThreadPool(2)) {
             var commits = threads.submit(() -> {
                 for (int count = 0; count < 25; count++) {
                     store.commit();
@@ -147,7 +149,7 @@ class IndexStoreTest {
             var updates = threads.submit(() -> {
                 for (long sequence = 1; !commits.isDone(); sequence++) {
                     addMessage(store, 0, sequence);
-                    java.util.concurrent.locks.LockSupport.parkNanos(50_000);
+                    LockSupport.parkNanos(50_000);
                 }
                 return true;
             });

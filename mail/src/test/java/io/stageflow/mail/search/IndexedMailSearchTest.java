@@ -10,10 +10,15 @@ import io.stageflow.mail.search.TextCondition.HeaderText;
 import io.stageflow.mail.search.TextCondition.MessageText;
 import io.stageflow.mail.search.TextCondition.SentDate;
 import java.io.IOException;
+import java.nio.charset.Charset;
 import java.nio.file.Path;
+import java.text.Normalizer;
+import java.time.LocalDate;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -72,12 +77,11 @@ class IndexedMailSearchTest {
         fixture.addMessage(
                 SearchFixture.MAILBOX,
                 "Content-Type: text/plain; charset=iso-2022-jp\r\n\r\n来週の会議は大阪で"
-                        .getBytes(java.nio.charset.Charset.forName("ISO-2022-JP")));
+                        .getBytes(Charset.forName("ISO-2022-JP")));
         for (String text : List.of("发票", "同", "提交发票", "合同 pdf")) {
             fixture.assertMatches(new BodyText(text), 1);
         }
-        for (String text :
-                List.of("서울", java.text.Normalizer.normalize("울에", java.text.Normalizer.Form.NFD), "ガイド", "🎉")) {
+        for (String text : List.of("서울", Normalizer.normalize("울에", Normalizer.Form.NFD), "ガイド", "🎉")) {
             fixture.assertMatches(new BodyText(text), 2);
         }
         fixture.assertMatches(new BodyText("ศุกร์"), 3);
@@ -108,7 +112,7 @@ class IndexedMailSearchTest {
         fixture.assertMatches(new HeaderText("to", "supplier"), 2, 3);
         fixture.assertMatches(new HeaderText("list-id", "lann"), 2);
         fixture.assertMatches(new HeaderText("to", ""), 2, 3);
-        long day = java.time.LocalDate.of(2027, 1, 5).toEpochDay();
+        long day = LocalDate.of(2027, 1, 5).toEpochDay();
         fixture.assertMatches(new SentDate(day, day + 1), 1);
         fixture.assertMatches(new SentDate(day, Long.MAX_VALUE), 1, 2);
     }
@@ -135,8 +139,7 @@ class IndexedMailSearchTest {
         assertThat(fixture.findMatches(SearchFixture.MAILBOX, new BodyText("invoice")))
                 .containsExactly(1, 3);
         fixture.readFailuresByMessage.put("\r\ninvoice two", new UnavailableException("no copy answers"));
-        org.assertj.core.api.Assertions.assertThatThrownBy(
-                        () -> fixture.findMatches(SearchFixture.MAILBOX, new BodyText("invoice")))
+        Assertions.assertThatThrownBy(() -> fixture.findMatches(SearchFixture.MAILBOX, new BodyText("invoice")))
                 .isInstanceOf(UnavailableException.class);
     }
 
@@ -184,7 +187,7 @@ class IndexedMailSearchTest {
 
     @Test
     void givesTheSameResultsAtAnyIndexProgress(@TempDir Path directory) throws IOException {
-        java.util.SplittableRandom random = new java.util.SplittableRandom(12);
+        SplittableRandom random = new SplittableRandom(12);
         try (SearchFixture unindexed = new SearchFixture(directory)) {
             for (int count = 1; count <= 600; count++) {
                 String mailbox = "user" + random.nextInt(3);
@@ -216,7 +219,7 @@ class IndexedMailSearchTest {
         }
     }
 
-    private static String createText(java.util.SplittableRandom random, int fragmentCount) {
+    private static String createText(SplittableRandom random, int fragmentCount) {
         List<String> fragments = List.of(
                 "a",
                 "B",

@@ -15,13 +15,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Compares the index with a map of each document's words, through flushes, merges, deletions and restarts. */
 class SegmentMergeTest {
-    private final java.util.SplittableRandom random = new java.util.SplittableRandom(5);
+    private final SplittableRandom random = new SplittableRandom(5);
     private final Map<Long, List<String>> wordsBySequence = new TreeMap<>();
     private long nextSequence = 1;
 
@@ -75,7 +77,7 @@ class SegmentMergeTest {
     }
 
     private long measureDirectoryBytes() throws IOException {
-        try (java.util.stream.Stream<Path> files = Files.list(directory)) {
+        try (Stream<Path> files = Files.list(directory)) {
             return files.mapToLong(file -> file.toFile().length()).sum();
         }
     }
@@ -83,8 +85,7 @@ class SegmentMergeTest {
     private void addRange(IndexStage stage, IndexStore store, int length) throws IOException {
         DeferredBatch batch = stage.startBatch(0);
         for (int count = 0; count < length; count++) {
-            List<String> words =
-                    java.util.stream.Stream.generate(this::drawWord).limit(4).toList();
+            List<String> words = Stream.generate(this::drawWord).limit(4).toList();
             byte[] message = ("\r\n" + String.join(" ", words)).getBytes(UTF_8);
             batch.addOutput(
                     SearchFixture.createOutput(nextSequence, getMailbox(nextSequence), message), Body.wrap(message));

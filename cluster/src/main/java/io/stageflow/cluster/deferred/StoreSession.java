@@ -1,0 +1,41 @@
+package io.stageflow.cluster.deferred;
+
+import io.stageflow.cluster.proto.DeferredTarget;
+import io.stageflow.core.graph.DeferredStore;
+import io.stageflow.core.util.SequenceSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** A store between its opening and its failure. */
+final class StoreSession {
+    final DeferredStore store;
+    final Map<Integer, SequenceSet> coverage;
+    /** By partition, the span of the results that were submitted since its last retraction pass started. */
+    final Map<Integer, SequenceSet.Range> addedSpans = new HashMap<>();
+
+    long incarnation;
+    long version;
+    long committedVersion;
+    long bytesSinceCommitStart;
+    boolean isCommitting;
+    boolean isChangingGeneration;
+
+    StoreSession(DeferredStore store) {
+        this.store = store;
+        this.coverage = new TreeMap<>(store.getCoverage());
+    }
+
+    /**
+     * Returns the negative id whose coverage holds a partition's loss generation, so that it is committed with the
+     * results. The function is its own inverse.
+     */
+    static int getMarkerId(int partitionId) {
+        return ~partitionId;
+    }
+
+    boolean hasGeneration(DeferredTarget target) {
+        SequenceSet marker = coverage.get(getMarkerId(target.getPartitionId()));
+        return marker == null ? target.getLossGeneration() == 0 : marker.contains(target.getLossGeneration());
+    }
+}
