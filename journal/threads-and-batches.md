@@ -38,3 +38,19 @@ CPU at half of peak.
 An ahead-of-time cache with method profiles, trained by 25 s of load, cut a node's start from 6.4 to 4.9 CPU seconds. In
 the next 40 s at 600 messages/s, three nodes used a mean of 3.0 cores instead of 3.2, and refused less. The cache has
 84 MB, fits one JDK build only and needs a training run at installation, so it was not adopted.
+
+## Acknowledgment latency at half of peak
+
+The target is a p99 of 15 ms. An acknowledgment needs five thread wake-ups on two one-core nodes, so the scheduler was the
+first suspect. Figures are the median of 40 one-second p99 values, in ms, at 2,300 `corpus` messages/s.
+
+| One cluster | p99 | The other | p99 |
+|---|---|---|---|
+| Default | 18 | 0.5 ms time slices for the event loop and the log's thread; compactions, merges and the compiler at nice 10 | 14 |
+| Only nice 10 | 21 | Short slices, and `SCHED_IDLE` for background threads (worst second: 253) | 17 |
+| Default, with an allocation profiler | 29 | Tenuring after one collection | 32 |
+
+Short slices gain about 4 ms, cost 3-4% more CPU and need Linux 6.12, so they were not adopted. The larger part is the young
+collection, about once a second on each node. It lasts 4-6 ms, or 13-27 ms when it promotes objects. The steps of 10 ms
+suggest the virtual machine's first touch of each huge page. `AlwaysPreTouch` was not tried, because it would move that
+cost into one long pause whenever the heap grows.
