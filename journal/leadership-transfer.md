@@ -46,7 +46,7 @@ With two slow members, neither was throttled. The table has the p99 after the fi
 |---|---|---|
 | Levels | 2,521 ms | 5,000 ms (the timeout); 6,725 ms |
 | A rate from the measured cost per byte, equal for all groups; one of two slow followers lags | 82 ms | 52 ms; 90 ms |
-| With all the changes below | 56 ms | 20 ms; 49 ms |
+| With the four changes below | 56 ms | 20 ms; 49 ms |
 
 A harder case has half of all operations on one group with two slow members, which alone takes 80% of one of them. It found four more defects:
 
@@ -57,8 +57,29 @@ A harder case has half of all operations on one group with two slow members, whi
 
 In that case, the p99 after 28 s fell from 3.7-5.3 s to 68 and 76 ms in two seeds. The third stayed at 3.3 s with full throughput; probably its needed follower also got the other shared groups.
 
-Transfer timeouts counted ticks, of which a node that is paused 90% of the time has a fifth. One failed transfer left it leading for the rest of a 25 s run. With time instead, it leads nothing after 2.4 to 5.9 s.
+The delay before another transfer counted ticks, of which a node that is paused 90% of the time has a fifth. One failed transfer left it leading for the rest of a 25 s run. With time instead, it leads nothing after 2.4 to 5.9 s.
 
 ## Electing on a closed connection
 
 A killed process resets its connections, so its followers need not wait for the timeout. Pre-vote makes a false alarm harmless. The slowest request after a kill fell from 1,030 to 328 ms (6 seeds).
+
+## Two slow members on real nodes
+
+The simulation said that this case was solved; real nodes said otherwise. A real slow node also compiles, indexes and refuses mail, so its frames wait for seconds.
+Each row is one run of 7 one-core nodes at 9,000 `corpus` messages/s, with two members of a copyset running 10 ms of every 100 for 45 s. The two middle runs had a profiler attached and were further from warm.
+
+| Changes, cumulative | Oldest undelivered message | Goodput/s in the last 20 s |
+|---|---|---|
+| All of the above | Grew throughout; one group never had a leader | 2,300-5,600 |
+| Voting time doubles with each failed term | Grew throughout; the nodes were found slow only after 15 s | 1,500-3,500 |
+| A late round trip counts before it ends; `SequenceSet.addAll` takes linear time | 33 s, then 3-6 s | 2,500-4,100 |
+| A slow leader takes nothing for 4 s after it triggers the election; commit timeouts back off | 14 s, then 1-8 s | 5,400-6,100 |
+
+- A candidate gave up after 1.7 s at most, before any vote could arrive. The backoff also needed jitter in proportion, or two candidates kept splitting the vote.
+- Behind a stalled partition, each writer's checkpoint has thousands of ranges, and every heartbeat carries it. The quadratic merge took 24% of a slow event loop, which prolonged the stall.
+- A slow leader regained its group, probably because it took more operations before it read its successor's vote request.
+- With a fixed commit timeout, the needed follower applied twice as many duplicates as deliveries.
+- Measuring the transfer's own timeout in time was a mistake: a node that is 500 ms behind cannot finish one.
+
+Of two followers that are close, the one with the larger budget is now the needed one. The hard simulated case then settles at 42-63 ms in all six seeds.
+The budget also shrinks while the event loop is behind. Together these changes raised the p99 of the evenly loaded simulation from 20 to 219 ms.

@@ -32,13 +32,6 @@ final class Leadership {
     private static final int SLOW_QUORUM_TIMEOUT_TICKS = 50;
     private static final int LIVE_FOLLOWER_TICKS = 5;
 
-    /** In ticks, so that a transfer has longer on a node whose event loop is behind. */
-    private static final int TRANSFER_TIMEOUT_TICKS = 5;
-    /** Bounds the share of time for which failing transfers block operations. */
-    private static final Duration TRANSFER_RETRY_DELAY = Duration.ofSeconds(3);
-
-    private static final Duration SLOW_TRANSFER_TIMEOUT = Duration.ofSeconds(4);
-
     private static final int THROTTLE_TIMEOUT_TICKS = 6;
     private static final int MAX_CREDIT_TICKS = 4;
     private static final int CLOSE_ENTRY_COUNT = 32;
@@ -73,10 +66,8 @@ final class Leadership {
     private final RaftNodeImpl node;
     private final LeaderState leaderState;
     private final Map<Integer, Contact> contacts = new HashMap<>();
+    private final LeadershipTransfer transfer;
     private long uncommittedBytes;
-    private @Nullable Integer transferTargetId;
-    private int transferTicksLeft;
-    private long nextTransferNanos;
 
     Leadership(RaftContext context, int groupId, GroupLog log, RaftNodeImpl node) {
         this.context = context;
@@ -84,7 +75,7 @@ final class Leadership {
         this.log = log;
         this.node = node;
         this.leaderState = node.state().leaderState();
-        this.nextTransferNanos = getNanoTime() + TRANSFER_TIMEOUT_TICKS * RaftContext.TICK_INTERVAL.toNanos();
+        this.transfer = new LeadershipTransfer(context.environment.getEventLoop());
     }
 
     boolean isCurrent() {
@@ -92,7 +83,7 @@ final class Leadership {
     }
 
     boolean reserveCapacity(int operationSizeBytes) {
-        if (isTransferring()
+        if (transfer.isActive()
                 || uncommittedBytes > context.getGroupBudgetBytes()
                 || log.getLastIndex() - getCommitIndex() >= GroupLog.MAX_BATCH_ENTRY_COUNT) {
             return false;
@@ -276,7 +267,7 @@ final class Leadership {
     /** Whether a majority of the voters has answered recently. */
     boolean hasQuorum() {
         return hasMajority(id -> getContact(id).silentTicks
-                < (context.slowNodes.isPartnerSlow(id) || isTransferring()
+                < (context.slowNodes.isPartnerSlow(id) || transfer.isActive()
                         ? SLOW_QUORUM_TIMEOUT_TICKS
                         : QUORUM_TIMEOUT_TICKS));
     }
@@ -304,8 +295,8 @@ final class Leadership {
             contact.creditBytes = Math.min(
                     contact.creditBytes + tickBytes, Math.min(MAX_CREDIT_TICKS * tickBytes, MAX_BATCH_SIZE_BYTES));
         });
-        if (isTransferring()) {
-            transferTicksLeft--;
+        if (transfer.isActive()) {
+            transfer.onTick();
         } else if (isSettled()) {
             changeMembers();
         }
@@ -313,8 +304,7 @@ final class Leadership {
 
     /** Whether {@code followerId} is a live voter that could take over without a long catch-up. */
     boolean canTransferTo(int followerId) {
-        return getNanoTime() - nextTransferNanos >= 0
-                && !isTransferring()
+        return transfer.canStart()
                 && isSettled()
                 && node.state().isVotingMember(new Endpoint(followerId))
                 && isCaughtUp(followerId);
@@ -322,14 +312,13 @@ final class Leadership {
 
     /** Refuses operations for a short time, and tells {@code followerId} to campaign once it has the whole log. */
     void transferTo(int followerId) {
-        transferTargetId = followerId;
-        transferTicksLeft = TRANSFER_TIMEOUT_TICKS;
-        nextTransferNanos = getNanoTime() + TRANSFER_RETRY_DELAY.toNanos();
+        transfer.startAttempt(followerId);
         continueTransfer();
     }
 
     private void continueTransfer() {
-        if (transferTargetId == null || !isTransferring() || getCommitIndex() < log.getLastIndex()) {
+        Integer transferTargetId = transfer.getTargetId();
+        if (transferTargetId == null || getCommitIndex() < log.getLastIndex()) {
             return;
         }
         FollowerState target = findFollower(transferTargetId);
@@ -337,14 +326,7 @@ final class Leadership {
             context.sendMessage(
                     transferTargetId,
                     createMessage().setElectionTrigger(log.getLastPosition()).build());
-            transferTargetId = null;
-            if (context.slowNodes.isLocalNodeSlow()) {
-                // The vote request may be far behind further operations, and with one of those this node would refuse
-                // it.
-
-                nextTransferNanos = getNanoTime()
-                        + SLOW_TRANSFER_TIMEOUT.plus(TRANSFER_RETRY_DELAY).toNanos();
-            }
+            transfer.onElectionTriggered(context.slowNodes.isLocalNodeSlow());
         }
     }
 
@@ -382,10 +364,6 @@ final class Leadership {
         return follower != null
                 && follower.matchIndex() > Math.max(0, getCommitIndex() - GroupLog.MAX_BATCH_ENTRY_COUNT)
                 && getContact(followerId).silentTicks < LIVE_FOLLOWER_TICKS;
-    }
-
-    private boolean isTransferring() {
-        return transferTicksLeft > 0 || nextTransferNanos - getNanoTime() > TRANSFER_RETRY_DELAY.toNanos();
     }
 
     private long getNanoTime() {
