@@ -37,3 +37,30 @@ must not make every node refuse.
 | With one flooded key, 88.9% of other requests admitted | The flood's delay shrank the window to a third of what was in flight, which refused everyone | A window that is not full shrinks no faster than it drains | 92.3% |
 | The same | The window still shrank before the flood had drained | It keeps its size while a flooded key holds 15% of the slots | Over 99% |
 | 0.2% refused during a failover | One late request marked a partition as slow | Three in a row do | None |
+
+## Found on real nodes
+
+Three or four nodes on noisy 8-core hosts, one run per figure. The changes were not measured one by one.
+
+| Symptom | Cause | Change |
+|---|---|---|
+| The window moved between 13 and 250 within seconds, and refused mail at half of peak | Any late interval shrank it, to a rate that the same pause had lowered | Shrinking needs 250 ms of late intervals, and has a time constant of 600 ms |
+| The target delay stayed at 0.5-3.3 s for much of a surge; delivery p99 was 4.6 s and 18.6 s | One request that met a nearly empty window and a busy partner set the base latency, and the larger window then hid every lower sample | Most requests of a 10 s period must have run with at most 16 others |
+| One node's window was 10 while another's was 583 | Mostly the same. Nodes that share a queue also have no force toward equal windows | The window gains its square root, much as FAST TCP adds a constant |
+
+A wrong guess was that event loop stalls or garbage collection caused the tail. In a trace of every interval, the 99th
+percentile of the 50 ms timer was 80-115 ms. The seconds with low goodput mostly coincide with JIT compilation or a RocksDB
+compaction, which take up to a quarter of a one-core node.
+
+## The target delay
+
+The target cycled through three values every 6 s within one run. Goodput per second, and the mean of each second's
+acknowledgment p99 in ms:
+
+| Run | 130 ms | 200 ms | 270 ms |
+|---|---|---|---|
+| `storm` | 1,682; 149 | 2,176; 158 | 2,650; 186 |
+| `surge` | 1,418; 168 | 1,879; 265 | 1,680; 536 |
+
+A storm fills the window to the threshold of unknown senders, 0.75, and a surge to that of good senders, then 1.2-1.5. So the
+target rose by 100 ms, which also covers longer batch lingering, and the thresholds of good senders fell to 1.05-1.3.

@@ -41,3 +41,35 @@ no class or share can order. These changes were measured together, not one by on
 
 What remains: new addresses cannot be told apart until they have stalled. An unknown sender's 400 KB message, sent 4 s
 into either many-address flood, got 421.
+
+## Why accepted mail is 1.7 times larger than offered mail
+
+It is the class order, not a preference by size. In a 10x `inbound` surge, good senders alone offer five times the peak,
+so spam falls from 50% of the messages to the 11-14% that unknown senders are guaranteed. Legitimate mail averages 38 KB.
+Three one-core nodes, one run each:
+
+| Run | Mean accepted size | Share of peak in messages; in bytes |
+|---|---|---|
+| Default, 130 s | 34 KB | 90%; 150% |
+| `--spam-share 0`, so that peak and surge have the same mix, 130 s | 39 KB | 112%; 113% |
+| Every sender a trusted relay, so no class order, 150 s, an earlier commit | 18 KB | 119%; 105% |
+
+Those shares include the deferral. Once the backlog was level, the first two runs had about 72% and 79% of peak in
+messages. Dropping the class order would raise the count by deferring legitimate mail for spam, so it stays.
+
+## Storm and flood
+
+| Change | Reason |
+|---|---|
+| A threshold doubles while the mean load is well below it | A burst or a pause refused every class at once |
+| Preferred classes count only their own share of the load | Spam is admitted three round trips before it shows as load. The overshoot refused 8.5% of good connections on one node; afterwards four nodes refused 0.1-1.9% |
+| A flooded mailbox gets 3% of the window after a refused connection | With 15% it got as much mail as all other mailboxes together |
+| A transaction ends at DATA if all its recipients were refused temporarily | It counted as load until RSET. No gain was measurable |
+
+The share of legitimate attempts that a `storm` accepted was between 81% and 99% in single runs along the way, and depends
+more on the host and the measured peak than on these changes. Legitimate mail at half of peak and the refusals leave little
+CPU, so a compaction or a burst of compilation is a real overload.
+
+A `flood` comes from the same senders as the other mail, and its mailbox is unknown until RCPT. At four times peak, its
+connections took about 40% of the CPU, so spam sources were refused at connect, with their mail to other mailboxes. Of
+other attempts, 87% were accepted, while the sampled node refused no good sender. At three times peak it was 94%.
