@@ -25,6 +25,7 @@ final class StageBatch<I, O> {
     private final Queue<StageResult<O>> results = new java.util.concurrent.ConcurrentLinkedQueue<>();
     private final AtomicInteger nextIndex = new AtomicInteger();
     private volatile @Nullable Thread thread;
+    private volatile @Nullable MonitoredBody streamedBody;
 
     // Owned by the event loop.
     private int reportedCount;
@@ -51,7 +52,11 @@ final class StageBatch<I, O> {
 
     private StageResult<O> processItem(Item<I, O> item) {
         try {
-            return new StageResult.Completed<>(stage.processItem(item.input(), item.body()));
+            MonitoredBody monitoredBody =
+                    item.body().getBytesIfInMemory() == null ? new MonitoredBody(item.body()) : null;
+            streamedBody = monitoredBody;
+            return new StageResult.Completed<>(
+                    stage.processItem(item.input(), monitoredBody == null ? item.body() : monitoredBody));
         } catch (UnavailableException _) {
             return new StageResult.Unavailable<>();
         } catch (Exception | StackOverflowError | AssertionError | LinkageError failure) {
@@ -68,10 +73,12 @@ final class StageBatch<I, O> {
         }
     }
 
-    /** Returns the number of consecutive calls during which the same item was running. */
+    /** Returns the number of consecutive calls during which the same item was running without progress. */
     int countStalledChecks() {
         int index = nextIndex.get();
-        stalledCheckCount = thread != null && index == observedIndex ? stalledCheckCount + 1 : 0;
+        MonitoredBody body = streamedBody;
+        boolean hasProgress = (body != null && body.pollProgress()) || index != observedIndex;
+        stalledCheckCount = thread != null && !hasProgress ? stalledCheckCount + 1 : 0;
         observedIndex = index;
         return stalledCheckCount;
     }

@@ -8,9 +8,14 @@ import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.scheduler.ManualEventLoop;
 import io.stageflow.core.scheduler.ThreadPool;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.PipedInputStream;
+import java.io.PipedOutputStream;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -23,13 +28,18 @@ class StageRunnerTest {
     private StageRunner<String, String> createRunner(long capacityBytes) {
         StatelessStage<String, String> stage = new StatelessStage<>() {
             @Override
-            public String processItem(String input, Body body) throws InterruptedException {
+            public String processItem(String input, Body body) throws InterruptedException, IOException {
                 switch (input) {
                     case "throw" -> throw new StackOverflowError("private text");
                     case "unavailable" -> throw new UnavailableException("scanner is down");
                     case "hang" -> {
                         hangStarted.countDown();
                         new CountDownLatch(1).await();
+                    }
+                    case "read" -> {
+                        try (InputStream stream = body.openStream()) {
+                            stream.readAllBytes();
+                        }
                     }
                     default -> {}
                 }
@@ -74,6 +84,47 @@ class StageRunnerTest {
         eventLoop.runUntil(() -> results.size() == 3);
         assertThat(results.get("b")).isEqualTo(new StageResult.Completed<>("b!"));
         assertThat(results.get("c")).isInstanceOf(StageResult.Unavailable.class);
+    }
+
+    @Test
+    void waitingForASlowReplicaIsNoTimeout() throws Exception {
+        PipedOutputStream replica = new PipedOutputStream();
+        InputStream stream = new PipedInputStream(replica) {
+            @Override
+            public synchronized int read(byte[] buffer, int offset, int length) throws IOException {
+                hangStarted.countDown();
+                return super.read(buffer, offset, length);
+            }
+        };
+        Body body = new Body() {
+            @Override
+            public long getSizeBytes() {
+                return 1;
+            }
+
+            @Override
+            public byte[] getBytesIfInMemory() {
+                return null;
+            }
+
+            @Override
+            public CompletableFuture<byte[]> readRange(long offset, int length) {
+                throw new UnsupportedOperationException();
+            }
+
+            @Override
+            public InputStream openStream() {
+                return stream;
+            }
+        };
+        createRunner(1000).submitItem("read", body, result -> results.put("read", result));
+        eventLoop.runPendingTasks();
+        hangStarted.await();
+        IntStream.range(0, 100).forEach(_ -> eventLoop.advanceTime(Duration.ofMillis(500)));
+        replica.write(1);
+        replica.close();
+        eventLoop.runUntil(() -> results.size() == 1);
+        assertThat(results.get("read")).isEqualTo(new StageResult.Completed<>("read!"));
     }
 
     @Test
