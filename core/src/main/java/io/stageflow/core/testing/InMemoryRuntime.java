@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -30,6 +31,7 @@ public final class InMemoryRuntime<I> implements GraphRuntime<I> {
     private final InMemorySource<I> source = new InMemorySource<>(this);
     private final InMemoryPartition<?> partition;
     private final List<Body> bodies = new ArrayList<>();
+    private final Map<Integer, RuntimeException> readFailures = new ConcurrentHashMap<>();
     private final List<Request<I>> requests = new ArrayList<>();
     private final Map<String, BiConsumer<Object, Object>> outputListeners = new HashMap<>();
     private final Map<String, InMemoryDeferredStage> deferredStages = new HashMap<>();
@@ -57,7 +59,18 @@ public final class InMemoryRuntime<I> implements GraphRuntime<I> {
 
     @Override
     public BodyReader getBodyReader() {
-        return (reference, _) -> CompletableFuture.completedFuture(getBody(reference));
+        return (reference, _) -> {
+            RuntimeException failure =
+                    readFailures.get(ByteBuffer.wrap(reference.encoded()).getInt());
+            return failure == null
+                    ? CompletableFuture.completedFuture(getBody(reference))
+                    : CompletableFuture.failedFuture(failure);
+        };
+    }
+
+    /** Fails later reads of the body of the request at {@code requestIndex} of {@link #listRequests}. */
+    public void setReadFailure(int requestIndex, RuntimeException failure) {
+        readFailures.put(requestIndex, failure);
     }
 
     @Override

@@ -38,6 +38,7 @@ final class FetchCommand {
     private final Set<String> itemNames = new LinkedHashSet<>();
     private final List<BodySection> sections = new ArrayList<>();
     private boolean setsSeen;
+    private long lostCount;
 
     FetchCommand(BodyReader bodyReader, ImapConnection connection, SelectedFolder folder) {
         this.bodyReader = bodyReader;
@@ -59,6 +60,10 @@ final class FetchCommand {
         long writtenCount = 0;
         for (var batches = MailboxClient.splitBatches(uids).iterator(); batches.hasNext(); ) {
             writtenCount += fetchBatch(batches.next());
+        }
+        if (lostCount > 0) {
+            throw ImapException.createNo(
+                    "[CORRUPTION] The content of " + lostCount + " of these messages is permanently lost");
         }
         return writtenCount < SequenceSets.countSequences(uids) ? "EXPUNGEISSUED" : "";
     }
@@ -114,7 +119,7 @@ final class FetchCommand {
         return writtenCount;
     }
 
-    /** Returns false if the message was expunged and reclaimed meanwhile. */
+    /** Returns false if the message was expunged and reclaimed meanwhile, or if its body is lost. */
     private boolean writeMessage(FolderState state, MessageContent content, boolean readsBody) throws IOException {
         List<Value> values = new ArrayList<>();
         try {
@@ -129,7 +134,11 @@ final class FetchCommand {
             }
         } catch (CompletionException | UnavailableException failure) {
             if (folder.readMessages(List.of(content.message.getUid())).getMessagesCount() > 0) {
-                throw failure;
+                Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+                if (!(cause instanceof UnavailableException unavailable && unavailable.isPermanent())) {
+                    throw failure;
+                }
+                lostCount++;
             }
             return false;
         }

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.core.graph.Body;
+import io.stageflow.core.graph.BodyReclaimedException;
+import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.mail.MailGraph;
 import io.stageflow.mail.TestCertificate;
 import io.stageflow.mail.imap.ImapFixture.Client;
@@ -285,6 +287,18 @@ class ImapServerTest {
                         .hasAppend())
                 .as("the stored record holds the command, so a takeover applies it")
                 .isTrue();
+    }
+
+    @Test
+    void fetchReturnsOtherMessagesWhenOneBodyIsLost() throws IOException {
+        Stream.of("\na", "\nb", "\nc").forEach(fixture::deliverMessage);
+        ImapFixture.Client client = fixture.selectInbox();
+        fixture.runtime.setReadFailure(1, new UnavailableException("no copy answers"));
+        assertThat(client.tryCommand("FETCH 1:3 BODY.PEEK[]")).contains("tag NO [UNAVAILABLE]");
+        fixture.runtime.setReadFailure(1, new BodyReclaimedException("no copy exists"));
+        assertThat(client.tryCommand("FETCH 1:3 BODY.PEEK[]"))
+                .contains("* 1 FETCH", "* 3 FETCH", "tag NO [CORRUPTION]")
+                .doesNotContain("* 2 FETCH");
     }
 
     private void awaitHeldCommit() throws InterruptedException {
