@@ -151,15 +151,15 @@ class Workload:
                             await self.use_recent_messages(client, uids[-5:])
                     await asyncio.sleep(self.random.uniform(0, 3))
 
-    async def fetch_messages(self, client: ImapClient, uids: list[int]) -> None:
+    async def fetch_readable_messages(self, node: int, mailbox: str, folder: str, uids: list[int]) -> None:
+        """Bisects `uids` after an error, in new sessions, because a lost chunk closes the connection."""
         try:
-            await client.read_range("fetch", uids[0], uids[-1])
-        except ReplyError:
-            if not self.options.skip_unreadable:
-                raise
+            async with self.select_folder(node, mailbox, folder) as client:
+                await client.read_range("fetch", uids[0], uids[-1])
+        except (ReplyError, EOFError):
             if len(uids) > 1:
-                await self.fetch_messages(client, uids[: len(uids) // 2])
-                await self.fetch_messages(client, uids[len(uids) // 2 :])
+                await self.fetch_readable_messages(node, mailbox, folder, uids[: len(uids) // 2])
+                await self.fetch_readable_messages(node, mailbox, folder, uids[len(uids) // 2 :])
 
     async def audit_folder(self, mailbox: str, folder: str) -> None:
         """Lists the folder through every node that answers, then fetches and searches all of it through one."""
@@ -173,7 +173,11 @@ class Workload:
                 async with asyncio.timeout(AUDIT_TIMEOUT_SECONDS):
                     uids = (await client.read_range("final", 1, MAX_UID)).uids
                     for index in range(0, len(uids), AUDIT_BATCH_SIZE):
-                        await self.fetch_messages(client, uids[index : index + AUDIT_BATCH_SIZE])
+                        batch = uids[index : index + AUDIT_BATCH_SIZE]
+                        if self.options.skip_unreadable:
+                            await self.fetch_readable_messages(node, mailbox, folder, batch)
+                        else:
+                            await client.read_range("fetch", batch[0], batch[-1])
                     for topic in TOPICS:
                         await self.search_topic(client, 1, MAX_UID, topic)
                     return

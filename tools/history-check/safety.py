@@ -3,7 +3,7 @@
 import bisect
 import itertools
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 
 from history import FOLDERS, Event, Failure, Operation, Transaction
@@ -225,8 +225,15 @@ class History:
                     yield "lost", f"{mailbox}: {transaction}"
 
     def check_unreadable_messages(self) -> Iterator[Finding]:
-        """Covers messages that were readable earlier."""
+        """Each UID that the final read-back could not fetch needs its own entry in the loss list."""
+        unmatched_losses = set(self.listed_losses)
+        unknown_counts: Counter[str] = Counter()
         for (mailbox, name), folder in self.current_folders.items():
             for uid in sorted(set(folder.final_uids).intersection(folder.keys) - folder.audited_uids):
                 if not self.is_excused(folder.keys[uid], mailbox):
                     yield "lost", f"{mailbox} {name} uid={uid} key={folder.keys[uid]} is unreadable"
+            unknown_counts[mailbox] += len(set(folder.final_uids).difference(folder.keys, folder.audited_uids))
+            for key in self.transactions.keys() & set(folder.keys.values()):
+                unmatched_losses.discard((self.transactions[key].queue_id, mailbox))
+        for mailbox, excess_count in (unknown_counts - Counter(mailbox for _, mailbox in unmatched_losses)).items():
+            yield "wrong_loss_list", f"{mailbox}: {excess_count} UIDs were never readable and are not listed"

@@ -74,6 +74,10 @@ class CheckerTest(unittest.TestCase):
         self.listed_losses.clear()
         self.assert_rules("lost")
 
+    def test_detects_unlisted_uid_that_was_never_readable(self) -> None:
+        self.final.uids, self.fetch.high_uid = [1, 2, 3, 4], 3
+        self.assert_rules("wrong_loss_list")
+
     def test_accepts_expunge(self) -> None:
         self.remove_last_message()
         self.events.append(Operation("expunge", 1, "user", "INBOX", 1, 3, 3, 6, 7))
