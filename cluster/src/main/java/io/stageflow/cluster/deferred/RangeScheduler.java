@@ -38,7 +38,7 @@ final class RangeScheduler {
     private static final int MAX_COVERAGE_RANGE_COUNT = 256;
 
     /** Only the leader has pushed records. Another member must read each body, at the expense of two nodes. */
-    private static final double UNPUSHED_PENALTY_NANOS = 5e9;
+    private static final double UNPUSHED_PENALTY_NANOS = 15e9;
 
     /** A range in progress. */
     private static final class Assignment {
@@ -204,7 +204,8 @@ final class RangeScheduler {
                 .orElse(0);
         for (Assignment assignment : assignments) {
             if (assignment.outstandingCount == 0
-                    || nowNanos - assignment.lastStartNanos > MIN_HEDGE_DELAY_NANOS + 4 * fastestNanos) {
+                    || nowNanos - assignment.lastStartNanos
+                            > MIN_HEDGE_DELAY_NANOS + 4 * fastestNanos + getFollowerPenaltyNanos(assignment.range)) {
                 startAttempt(assignment, selectHolders(assignment.range));
             }
         }
@@ -294,15 +295,25 @@ final class RangeScheduler {
         return isStarted;
     }
 
+    /** A range whose records may still be in the leader's memory waits this much longer for the leader. */
+    private double getFollowerPenaltyNanos(Range range) {
+        return RecordPush.isEnabled(context.membership().getMap())
+                        && history.getAgeNanos(context.getNanoTime(), range.start()) < RecordPush.MAX_BACKLOG_AGE_NANOS
+                ? UNPUSHED_PENALTY_NANOS
+                : 0;
+    }
+
     private boolean startAttempt(Assignment assignment, List<MemberView> holders) {
-        double followerPenaltyNanos = RecordPush.isEnabled(context.membership().getMap()) ? UNPUSHED_PENALTY_NANOS : 0;
+        double followerPenaltyNanos = getFollowerPenaltyNanos(assignment.range);
         // A holder that processes the range saves one transfer of the results.
         MemberView processor = listLiveMembers().stream()
-                .filter(member -> member.hasCredit() && !assignment.processors.contains(member))
+                .filter(member -> (followerPenaltyNanos > 0 ? !member.hasFailed : member.hasCredit())
+                        && !assignment.processors.contains(member))
                 .min(Comparator.comparingDouble(member -> (member.outstandingCount + 1)
                                 * (member.processLatencyNanos + 1)
                                 * (holders.contains(member) ? 1 : 2)
                         + (member.nodeId == context.environment().getNodeId() ? 0 : followerPenaltyNanos)))
+                .filter(MemberView::hasCredit)
                 .orElse(null);
         if (processor == null || holders.isEmpty()) {
             return false;

@@ -8,6 +8,7 @@ import io.stageflow.cluster.keyed.proto.DeliveryBatch;
 import io.stageflow.cluster.keyed.proto.RoutedBatch;
 import io.stageflow.cluster.keyed.proto.StreamKey;
 import io.stageflow.cluster.log.MessageId;
+import io.stageflow.cluster.log.RecordPush;
 import io.stageflow.cluster.log.StreamId;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.Membership;
@@ -42,8 +43,6 @@ public final class DeliveryRouter {
     private static final long STALLED_PARTITION_AGE_NANOS =
             Duration.ofMillis(2500).toNanos();
 
-    private static final long MAX_PUSH_BACKLOG_AGE_NANOS =
-            Duration.ofSeconds(30).toNanos();
     private static final Duration REJECTION_RETRY_DELAY = Duration.ofMillis(500);
 
     /** The partitions of one message. */
@@ -203,7 +202,7 @@ public final class DeliveryRouter {
      * With an old backlog here, other nodes probably have one too, and would evict pushed records before they use them.
      */
     public void setDeferredBacklogAge(long ageNanos) {
-        pushesRecords = ageNanos < MAX_PUSH_BACKLOG_AGE_NANOS;
+        pushesRecords = ageNanos < RecordPush.MAX_BACKLOG_AGE_NANOS;
     }
 
     private PartitionQueue getQueue(int partitionId) {

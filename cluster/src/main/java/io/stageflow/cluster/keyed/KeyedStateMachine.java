@@ -16,7 +16,6 @@ import io.stageflow.cluster.keyed.proto.CommandResult;
 import io.stageflow.cluster.keyed.proto.CompletedReleases;
 import io.stageflow.cluster.keyed.proto.DeliveryBatch;
 import io.stageflow.cluster.keyed.proto.DeliveryRecord;
-import io.stageflow.cluster.keyed.proto.DeliveryResult;
 import io.stageflow.cluster.keyed.proto.KeyedCommand;
 import io.stageflow.cluster.keyed.proto.KeyedQuery;
 import io.stageflow.cluster.keyed.proto.MergedBatches;
@@ -67,7 +66,8 @@ public final class KeyedStateMachine<I> implements GroupStateMachine {
     public byte[] applyOperation(int groupId, KeyValueTransaction state, byte[] encodedOperation) {
         PartitionOperation operation = parseMessage(PartitionOperation.parser(), encodedOperation);
         return switch (operation.getKindCase()) {
-            case DELIVERIES -> applySingleBatch(state, operation.getDeliveries());
+            case DELIVERIES ->
+                applyBatches(state, List.of(operation.getDeliveries())).toByteArray();
             case MERGED_BATCHES -> applyMergedBatches(state, operation.getMergedBatches());
             case COMMAND -> applyCommand(state, operation.getCommand());
             case COMPLETED_RELEASES -> removeReleases(state, operation.getCompletedReleases());
@@ -133,15 +133,6 @@ public final class KeyedStateMachine<I> implements GroupStateMachine {
             }
         }
         return NO_RESULT;
-    }
-
-    private byte[] applySingleBatch(KeyValueTransaction state, DeliveryBatch batch) {
-        BatchOutcome outcome = applyBatches(state, List.of(batch)).getOutcomes(0);
-        return DeliveryResult.newBuilder()
-                .setIsRejected(outcome == BatchOutcome.BATCH_REJECTED)
-                .setHasDuplicates(outcome == BatchOutcome.BATCH_APPLIED_WITH_DUPLICATES)
-                .build()
-                .toByteArray();
     }
 
     private byte[] applyMergedBatches(KeyValueTransaction state, MergedBatches merged) {

@@ -3,9 +3,10 @@ package io.stageflow.cluster.keyed;
 import com.google.protobuf.ByteString;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.keyed.proto.BatchOutcome;
+import io.stageflow.cluster.keyed.proto.BatchOutcomes;
 import io.stageflow.cluster.keyed.proto.DeliveryBatch;
 import io.stageflow.cluster.keyed.proto.DeliveryRecord;
-import io.stageflow.cluster.keyed.proto.DeliveryResult;
 import io.stageflow.cluster.keyed.proto.PartitionOperation;
 import io.stageflow.cluster.keyed.proto.ReplayEnd;
 import io.stageflow.cluster.keyed.proto.StreamDeliveries;
@@ -238,8 +239,9 @@ public final class PartitionReplay {
                                                 .setWereFinished(wereFinished)
                                                 .addStreams(deliveries)))
                                 .thenApply(result -> {
-                                    if (PartitionLayout.parseMessage(DeliveryResult.parser(), result)
-                                            .getIsRejected()) {
+                                    if (PartitionLayout.parseMessage(BatchOutcomes.parser(), result)
+                                                    .getOutcomes(0)
+                                            == BatchOutcome.BATCH_REJECTED) {
                                         throw new UnavailableException("replayId=" + replayId + " was superseded");
                                     }
                                     replayedCount += deliveries.getRecordsCount();

@@ -5,6 +5,7 @@ import io.stageflow.cluster.io.MemoryShare;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.Membership;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * usual.
  */
 public final class RecordPush {
+    /** With an older backlog, pushed records are probably evicted before they are used. */
+    public static final long MAX_BACKLOG_AGE_NANOS = Duration.ofSeconds(30).toNanos();
     /** In a smaller cluster, reads batch by themselves and many are local. */
     private static final int MIN_NODE_COUNT = 6;
 
