@@ -64,3 +64,10 @@ acknowledgment p99 in ms:
 
 A storm fills the window to the threshold of unknown senders, 0.75, and a surge to that of good senders, then 1.2-1.5. So the
 target rose by 100 ms, which also covers longer batch lingering, and the thresholds of good senders fell to 1.05-1.3.
+
+The same experiment after those changes puts 300 ms near the knee. A shorter target costs 17-23% of goodput:
+
+| Run | 220 ms | 300 ms | 450 ms |
+|---|---|---|---|
+| `surge` | 2,136; 246 | 2,581; 239 | 2,614; 384 |
+| `surge`, `corpus` | 4,401; 148 | 5,704; 182 | 6,125; 249 |

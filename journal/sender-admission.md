@@ -62,7 +62,7 @@ messages. Dropping the class order would raise the count by deferring legitimate
 | Change | Reason |
 |---|---|
 | A threshold doubles while the mean load is well below it | A burst or a pause refused every class at once |
-| Preferred classes count only their own share of the load | Spam is admitted three round trips before it shows as load. The overshoot refused 8.5% of good connections on one node; afterwards four nodes refused 0.1-1.9% |
+| Preferred classes count only their own share of the load | Spam is admitted three round trips before it shows as load. The overshoot refused 8.5% of good connections on one node; afterwards five nodes refused 0.1-2.7% |
 | A flooded mailbox gets 3% of the window after a refused connection | With 15% it got as much mail as all other mailboxes together |
 | A transaction ends at DATA if all its recipients were refused temporarily | It counted as load until RSET. No gain was measurable |
 
@@ -73,3 +73,7 @@ CPU, so a compaction or a burst of compilation is a real overload.
 A `flood` comes from the same senders as the other mail, and its mailbox is unknown until RCPT. At four times peak, its
 connections took about 40% of the CPU, so spam sources were refused at connect, with their mail to other mailboxes. Of
 other attempts, 87% were accepted, while the sampled node refused no good sender. At three times peak it was 94%.
+Cheaper acceptance raises the peak but not the speed of a handshake: at four times a peak of 1,136/s per core it was 70%.
+
+What remains in a storm are isolated events in which one node refuses several hundred good messages. A stall that also shrinks
+the window is the suspected cause; no trace has caught one.

@@ -58,6 +58,8 @@ per message. Reading and answering SMTP took about 40% of a node's CPU. Three on
 
 That closed too many. Goodput was 66-73% of peak for the first 20 s, and in `storm` each short burst of refusals
 disconnected good senders. Connections now close only once refusals exceed a quarter of admissions and four per connection.
+That alone did not help the step: its first 20 s had 21-27% of peak, with idle CPU. Closing at most half of the connections
+per second restored full goodput in the third second.
 
 ## What remains is the kernel
 

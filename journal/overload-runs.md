@@ -1,0 +1,36 @@
+# Overload scenarios after the redesign
+
+One run per row on noisy 8-core hosts, with three one-core nodes and the `inbound` mix unless stated. Runs read back one
+mailbox in 40 and found no violation. The disks limited their length. The delivery p99 includes the IMAP probe, so it often
+exceeds the highest sampled age of an undelivered message.
+
+| Scenario | Commit | Peak/s | Share of peak | Delivery p99; oldest, s | Acknowledgment p99, ms | Other |
+|---|---|---|---|---|---|---|
+| `surge`, 2 min | `50611bc` | 2,493 | 92%; in bytes 157% | 1.6; 1.6 | 299 | **66% in the last 30 s**, at the index cap. Every attempt answered |
+| `surge`, 3 min, 0.66 cores | After `843e4d7` | 993 | 106%; worst minute 96% | 1.8; 1.2 | 321 | The peak is too low: 9% of its CPU was compilation |
+| `surge`, `corpus`, 150 s | `843e4d7` | 5,880 | 98%; **worst minute 73%** | 1.7; 1.5 | 274 | Every attempt answered |
+| Square wave, four steps of 15 s | `cf64fe8` | 1,592 | 109-168% | 1.4-1.9; 0.9 | 249-329 | Up in 1 s, down in 2 s. 27-60% of seconds within 10% of the mean |
+| 100x, `corpus`, 1 min | `843e4d7` | 6,130 | 119% | 2.1; 1.9 | 688 | Steady after 5 s; 0.7% unanswered |
+| 100x, 0.2 cores, 1 min | After `e6e3c37` | 170 | 91% | 18.6; 8.5 | 3,375 | Cold nodes, before the target delay was fixed; 52% unanswered |
+| `storm`, 1 min, three runs | `843e4d7`, `50611bc` | 2,230-2,806 | 96-117% | 1.3-1.6; 1.4 | 219-280 | 94%, 97% and 94% of legitimate attempts accepted |
+| `flood` at 3x | `cf64fe8` | 2,490 | 64% | 1.2; 0.6 | 249 | 94% of other attempts accepted |
+| `flood` at 4x | `50611bc` | 3,410 | 52% | 1.7; 1.4 | 333 | 70% accepted |
+| `stragglers --spam-share 0`, 8 x 0.4 cores | `50611bc` | 1,902 | CPU 84%, short pauses 71%, long pause 80% | 2.9-3.4; 3.9 | 315-544 | Own share 88-89%; fault-free phases had only 88-94% |
+| `stragglers`, 8 x 0.5 cores | `4deb8a4` | 2,511 | 61%, 85%, 82%; in bytes 86%, 104%, 100% | 2.2-3.1; 4.8 | 261-362 | Own share 88-89% |
+| One node at 10% CPU, load 80%, 10 x 0.5 cores | `b079c94` | 2,490 | 65%; fault-free 72% | 1.8; 2.8 | 259 on other nodes | 261 ms fault-free |
+
+In another `stragglers` run with 0.4-core nodes, compilation took 34% of a healthy node during the slow-CPU phase. Such
+nodes do not finish warming up within a run.
+
+## A peer paused for 10 minutes
+
+One of five nodes was stopped under 2,000 `corpus` messages/s, without CPU limits (`cf64fe8`). The others' anonymous memory
+rose from 370 MiB to 710 MiB in six minutes and stayed there, with a heap limit of 512 MiB. There was no control run without
+the pause. Delivery p99 stayed at 0.4 s, and goodput was back at the offered rate about 2 s after the node resumed.
+
+## Draining the index
+
+After a `corpus` surge of 170 s, a backlog of 755,000 deliveries was gone within 75 s, with half of peak offered. The run
+later filled its disk and has no read-back. Goodput during the drain was only 44-78% of the offered rate. The sampled node
+refused 40 connections in that phase, and the generator counts each one's messages as refused for up to 100 s. When those
+refusals happened was not recorded.
