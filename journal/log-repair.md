@@ -5,8 +5,26 @@
 Repair paused for nine times the duration of each 1 MiB step. On five 2-core machines at 1,400 messages/s it copied
 352 MB in 129 s (2.7 MB/s). The likely cause is that a step's duration under load is mostly queueing at low priority.
 Steps of 8-16 MiB were considered, but a node repairs about eight pairs at once, and their steps would overflow the write
-queue that live appends share. The pause is now capped at 250 ms or the step's duration, whichever is longer. The new
-rate and its cost have not been measured.
+queue that live appends share. The pause was then capped at 250 ms or the step's duration, whichever is longer.
+
+To measure with warm nodes, one of five 2-core machines was killed under load and declared lost about a minute later.
+Goodput is compared with the four survivors' before the declaration. Each row is one run.
+
+| Pacing | Load | Copied | Goodput |
+|---|---|---|---|
+| That cap; one request per step instead of one per 16 records | `corpus`, saturated, 6.6 million stored | 18 MB/s; 3.4 MB/s on one target after the load ended | 3,600/s; about 2,050 for 100 s; then 3,200 |
+| By load | `corpus`, 4,850/s, 1.5 million stored | 1.2 GB in 63 s | Down to 540/s, and back over 90 s. An earlier run was alike |
+| By load | `inbound`, 1,600/s, 45% of the cores | 2.85 GB in 129 s, or 22 MB/s | 3.5% lower overall; 24% lower in the first 20 s |
+
+- In the first row the log was not the main cost. The partitions' state transfers paused only as long as each chunk took,
+  and on their target RocksDB compaction rose from 8% to 20% of the CPU and the JIT compiler from 6% to 19%. Later the
+  retraction sweeper took 10%. The generator fell behind its schedule in that run, so the benchmark marked it invalid.
+- Pacing by load: repair pauses as long as the step took, plus up to 19 times that (500 ms at most) when either node is
+  saturated. A saturated move target adds 400 ms per state chunk. The first row's case has not been repeated with it, so
+  its gain under saturation is not established.
+- In the second row, a latency spike of 3 s at the map change made each node shed about 90 long-lived connections. The
+  nodes counted 57,000 refusals and the generator about 400,000, so most of the loss is probably the messages that those
+  connections had left. The same ramp followed the cluster's start, without any repair.
 
 ## A failed sync followed by a restart
 
