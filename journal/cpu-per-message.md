@@ -2,21 +2,37 @@
 
 ## Roofline
 
-A `corpus` message (5.5 KB, 1.3 recipients), from unit costs of single-purpose benchmarks and estimates (marked).
+CPU microseconds for the whole cluster, with 1.3 recipients. Unit costs are the cheapest variant in single-purpose
+benchmarks; estimates are marked. An `inbound` message has 11 KB of text and 10 KB of attachments on average, and its
+costs for text are scaled from `corpus`.
 
-| Step | Microseconds |
-|---|---|
-| SMTP transaction on an open connection | 30 |
-| Compression, and decompression per recipient (estimate) | 35 |
-| Sending one copy, writing two, and a share of their fsyncs (estimate) | 40 |
-| Scoring | 38 |
-| Mailbox record: 9 per write, on 3 replicas | 35 |
-| A share of a Raft operation (estimate) | 20 |
-| Parsing again for the index: 21 per recipient | 27 |
-| Inverting extracted terms: 55 per recipient, on 2 members | 143 |
-| Total | 368 |
+| Step | `corpus`, 5.5 KB | `inbound`, 21 KB |
+|---|---|---|
+| SMTP transaction on an open connection | 30 | 30 |
+| Connections: 0.51 per message, 86 each | | 44 |
+| TLS handshakes: 0.11 per message, 280 each | | 31 |
+| Reading and decrypting the larger body (estimate) | | 15 |
+| zstd, and one decompression | 26 | 85 |
+| Sending one copy, writing two, and a share of their fsyncs (estimate) | 40 | 73 |
+| Parsing, scoring and the signature scan | 38 | 93 |
+| Mailbox record: 9 per write, on 3 replicas | 35 | 35 |
+| A share of a Raft operation (estimate) | 20 | 20 |
+| Parsing again for the index | 21 | 43 |
+| Inverting extracted terms: 55 per recipient | 72 | 98 |
+| Total | 282 | 567 |
 
-The `inbound` mix has no such table yet.
+The first roofline for `corpus` was 368. It parsed once per recipient and inverted on two members, which the code no longer does.
+
+| Other lower bounds per message, counted from the design | `corpus` | `inbound` |
+|---|---|---|
+| System calls: two reads and two writes per transaction, about 8 per connection and 8 per STARTTLS. Batches share the others | 4 | 9 |
+| Copies of the raw body: from the socket | 1 | 1 |
+| Copies of the compressed body: into and out of a socket, and into two files | 4 | 4 |
+| Disk bytes per message byte: two compressed bodies | 0.84 | 1.04 |
+| Bytes between nodes per message byte: one compressed body | 0.42 | 0.52 |
+
+System calls and copies were not measured. [Performance](../docs/performance.md) has the measured CPU and bytes, which
+also include the index, its merges, Raft and mailbox records.
 
 ## First profiles
 
@@ -59,7 +75,22 @@ Each saves start-up time and costs 5-37% for good. Nodes run for months, so the 
 
 ## Largest remaining gaps
 
-1. Indexing costs about 420 µs per recipient on a running node, against 160 in isolation.
-2. From about 10 nodes, a Raft operation carries about one delivery. A relay in two hops would batch them.
-3. Each replica reads the folder's state from RocksDB for each delivery: 5% of the CPU.
-4. Each body read seeks in RocksDB: 2%.
+Shares of all CPU in the last profiles of saturated one-core nodes, one run each. The `inbound` one precedes the longer
+batch intervals.
+
+| Part | `corpus` (19daa67) | Its share of the roofline | `inbound` (599219d) | Its share of the roofline |
+|---|---|---|---|---|
+| Index | 30%; analysis is 19% | 33% | 16% | 25% |
+| SMTP, sockets and TLS | 15.5% | 11% | 21% | 21% |
+| Log writes | 6.8% | 14% | 15% | 13% |
+| Scoring | 7.8% | 13% | 8.3% | 16% |
+| Raft and mailbox state | 10.4% | 20% | 9% | 10% |
+| JIT compiler | 9.6% | None | 10% | None |
+
+No part dominates any more. In order of what they cost a deployment:
+
+1. Overload. Refusals and the shift to larger messages take a quarter to a third of the goodput once the index is at its cap.
+2. Small nodes and larger clusters, whose batches are smaller. An `inbound` message cost 1,220 µs on 25 half-core nodes,
+   against 900 on 5 one-core nodes.
+3. Tokenizing for the index, which repeats a parse that scoring has done.
+4. The JIT compiler in a node's first minutes.
