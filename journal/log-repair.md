@@ -57,3 +57,5 @@ In `TakeoverTest` the passes fell from 116 to 0.
 On 16 real nodes the age of the oldest message still rose by a second per second. The first guess was that retries after a
 fixed commit timeout flooded the partition. A timeout that doubles changed nothing and was not kept: those groups had no
 leader, because the slow members' round trips exceeded the election timeout.
+- The benchmark marked the third run invalid too: its generator fell behind while the nodes warmed up, and had caught up
+  before the fault. Its sampled check found no violation. Its share of peak was not measured.
