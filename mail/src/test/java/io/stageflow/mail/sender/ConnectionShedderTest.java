@@ -7,21 +7,35 @@ import org.junit.jupiter.api.Test;
 
 class ConnectionShedderTest {
     private final ConnectionShedder shedder = new ConnectionShedder(0);
+    private int connectionCount = 1000;
 
     @Test
-    void keepsHalfOfTheConnectionsThroughOneSecondOfRefusals() {
-        int connectionCount = 1000;
-        for (long nowNanos = 0; nowNanos < 1_000_000_000; nowNanos += 10_000) {
-            connectionCount -= shedder.recordRefusal(connectionCount, nowNanos) ? 1 : 0;
-        }
+    void halvesTheConnectionsInTheEleventhSecondOfRefusals() {
+        refuseMessages(0, 10);
+        assertThat(connectionCount).isEqualTo(1000);
+        refuseMessages(10, 11);
         assertThat(connectionCount).isBetween(480, 540);
     }
 
     @Test
+    void closesNothingInRepeatedLatencySpikes() {
+        for (int startSecond = 0; startSecond < 30; startSecond += 5) {
+            refuseMessages(startSecond, startSecond + 3);
+        }
+        assertThat(connectionCount).isEqualTo(1000);
+    }
+
+    @Test
     void toleratesOneRefusalPerFourAdmissions() {
-        for (long nowNanos = 0; nowNanos < 10_000_000_000L; nowNanos += 10_000_000) {
+        for (long nowNanos = 0; nowNanos < 30_000_000_000L; nowNanos += 10_000_000) {
             IntStream.range(0, 4).forEach(_ -> shedder.recordAdmission());
             assertThat(shedder.recordRefusal(10, nowNanos)).isFalse();
+        }
+    }
+
+    private void refuseMessages(int startSecond, int endSecond) {
+        for (long nowNanos = startSecond * 1_000_000_000L; nowNanos < endSecond * 1_000_000_000L; nowNanos += 10_000) {
+            connectionCount -= shedder.recordRefusal(connectionCount, nowNanos) ? 1 : 0;
         }
     }
 }

@@ -27,13 +27,14 @@ final class EmbeddedSession implements AutoCloseable {
     final SenderAdmission.Permit permit;
     final SmtpConnection connection;
     String lastReplyLine = "";
+    long nowNanos;
 
     EmbeddedSession(UserDirectory directory) {
         permit = (SenderAdmission.Permit) new SenderAdmission(
                         new SenderRegistry(List.of(), InstantSource.system()),
                         new LoadEstimator(runtime.getSource(), () -> 0),
                         100,
-                        () -> 0)
+                        () -> nowNanos)
                 .admitConnection(0, 1);
         SessionContext context = SessionContext.createContext(
                 SmtpFixture.SETTINGS.withMaxMessageSizeBytes(MAX_MESSAGE_SIZE_BYTES),

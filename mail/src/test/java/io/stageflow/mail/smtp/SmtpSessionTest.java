@@ -187,7 +187,12 @@ class SmtpSessionTest {
     @Test
     void closesAConnectionAfterPersistentRefusals() {
         source.setLoad(4);
-        expectCodes(MAIL.repeat(13), 451, 451, 451, 451, 451, 451, 451, 451, 451, 451, 451, 421);
+        IntStream.range(0, 12).forEach(_ -> expectCodes(MAIL, 451));
+        for (int second = 0; second < 10; second++) {
+            expectCodes(MAIL, 451);
+            session.nowNanos += 1_000_000_000;
+        }
+        expectCodes(MAIL, 421);
         assertThat(session.channel.isOpen()).isFalse();
     }
 
