@@ -3,6 +3,7 @@ package io.stageflow.simulation;
 import io.stageflow.cluster.io.Mechanism;
 import io.stageflow.cluster.io.NodeEnvironment;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedMachine<N> {
     final Simulation simulation;
     final SimulatedNetwork.Endpoint endpoint;
-    final Set<Mechanism> disabledMechanisms = java.util.EnumSet.noneOf(Mechanism.class);
+    final Set<Mechanism> disabledMechanisms = EnumSet.noneOf(Mechanism.class);
     int coreCount = 1;
     long memoryBudgetBytes = 256L << 20;
     double cpuSlowdown = 1;

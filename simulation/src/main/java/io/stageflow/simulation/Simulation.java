@@ -1,8 +1,6 @@
 package io.stageflow.simulation;
 
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -36,7 +34,6 @@ public final class Simulation {
     private final long seed;
     private final SplittableRandom random;
     private final PriorityQueue<Event> events = new PriorityQueue<>();
-    private final List<Runnable> invariants = new ArrayList<>();
     private long nowNanos;
     private long consumedNanos;
     private long nextSequence;
@@ -70,11 +67,6 @@ public final class Simulation {
     /** Runs {@code task} outside of any node. */
     public void schedule(Duration delay, Runnable task) {
         scheduleAt(getNanoTime() + delay.toNanos(), task);
-    }
-
-    /** Runs {@code check} after every event. It throws to fail the run. */
-    public void addInvariant(Runnable check) {
-        invariants.add(check);
     }
 
     /** Fails the run after the current event. Unlike an exception, no code under test can catch this. */
@@ -140,7 +132,6 @@ public final class Simulation {
         try {
             event.task.run();
             consumedNanos = 0;
-            invariants.forEach(Runnable::run);
         } catch (RuntimeException | AssertionError cause) {
             reportFailure(cause.toString(), cause);
         }

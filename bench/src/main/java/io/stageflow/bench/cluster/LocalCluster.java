@@ -2,6 +2,7 @@ package io.stageflow.bench.cluster;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -139,7 +140,7 @@ public final class LocalCluster implements AutoCloseable {
     private static List<String> listAllowedCpus() throws IOException {
         String mask =
                 Files.readString(Path.of("/proc/self/status")).replaceAll("(?s).*Cpus_allowed:\\s*(\\S+).*", "$1");
-        java.math.BigInteger bits = new java.math.BigInteger(mask.replace(",", ""), 16);
+        BigInteger bits = new BigInteger(mask.replace(",", ""), 16);
         return IntStream.range(0, bits.bitLength())
                 .filter(bits::testBit)
                 .mapToObj(String::valueOf)

@@ -7,6 +7,7 @@ import io.stageflow.cluster.proto.DeferredTarget;
 import io.stageflow.cluster.rpc.Rpc;
 import io.stageflow.core.graph.Graph;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /** What the components of one deferred stage share on a node. */
 record DeferredContext(
@@ -14,7 +15,7 @@ record DeferredContext(
         Rpc rpc,
         Membership membership,
         PartitionOutputs outputs,
-        java.util.function.BooleanSupplier isDiskExhausted,
+        BooleanSupplier isDiskExhausted,
         Graph.DeferredVertex vertex) {
     long getNanoTime() {
         return environment.getEventLoop().getNanoTime();

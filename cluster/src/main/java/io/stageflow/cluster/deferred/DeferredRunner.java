@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.DoubleSupplier;
 
 /** The deferred stages of one node. Owned by the event loop; {@link #getClient} is thread-safe. */
@@ -32,7 +33,7 @@ public final class DeferredRunner {
             RaftGroups groups,
             PartitionOutputs outputs,
             BodyReader bodyReader,
-            java.util.function.BooleanSupplier isDiskExhausted,
+            BooleanSupplier isDiskExhausted,
             DoubleSupplier sourceLoad,
             List<Graph.DeferredVertex> vertices) {
         for (Graph.DeferredVertex vertex : vertices) {

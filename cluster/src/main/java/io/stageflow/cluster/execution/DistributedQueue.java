@@ -24,6 +24,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -82,7 +83,7 @@ final class DistributedQueue<I, O> {
     private final StageConsumer<I, O> localConsumer;
     private final ConsumerEstimate localEstimate;
     private final Map<Integer, ConsumerEstimate> partnerEstimates = new TreeMap<>();
-    private final List<BiConsumer<I, O>> outputListeners = new java.util.concurrent.CopyOnWriteArrayList<>();
+    private final List<BiConsumer<I, O>> outputListeners = new CopyOnWriteArrayList<>();
     private List<Task> pendingTasks = new ArrayList<>();
     private double hedgeTokens = MAX_HEDGE_TOKENS;
     private EventLoop.Timer retryTimer = () -> {};

@@ -1,5 +1,6 @@
 package io.stageflow.cluster.execution;
 
+import com.google.protobuf.CodedOutputStream;
 import io.stageflow.cluster.deferred.DeferredRunner;
 import io.stageflow.cluster.io.Mechanism;
 import io.stageflow.cluster.io.MemoryShare;
@@ -222,7 +223,7 @@ final class DurableSource<I> implements Source<I> {
             int totalKeySizeBytes = 0;
             for (String key : keys) {
                 PartitionClient.checkKeyLength(key);
-                totalKeySizeBytes += com.google.protobuf.CodedOutputStream.computeStringSize(1, key);
+                totalKeySizeBytes += CodedOutputStream.computeStringSize(1, key);
             }
             if (keys.isEmpty()
                     || Math.max(totalKeySizeBytes, encodedInput.length) > DeliveryRouter.MAX_ITEM_SIZE_BYTES) {

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * Passes batches to another node and their outcomes back. Owned by the event loop.
@@ -80,9 +81,7 @@ final class HopChannel {
      * {@code lingerNanos} and a commit.
      */
     void registerReceiver(
-            RpcMethod<HopRequest, HopProgress> method,
-            java.util.function.LongSupplier lingerNanos,
-            Consumer<PendingBatch> receiver) {
+            RpcMethod<HopRequest, HopProgress> method, LongSupplier lingerNanos, Consumer<PendingBatch> receiver) {
         rpc.registerHandler(method, (senderId, packet) -> {
             ReceivedRequest request = new ReceivedRequest(senderId, packet.message(), lingerNanos.getAsLong());
             for (int index = 0; index < packet.message().getBatchesCount(); index++) {

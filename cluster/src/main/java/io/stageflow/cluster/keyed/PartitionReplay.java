@@ -31,6 +31,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -179,7 +180,7 @@ public final class PartitionReplay {
                             .listNextRecords(stream, partitionId, covered, WINDOW_SEQUENCE_COUNT)
                             .thenCompose(window -> {
                                 List<List<LogInventory.StoredRecord>> steps = window.records().stream()
-                                        .gather(java.util.stream.Gatherers.windowFixed(MAX_CONCURRENT_RECORD_COUNT))
+                                        .gather(Gatherers.windowFixed(MAX_CONCURRENT_RECORD_COUNT))
                                         .toList();
 
                                 return Futures.runSequentially(

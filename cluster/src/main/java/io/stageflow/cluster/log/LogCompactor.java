@@ -14,7 +14,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.stream.Gatherers;
 
 /**
  * Returns the space of dead records to the file system. Owned by the event loop.
@@ -80,7 +82,7 @@ final class LogCompactor {
                                 context.environment(),
                                 page.stream()
                                         .filter(batch -> segmentIds.contains(batch.getPosition() >>> 32))
-                                        .gather(java.util.stream.Gatherers.windowFixed(COPY_STEP_BATCH_COUNT))
+                                        .gather(Gatherers.windowFixed(COPY_STEP_BATCH_COUNT))
                                         .toList(),
                                 step -> Futures.collectResults(step.stream()
                                         .map(batch -> moveBatch(batch, segmentIds))
@@ -138,8 +140,7 @@ final class LogCompactor {
 
     private CompletableFuture<Void> visitPages(
             byte[] startKey, byte[] endKey, Function<List<IndexedBatch>, CompletableFuture<?>> visitor) {
-        java.util.concurrent.atomic.AtomicReference<byte[]> nextKey =
-                new java.util.concurrent.atomic.AtomicReference<>(startKey);
+        AtomicReference<byte[]> nextKey = new AtomicReference<>(startKey);
         return Futures.repeatWhileTrue(
                 context.environment(),
                 () -> context.store()

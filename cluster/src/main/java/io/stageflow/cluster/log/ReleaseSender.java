@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
 
 /** Sends releases and discards to both members of their pairs, in batches. Owned by the event loop. */
 final class ReleaseSender {
@@ -147,7 +148,7 @@ final class ReleaseSender {
                 Futures.runSequentially(
                         context.environment(),
                         releases.stream()
-                                .gather(java.util.stream.Gatherers.windowFixed(MAX_BATCH_SIZE))
+                                .gather(Gatherers.windowFixed(MAX_BATCH_SIZE))
                                 .toList(),
                         batch -> sendBatch(nodeId, batch)),
                 _ -> {},

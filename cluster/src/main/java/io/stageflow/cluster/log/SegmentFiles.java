@@ -6,6 +6,7 @@ import io.stageflow.cluster.log.proto.BatchHeader;
 import io.stageflow.cluster.log.proto.SegmentEntry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -172,7 +173,7 @@ final class SegmentFiles {
     }
 
     private static String formatPath(long segmentId) {
-        return DIRECTORY + "/" + java.util.HexFormat.of().toHexDigits((int) segmentId) + ".segment";
+        return DIRECTORY + "/" + HexFormat.of().toHexDigits((int) segmentId) + ".segment";
     }
 
     /**

@@ -3,6 +3,7 @@ package io.stageflow.cluster.log;
 import io.stageflow.cluster.io.DiskFile;
 import io.stageflow.cluster.log.proto.BatchHeader;
 import io.stageflow.cluster.log.proto.IndexedBatch;
+import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -99,7 +100,7 @@ final class SegmentReader {
     }
 
     /** Reads records, keeping the last batch and the last segment. */
-    private final class RecordCursor implements java.io.Closeable {
+    private final class RecordCursor implements Closeable {
         private @Nullable IndexedBatch lastBatch;
         private @Nullable DiskFile file;
         private long segmentId;

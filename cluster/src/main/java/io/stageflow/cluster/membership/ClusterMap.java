@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 
 /**
  * An immutable version of the cluster's placement.
@@ -99,7 +100,7 @@ public record ClusterMap(
 
     /** Returns the partition whose hash range contains {@code key}. The hash function is part of the stored format. */
     public int findPartitionId(String key) {
-        java.util.zip.CRC32C checksum = new java.util.zip.CRC32C();
+        CRC32C checksum = new CRC32C();
         checksum.update(key.getBytes(UTF_8));
         return (int) Math.unsignedMultiplyHigh(checksum.getValue() * 0x9E3779B97F4A7C15L, getPartitionCount());
     }

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
@@ -90,7 +91,7 @@ public final class Placement {
 
     private static List<List<Integer>> selectMembers(Collection<NodeInfo> nodes) {
         // The algorithm of java.util.Random is specified, so the result is the same on every JDK.
-        java.util.Random random = new java.util.Random(0);
+        Random random = new Random(0);
         Map<String, Domain> domains = new HashMap<>();
         List<Candidate> candidates = new ArrayList<>();
         for (NodeInfo node : nodes) {

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.stageflow.cluster.io.Transport;
 import java.net.ProtocolException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -82,8 +83,7 @@ final class FrameCodec {
         }
         int length = Math.min(source.readableBytes(), currentPartLength - currentPartOffset);
         if (currentPartOffset + length > currentPart.length) {
-            currentPart =
-                    java.util.Arrays.copyOf(currentPart, Math.min(currentPartLength, 2 * (currentPartOffset + length)));
+            currentPart = Arrays.copyOf(currentPart, Math.min(currentPartLength, 2 * (currentPartOffset + length)));
         }
         source.readBytes(currentPart, currentPartOffset, length);
         currentPartOffset += length;

@@ -2,6 +2,7 @@ package io.stageflow.cluster.transport;
 
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelInitializer;
@@ -247,7 +248,7 @@ public final class NettyTransport implements Transport {
         EpollSocketChannel channel;
         try {
             channel = new EpollSocketChannel();
-        } catch (io.netty.channel.ChannelException exception) {
+        } catch (ChannelException exception) {
             route.nextConnectNanos = eventLoop.getNanoTime() + RECONNECT_DELAY_NANOS;
             reportRejection(address, exception);
             return null;

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.cluster.io.Compression;
 import io.stageflow.core.graph.Body;
+import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -28,14 +30,14 @@ public class RecordCodecFuzzTest {
                 "AigAAAAAAq0KAog=",
                 "rTuO9kAC+f2ICog=",
                 "AP8s/yv/fyj9/w==")) {
-            fuzzerTestOneInput(java.util.Base64.getDecoder().decode(input));
+            fuzzerTestOneInput(Base64.getDecoder().decode(input));
         }
     }
 
     @Test
     void rejectsAnOversizedTailAndAnInvalidCompressedTail() {
-        fuzzerTestOneInput(java.util.HexFormat.of().parseHex("000000000000000828ffffffff07300100"));
-        fuzzerTestOneInput(java.util.HexFormat.of().parseHex("00000000000000042805300100"));
+        fuzzerTestOneInput(HexFormat.of().parseHex("000000000000000828ffffffff07300100"));
+        fuzzerTestOneInput(HexFormat.of().parseHex("00000000000000042805300100"));
     }
 
     @Test

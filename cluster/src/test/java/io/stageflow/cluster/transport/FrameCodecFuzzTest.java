@@ -2,10 +2,12 @@ package io.stageflow.cluster.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.stageflow.cluster.io.Transport;
+import java.lang.management.ManagementFactory;
 import java.net.ProtocolException;
 import java.util.Arrays;
 import java.util.List;
@@ -18,7 +20,7 @@ public class FrameCodecFuzzTest {
         FrameCodec codec = new FrameCodec();
         assertThat(codec.decodeFrame(Unpooled.copyInt(1, 0))).isNotNull();
         ByteBuf frameStart = Unpooled.copyInt(1, FrameCodec.MAX_FRAME_SIZE_BYTES, 0);
-        var threads = (com.sun.management.ThreadMXBean) java.lang.management.ManagementFactory.getThreadMXBean();
+        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         long startBytes = threads.getCurrentThreadAllocatedBytes();
         assertThat(codec.decodeFrame(frameStart)).isNull();
         assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(8 << 20);

@@ -3,6 +3,8 @@ package io.stageflow.cluster.transport;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.pkitesting.CertificateBuilder;
@@ -157,7 +159,7 @@ class NettyTransportTest {
     @Test
     void decodesFrameThatArrivesOneByteAtATime() throws Exception {
         Transport.Frame frame = createFrame(300);
-        io.netty.buffer.ByteBuf encoded = io.netty.buffer.Unpooled.buffer();
+        ByteBuf encoded = Unpooled.buffer();
         FrameCodec.encodeFrame(frame, encoded);
         FrameCodec codec = new FrameCodec();
         while (encoded.readableBytes() > 1) {

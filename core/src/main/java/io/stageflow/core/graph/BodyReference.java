@@ -1,6 +1,7 @@
 package io.stageflow.core.graph;
 
 import java.util.Arrays;
+import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,6 @@ public record BodyReference(byte[] encoded) {
 
     @Override
     public String toString() {
-        return java.util.HexFormat.of().formatHex(encoded);
+        return HexFormat.of().formatHex(encoded);
     }
 }

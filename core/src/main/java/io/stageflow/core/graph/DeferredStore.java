@@ -1,6 +1,7 @@
 package io.stageflow.core.graph;
 
 import io.stageflow.core.util.SequenceSet;
+import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +13,7 @@ import java.util.Map;
  * and coverage are lost together. {@link #runQuery} and {@link #commit} may run concurrently with any method; the
  * runtime calls the other methods one at a time.
  */
-public interface DeferredStore extends java.io.Closeable {
+public interface DeferredStore extends Closeable {
     /** The result of one output. */
     record Result(long sequence, String key, byte[] value) {}
 

@@ -1,6 +1,7 @@
 package io.stageflow.core.metrics;
 
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.DoubleSupplier;
 
 /**
@@ -13,7 +14,7 @@ public final class Metrics {
     /** One time series. */
     public record Metric(String name, String help, boolean isCounter, List<String> labels, DoubleSupplier supplier) {}
 
-    private final List<Metric> metrics = new java.util.concurrent.CopyOnWriteArrayList<>();
+    private final List<Metric> metrics = new CopyOnWriteArrayList<>();
 
     public void registerCounter(String name, String help, DoubleSupplier supplier, String... labels) {
         metrics.add(new Metric(name, help, true, List.of(labels), supplier));

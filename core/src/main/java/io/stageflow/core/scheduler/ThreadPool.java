@@ -3,6 +3,7 @@ package io.stageflow.core.scheduler;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class ThreadPool implements TaskExecutor {
     private static final long IDLE_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
 
-    private final java.util.concurrent.ThreadFactory threadFactory;
+    private final ThreadFactory threadFactory;
     private final int maxThreadCount;
     private final EventLoop eventLoop;
     private final ReentrantLock lock = new ReentrantLock();

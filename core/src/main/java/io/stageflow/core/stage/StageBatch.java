@@ -6,6 +6,7 @@ import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.Clock;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -22,7 +23,7 @@ final class StageBatch<I, O> {
 
     private final StatelessStage<I, O> stage;
     private final List<Item<I, O>> items;
-    private final Queue<StageResult<O>> results = new java.util.concurrent.ConcurrentLinkedQueue<>();
+    private final Queue<StageResult<O>> results = new ConcurrentLinkedQueue<>();
     private final AtomicInteger nextIndex = new AtomicInteger();
     private volatile @Nullable Thread thread;
     private volatile @Nullable MonitoredBody streamedBody;

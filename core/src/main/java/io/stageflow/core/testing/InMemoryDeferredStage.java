@@ -9,6 +9,7 @@ import io.stageflow.core.graph.DeferredStore;
 import io.stageflow.core.graph.KeyedOutput;
 import io.stageflow.core.scheduler.Priority;
 import io.stageflow.core.util.SequenceSet;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * A deferred stage of an {@link InMemoryRuntime}. Its backlog grows until the test calls {@link #processBacklog}.
  * Thread-safe.
  */
-public final class InMemoryDeferredStage implements DeferredClient, java.io.Closeable {
+public final class InMemoryDeferredStage implements DeferredClient, Closeable {
     private static final int PARTITION_ID = 0;
 
     private final DeferredStage stage;

@@ -4,14 +4,16 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 
 /** An event loop that the test thread drives, on a manual clock. Other threads may submit tasks. */
 public final class ManualEventLoop implements EventLoop {
-    private final java.util.concurrent.BlockingQueue<Runnable> tasks = new java.util.concurrent.LinkedBlockingQueue<>();
+    private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
     private final Map<Runnable, Long> deadlines = new ConcurrentHashMap<>();
     private final AtomicLong nanoTime = new AtomicLong();
 

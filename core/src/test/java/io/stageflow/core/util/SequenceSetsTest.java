@@ -3,12 +3,13 @@ package io.stageflow.core.util;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.BitSet;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class SequenceSetsTest {
     @Test
     void agreesWithBitOperations() {
-        java.util.SplittableRandom random = new java.util.SplittableRandom(1);
+        SplittableRandom random = new SplittableRandom(1);
         for (int round = 0; round < 500; round++) {
             long left = random.nextLong();
             left |= random.nextLong();

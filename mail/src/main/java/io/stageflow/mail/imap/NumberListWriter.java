@@ -6,6 +6,7 @@ import io.netty.channel.ChannelFuture;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +18,7 @@ final class NumberListWriter {
     /** Holds all numbers below 1000. */
     private static final int FIRST_BUFFER_BYTES = 16 * 1024;
 
-    private static final int[] SUFFIXES = java.util.stream.IntStream.range(1000, 2000)
+    private static final int[] SUFFIXES = IntStream.range(1000, 2000)
             .map(value ->
                     ByteBuffer.wrap(Integer.toString(value).getBytes(UTF_8)).getInt() << Byte.SIZE)
             .toArray();

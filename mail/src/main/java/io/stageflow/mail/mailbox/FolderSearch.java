@@ -1,6 +1,7 @@
 package io.stageflow.mail.mailbox;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
 import io.stageflow.mail.proto.FolderState;
@@ -119,10 +120,7 @@ public record FolderSearch(
         long sequence = 0;
         long uid = block.getFirstUid();
         long runStart = uid;
-        for (com.google.protobuf.CodedInputStream deltas =
-                        block.getSequenceDeltas().newCodedInput();
-                !deltas.isAtEnd();
-                uid++) {
+        for (CodedInputStream deltas = block.getSequenceDeltas().newCodedInput(); !deltas.isAtEnd(); uid++) {
             sequence += deltas.readSInt64();
             if (!predicate.test(sequence)) {
                 if (runStart < uid) {

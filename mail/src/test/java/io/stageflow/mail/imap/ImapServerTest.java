@@ -17,6 +17,8 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -112,9 +114,9 @@ class ImapServerTest {
             client.runCommand("COPY 1:* INBOX");
         }
         assertThat(client.runCommand("SEARCH ALL"))
-                .isEqualTo(java.util.stream.IntStream.rangeClosed(1, 4096)
+                .isEqualTo(IntStream.rangeClosed(1, 4096)
                         .mapToObj(Integer::toString)
-                        .collect(java.util.stream.Collectors.joining(" ", "* SEARCH ", "\n")));
+                        .collect(Collectors.joining(" ", "* SEARCH ", "\n")));
     }
 
     @Test

@@ -28,6 +28,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Three nodes that run one deferred stage over one partition. The test sets the partition's outputs and its leader. */
@@ -179,7 +180,7 @@ final class DeferredFixture {
 
         @Override
         public List<KeyedOutput> readOutputs(int partitionId, long startSequence, long endSequence) {
-            return java.util.stream.LongStream.range(startSequence, endSequence)
+            return LongStream.range(startSequence, endSequence)
                     .mapToObj(sequence -> new KeyedOutput(
                             sequence,
                             "key",

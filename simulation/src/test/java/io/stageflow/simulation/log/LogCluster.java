@@ -24,7 +24,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** Simulated production nodes that run a {@link ReferenceStage}, with blocking client calls. */
 final class LogCluster {
@@ -51,7 +53,7 @@ final class LogCluster {
         awaitReady();
     }
 
-    void waitUntil(java.util.function.BooleanSupplier condition) {
+    void waitUntil(BooleanSupplier condition) {
         long deadlineNanos = simulation.getNanoTime() + TIMEOUT.toNanos();
         while (!condition.getAsBoolean()) {
             assertThat(simulation.getNanoTime())
@@ -171,7 +173,7 @@ final class LogCluster {
     }
 
     String findKey(int partitionId) {
-        return java.util.stream.IntStream.range(0, 10_000)
+        return IntStream.range(0, 10_000)
                 .mapToObj(index -> "key" + index)
                 .filter(key -> initialMap.findPartitionId(key) == partitionId)
                 .findFirst()

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -153,7 +154,7 @@ class ReplayTest {
         LogCluster cluster = new LogCluster(seed, 7);
         ClusterMap map = cluster.initialMap;
         List<Integer> mapNodeIds = map.getGroupCopyset(ClusterMap.MAP_GROUP_ID).nodeIds();
-        int partitionId = java.util.stream.IntStream.range(0, map.getPartitionCount())
+        int partitionId = IntStream.range(0, map.getPartitionCount())
                 .filter(id -> !mapNodeIds.containsAll(
                         map.getGroupCopyset(id).nodeIds().subList(1, 3)))
                 .skip(seed)

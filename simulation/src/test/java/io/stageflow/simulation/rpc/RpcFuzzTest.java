@@ -9,6 +9,7 @@ import io.stageflow.cluster.rpc.RpcMethod;
 import io.stageflow.cluster.rpc.proto.RpcHeader;
 import io.stageflow.simulation.SimulatedCluster;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -22,8 +23,8 @@ public class RpcFuzzTest {
 
     @Test
     void answersCallsAfterRequestsThatReuseAPendingRequestId() {
-        fuzzerTestOneInput(java.util.Base64.getDecoder().decode("CAEREUH9EYzLQwkp//////AfwHw="));
-        fuzzerTestOneInput(java.util.Base64.getDecoder().decode("CAUREUH9EYzLQwkp//////AfwHw="));
+        fuzzerTestOneInput(Base64.getDecoder().decode("CAEREUH9EYzLQwkp//////AfwHw="));
+        fuzzerTestOneInput(Base64.getDecoder().decode("CAUREUH9EYzLQwkp//////AfwHw="));
     }
 
     @Test
