@@ -9,6 +9,7 @@ exceeds the highest sampled age of an undelivered message.
 | `surge`, 2 min | `50611bc` | 2,493 | 92%; in bytes 157% | 1.6; 1.6 | 299 | **66% in the last 30 s**, at the index cap. Every attempt answered |
 | `surge`, 3 min, 0.66 cores | After `843e4d7` | 993 | 106%; worst minute 96% | 1.8; 1.2 | 321 | The peak is too low: 9% of its CPU was compilation |
 | `surge`, `corpus`, 150 s | `843e4d7` | 5,880 | 98%; **worst minute 73%** | 1.7; 1.5 | 274 | Every attempt answered |
+| The same | `f49e393` | 5,079 | 124%; worst minute 101% | 1.8; 1.0 | 288 | The peak is too low: 8% of its CPU was compilation. Stopped before the read-back ended |
 | Square wave, four steps of 15 s | `cf64fe8` | 1,592 | 109-168% | 1.4-1.9; 0.9 | 249-329 | Up in 1 s, down in 2 s. 27-60% of seconds within 10% of the mean |
 | 100x, `corpus`, 1 min | `843e4d7` | 6,130 | 119% | 2.1; 1.9 | 688 | Steady after 5 s; 0.7% unanswered |
 | 100x, 0.2 cores, 1 min | After `e6e3c37` | 170 | 91% | 18.6; 8.5 | 3,375 | Cold nodes, before the target delay was fixed; 52% unanswered |

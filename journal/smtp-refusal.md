@@ -61,6 +61,10 @@ disconnected good senders. Connections now close only once refusals exceed a qua
 That alone did not help the step: its first 20 s had 21-27% of peak, with idle CPU. Closing at most half of the connections
 per second restored full goodput in the third second.
 
+A latency spike of 3 s, as at a node start, still closed most connections, and goodput took 90 s to recover. Since `f49e393`
+refusals must last 10 s. After two of three nodes were stopped for 3 s, goodput was back within 2 s. The cost is the start
+of a surge: its first 20 s ran at 87% of peak, against 120% before.
+
 ## What remains is the kernel
 
 In a profile of an `inbound` surge, refusal at connect was 12.9% of CPU: `close` 7.6, `accept4` 2.6, `send` 1.4 and our
