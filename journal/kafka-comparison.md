@@ -1,7 +1,8 @@
 # Comparing the example with Kafka
 
 The target was twice the goodput of Kafka with fsync with a slow node and at 10x load, and no less without faults. Results
-and method are in `docs/kafka-comparison.md`. The overload target was missed: 1.66x.
+and method are in `docs/kafka-comparison.md`. The overload target was missed: 1.33x in the final measurement, which the last
+section describes. The sections before it describe the first measurement, which gave 1.66x.
 
 ## Why overload shows no extra gain
 
@@ -15,8 +16,7 @@ Kafka syncs each partition's file; Stageflow shares one sync among streams and o
 
 ## All runs
 
-Events per second, in the order of execution within each cell. Set A ran Stageflow first, set B ran Kafka first. The
-documentation shows the last run of each cell. An asterisk marks the first calibration, at 10,000 and 80,000 offered.
+Events per second, in the order of execution within each cell. Set A ran Stageflow first, set B ran Kafka first. An asterisk marks the first calibration, at 10,000 and 80,000 offered.
 
 | Case | Stageflow A | Stageflow B | Kafka fsync A | Kafka fsync B | No fsync A | No fsync B |
 |---|---|---|---|---|---|---|
@@ -37,3 +37,23 @@ There are two final runs per cell instead of three, because the machines were av
 - Both systems accept more under overload than at 13,750 offered. For Stageflow, the guess is that the client's bursts leave
   the window partly empty; a sampled node was 14% idle.
 - With a slow node, Stageflow kept 75% and 85% of its fault-free goodput; the remaining capacity is 82%.
+
+## The final measurement
+
+The guess was that refusals kept the overload ratio below 2. A profile at 110,000 offered events a second disproved it.
+
+| Share of a node process's CPU time | |
+|---|---|
+| The hash, which Kafka's job runs too | 46% |
+| Applying Raft entries | 10% |
+| Decoding, routing and answering HTTP requests, eleven of twelve of them refused | 9% |
+| JIT compiler | 6% |
+
+Refusing before the body is parsed, with a cached response, took routing from 3.7% to 0.9%. The gain in goodput was below
+the noise, and Kafka shares that front end. With the hash at half of the process, and the process at 55% to 72% of its
+machine beside the network tunnel, twice Kafka's goodput would need a runtime that costs almost nothing.
+
+All three ratios fell from the first measurement (1.7, 5 and 1.66) to 1.5, 2.4 and 1.3. On the new machines Stageflow's
+fault-free goodput was 1.5 times the earlier one, and that of Kafka with fsync 1.8 times. Turning fsync off gained Kafka
+only 20%, against over 80% before, so these hosts probably sync faster; that was not measured. Goodput fell from run to
+run for both systems, which the alternation cancels: the three overload pairs give 1.33, 1.33 and 1.38.
