@@ -2,8 +2,8 @@
 
 `IndexAlternatives` (added in e52ae8a, removed in 060eca2) ran the index work of each alternative in one process, in
 turn, on 48,000 corpus messages with 25 MiB of buffers in all. None of the rejected ones was built into the cluster.
-Figures are CPU µs per message over three rounds after a warm-up round, before the last two steps of
-`index-inversion.md`.
+Figures are CPU µs per message over three rounds after a warm-up round, on Lucene, before the last two steps
+with it in `index-inversion.md`.
 
 | Work | µs | Bytes written |
 |---|---|---|
@@ -21,9 +21,6 @@ Figures are CPU µs per message over three rounds after a warm-up round, before 
 Carrying terms from the score stage saves one parse, about 14 µs, and the analysis for additional recipients, about
 20 µs at 1.3 recipients. But the backlog must live on disk, so 2.2 KB of terms would go to both log copies: 0.8 times the
 message bytes. Analysis could also no longer be deferred under overload. Chosen: parse again.
-
-Sharing one analysis between the recipients in a range was not built: two recipients share a partition with a probability
-of about one over the partition count.
 
 ## One index per node, or per partition
 
@@ -47,5 +44,7 @@ A copied segment may hold only partitions that the receiver has, so a node would
 
 Segments were expected to win clearly, and do only until the first merge; their copy would also lag by a commit. Term
 lists are cheapest, but that copy takes over three times the disk space, and with the first member down a search reads
-the terms of the mailbox's whole history. Chosen: terms, inverted on both members. Term lists are the next thing to try
-if CPU matters more than those costs.
+the terms of the mailbox's whole history. Chosen first: terms, inverted on both members.
+
+A fourth design replaced it in 4a96ccd: a segment per range, which has one partition and so needs no split. Analysis and
+both copies, with one merge, fell from 142-149 to 65-67 µs, with the tokenizer changes of `index-inversion.md`.

@@ -22,6 +22,10 @@ Bloom filter.
 The guess that hits were too rare for their cost to matter was wrong. The signatures are random bytes; real ones that
 share windows with ordinary text would cause more verifications. Figures are thread CPU time on a shared host.
 
+On a busy node the scan took 44 µs per `inbound` message, probably because other work evicts the filter from the cache.
+Doubling the filter removed the verifications from the profile, and the lookups grew by as much. A separate filter for
+ASCII windows then gave 24 µs (`corpus`: 12 to 3). Random signatures have few such windows, so a real set will gain less.
+
 ## Unknown charsets
 
 `Charset.forName` searches the class path for each unknown name, which showed in a profile as milliseconds per encoded
