@@ -1,7 +1,7 @@
 package io.stageflow.mail;
 
+import io.stageflow.core.graph.BatchedDeferredStage;
 import io.stageflow.core.graph.Codec;
-import io.stageflow.core.graph.DeferredStage;
 import io.stageflow.core.graph.Graph;
 import io.stageflow.core.graph.KeyedStage;
 import io.stageflow.core.graph.StatelessStage;
@@ -21,7 +21,7 @@ public final class MailGraph {
     public static Graph<Envelope> createGraph(
             StatelessStage<Envelope, Delivery> scoreStage,
             KeyedStage<Delivery> mailboxStage,
-            DeferredStage indexStage) {
+            BatchedDeferredStage indexStage) {
         return Graph.fromSource(RECEIVE_STAGE, Codec.of(Envelope::toByteArray, Envelope::parseFrom))
                 .addStatelessStage(
                         SCORE_STAGE, new UploadBypass(scoreStage), Codec.of(Delivery::toByteArray, Delivery::parseFrom))

@@ -8,10 +8,10 @@ import io.stageflow.cluster.proto.ProcessRangeRequest;
 import io.stageflow.cluster.proto.ProcessRangeResponse;
 import io.stageflow.cluster.proto.StoreResultsRequest;
 import io.stageflow.cluster.rpc.Packet;
+import io.stageflow.core.graph.BatchedDeferredStage;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.BodyReader;
 import io.stageflow.core.graph.DeferredBatch;
-import io.stageflow.core.graph.DeferredStage;
 import io.stageflow.core.graph.DeferredStore;
 import io.stageflow.core.graph.KeyedOutput;
 import io.stageflow.core.graph.UnavailableException;
@@ -52,7 +52,7 @@ final class RangeProcessor {
 
     private final DeferredContext context;
     private final NodeEnvironment environment;
-    private final DeferredStage stage;
+    private final BatchedDeferredStage stage;
     private final BodyReader bodyReader;
     private final TaskExecutor blockingExecutor;
     private final int readBatchSize;

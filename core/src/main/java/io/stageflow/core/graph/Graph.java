@@ -32,7 +32,7 @@ public record Graph<I>(
     public record KeyedVertex<I>(String name, KeyedStage<I> stage, Codec<I> inputCodec) {}
 
     /** A deferred stage. */
-    public record DeferredVertex(String name, DeferredStage stage) {}
+    public record DeferredVertex(String name, BatchedDeferredStage stage) {}
 
     public Graph {
         List<String> names = new ArrayList<>(List.of(source.name(), keyedVertex.name()));
@@ -49,6 +49,10 @@ public record Graph<I>(
 
     /** Returns this graph with one more stage that follows the keyed stage's output. */
     public Graph<I> addDeferredStage(String name, DeferredStage stage) {
+        return addDeferredStage(name, (BatchedDeferredStage) stage);
+    }
+
+    public Graph<I> addDeferredStage(String name, BatchedDeferredStage stage) {
         return new Graph<>(
                 source,
                 statelessVertices,

@@ -1,10 +1,10 @@
 package io.stageflow.core.testing;
 
+import io.stageflow.core.graph.BatchedDeferredStage;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.BodyReader;
 import io.stageflow.core.graph.DeferredBatch;
 import io.stageflow.core.graph.DeferredClient;
-import io.stageflow.core.graph.DeferredStage;
 import io.stageflow.core.graph.DeferredStore;
 import io.stageflow.core.graph.KeyedOutput;
 import io.stageflow.core.scheduler.Priority;
@@ -24,13 +24,14 @@ import org.jspecify.annotations.Nullable;
 public final class InMemoryDeferredStage implements DeferredClient, Closeable {
     private static final int PARTITION_ID = 0;
 
-    private final DeferredStage stage;
+    private final BatchedDeferredStage stage;
     private final Supplier<List<KeyedOutput>> outputs;
     private final BodyReader bodyReader;
     private @Nullable DeferredStore store;
     private int processedCount;
 
-    public InMemoryDeferredStage(DeferredStage stage, Supplier<List<KeyedOutput>> outputs, BodyReader bodyReader) {
+    public InMemoryDeferredStage(
+            BatchedDeferredStage stage, Supplier<List<KeyedOutput>> outputs, BodyReader bodyReader) {
         this.stage = stage;
         this.outputs = outputs;
         this.bodyReader = bodyReader;

@@ -1,8 +1,8 @@
 package io.stageflow.mail.search;
 
+import io.stageflow.core.graph.BatchedDeferredStage;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.DeferredBatch;
-import io.stageflow.core.graph.DeferredStage;
 import io.stageflow.core.graph.DeferredStore;
 import io.stageflow.core.graph.KeyedOutput;
 import java.io.IOException;
@@ -16,7 +16,7 @@ import java.util.concurrent.ConcurrentLinkedDeque;
  * The deferred stage that makes delivered mail searchable. One member inverts a range of messages into a segment, and
  * two members store it.
  */
-public final class IndexStage implements DeferredStage {
+public final class IndexStage implements BatchedDeferredStage {
     /** A larger batch repeats fewer terms, but its hash tables no longer fit the processor's caches. */
     private static final int MAX_BATCH_BYTES = 4 << 20;
 
@@ -37,12 +37,6 @@ public final class IndexStage implements DeferredStage {
         this.memoryBytes = memoryBytes;
         int concurrentBatchCount = Runtime.getRuntime().availableProcessors() + 2;
         this.batchBytes = Math.clamp(memoryBytes / 2 / concurrentBatchCount, MIN_BATCH_BYTES, MAX_BATCH_BYTES);
-    }
-
-    /** Never called, because this stage has its own batches. */
-    @Override
-    public byte[] processOutput(KeyedOutput output, Body body) {
-        throw new UnsupportedOperationException("the index has no result for a single output; use startBatch");
     }
 
     @Override

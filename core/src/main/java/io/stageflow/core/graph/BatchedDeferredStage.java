@@ -1,0 +1,33 @@
+package io.stageflow.core.graph;
+
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** The general form of a {@link DeferredStage}, for a stage that shares work between the outputs of a range. */
+public interface BatchedDeferredStage {
+    /** Starts the batch of one range, on the event loop. */
+    DeferredBatch startBatch(int partitionId);
+
+    /** Returns the most outputs of one batch, which is at most {@link DeferredBatch#MAX_OUTPUT_COUNT}. */
+    default int getMaxBatchLength() {
+        return 64;
+    }
+
+    /** Whether a batch may block on anything except its bodies. If not, it runs on the shared workers. */
+    default boolean isBlocking() {
+        return true;
+    }
+
+    /**
+     * Returns the earlier sequence of the same key whose result {@code output} makes obsolete, or 0 for an ordinary
+     * output. A retraction is not processed and its body is not read. Runs on the event loop.
+     */
+    default long findRetractedSequence(KeyedOutput output) {
+        return 0;
+    }
+
+    /** Opens this node's store, or returns null if the stage keeps no results. Called once; may block. */
+    default @Nullable DeferredStore openStore() throws IOException {
+        return null;
+    }
+}
