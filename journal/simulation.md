@@ -61,6 +61,14 @@ The rate has not reached zero, so more defects of this kind (a map change togeth
 One loss of acknowledged data was found by reading the code, and by no seed: a wiped writer with an old clock and entirely
 new partners opened a stream below its own floor. `StreamEpochTest` reproduces it with 24 nodes.
 
+## After merged deliveries and copyset splits
+
+3 of the first 4,000 seeds failed. One node looked up a copyset that its map did not have yet; two replays starved (see `raft-integration.md`).
+Real nodes then stopped on a full disk, which no seed had shown: the simulated store lacked the write-back cache and never refused a write, and the checker
+accepted any halt on a faulty disk. With all three changed, 100,000 seeds passed.
+
+"Seal without fencing" has become harder to find: 8 of 5,000 seeds, against 6 of 1,000 before. The cause was not examined.
+
 ## Scale
 
 At 500 requests per node and second, deliveries stop sharing Raft operations by 100 nodes (0.98 per delivery). Frames per
