@@ -4,7 +4,7 @@ import asyncio
 import re
 import ssl
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Literal
 
 from history import MAX_UID, Event, Operation, Transaction
@@ -17,7 +17,11 @@ ASSIGNED_UID = re.compile(r"\[(?:APPENDUID|COPYUID) (\d+) (?:\d+ )?(\d+)]")
 
 
 class ReplyError(Exception):
-    """The server sent an error reply."""
+    """The server sent an error reply, after the IMAP `responses`."""
+
+    def __init__(self, reply: str, responses: Sequence[tuple[str, bytes]] = ()) -> None:
+        super().__init__(reply)
+        self.responses = responses
 
 
 class Connection:
@@ -125,7 +129,7 @@ class ImapClient:
                 line += await self.connection.read_line()
             responses.append((line, literal))
         if not line.startswith("tag OK"):
-            raise ReplyError(line.removeprefix("tag "))
+            raise ReplyError(line.removeprefix("tag "), responses)
         return [*responses, (line, b"")]
 
     async def start_session(self, password: str, tls_context: ssl.SSLContext) -> None:
@@ -173,6 +177,23 @@ class ImapClient:
         read.end, read.is_confirmed = time.time(), True
         self.record_event(read)
         return read
+
+    async def fetch_past_lost_bodies(self, low_uid: int, high_uid: int) -> None:
+        """Records each message that precedes NO [CORRUPTION] as a fetch of its own."""
+        start = time.time()
+        try:
+            await self.read_range("fetch", low_uid, high_uid)
+        except ReplyError as error:
+            if "[CORRUPTION]" not in str(error):
+                raise
+            for line, literal in error.responses:
+                if literal and (match := re.search(r"UID (\d+)", line)):
+                    uid = int(match[1])
+                    read = Operation("fetch", self.node, self.mailbox, self.folder, self.uid_validity, uid, uid, start)
+                    read.uids, read.contents = [uid], [identify_message(literal)]
+                    read.flagged_uids = [uid] if "\\Flagged" in line else []
+                    read.end, read.is_confirmed = time.time(), True
+                    self.record_event(read)
 
     async def modify_message(self, kind: Literal["flag", "expunge"], uid: int) -> None:
         write = Operation(kind, self.node, self.mailbox, self.folder, self.uid_validity, uid, uid, time.time())

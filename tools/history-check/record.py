@@ -152,11 +152,11 @@ class Workload:
                     await asyncio.sleep(self.random.uniform(0, 3))
 
     async def fetch_readable_messages(self, node: int, mailbox: str, folder: str, uids: list[int]) -> None:
-        """Bisects `uids` after an error, in new sessions, because a lost chunk closes the connection."""
+        """Bisects `uids` in new sessions when a lost chunk closes the connection."""
         try:
             async with self.select_folder(node, mailbox, folder) as client:
-                await client.read_range("fetch", uids[0], uids[-1])
-        except (ReplyError, EOFError):
+                await client.fetch_past_lost_bodies(uids[0], uids[-1])
+        except EOFError:
             if len(uids) > 1:
                 await self.fetch_readable_messages(node, mailbox, folder, uids[: len(uids) // 2])
                 await self.fetch_readable_messages(node, mailbox, folder, uids[len(uids) // 2 :])
