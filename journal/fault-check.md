@@ -84,3 +84,59 @@ message was delivered. **Three histories fail**, on the figures in bold. None wa
   node's start the cluster accepted 1,347 messages/s, against about 1,400 just before the fault and 1,490 on warm nodes:
   4% to 10% less, JIT warm-up included. That does not establish the 5% target. The other nodes used 0.9 to 1.1 cores
   during the repair, and 1.0 to 1.1 before.
+
+## Third and fourth rounds: c146305 and 361b999
+
+The recorder gained BDAT, SMTP over TLS, APPEND, COPY, MOVE, the counts of SELECT and three more kinds of search, so
+rates are not comparable with the earlier rounds. Both rounds ran the same schedule on two clusters with
+`relay_min_node_count=4`. Cells give the third round, then the fourth.
+
+| Seven 2-core nodes, mutual TLS, `--rate 2000 --processes 5` | Accepted/s | Acknowledgment p99.9, other nodes (ms) | Faulted nodes' mail in the mailbox, max (s) |
+|---|---|---|---|
+| No fault, before the first | 1,637; 1,628 | 143; 141 | |
+| Pause, 15 s | 1,366; 1,423 | 250; 140 | 2.03; 1.87 |
+| One node isolated, 15 s | 1,408; 1,412 | 123; 111 | 1.26; 1.46 |
+| One node cannot send, 15 s | 1,451; 1,466 | 95; 108 | 1.38; 1.74 |
+| SIGKILL | 1,392; 1,447 | 107; 95 | 1.10; 0.89 |
+| Power loss of one node | 1,448; 1,464 | 74; 143 | 1.38; 1.35 |
+| The same, restarted on an old copy | 1,405; 1,420 | 112; 122 | 1.32; 1.74 |
+| Machine destroyed | 1,402; 1,430 | 113; 165 | 1.20; 1.08 |
+| Its repair, 20 to 85 s after the empty node's start | 1,634; 1,586 | 168; 344 (all nodes) | |
+| Three nodes against four, 15 s | 816; 854 | 103; 115 | 16.3; 16.3 |
+| One full disk, 25 s | 1,645; 1,668 | 108; 105 | 1.28; 1.22 |
+| All disks full, 15 s | 0; 0 | | 1.93; 0.80 |
+| Power loss of all | 530; 659 | | 16.7; 19.2 |
+
+| 1-core nodes, `--rate 1000`, above their capacity | Faulted nodes' mail in the mailbox, max (s) | Replays end after the declaration (s) |
+|---|---|---|
+| Growth from 4 to 7 nodes: power loss of a founder | 10.6; 4.3 | |
+| The same, of a new node | 6.0; 2.5 | |
+| Power loss of all, and one is declared lost about 50 s later | 101; 87 | 47 to 53; 10 to 32 |
+| Six nodes with `bench load --rate 15000`: pause, isolation, full disk, power loss | 1.3 to 8.6; 2.5 to 2.8 | |
+| The same, power loss of all | 41; 36 | |
+| Two of seven nodes lost, which shared two copysets | | 21 to 24; 17 |
+
+With at most one lost member, neither round violated a safety rule (1,145,186 and 1,251,856 accepted messages), and no
+UIDVALIDITY changed. Findings of the third round:
+
+- **Three of seven nodes exited when all disks were full.** A scan wrote the store's cache back, and RocksDB refused the
+  write. The history passed, because the next fault restarted every node; only the logs showed it. Reads no longer
+  write, and the checker has the rule `stopped_node`. A repeat with four fills passed without any RocksDB failure, so it
+  proved nothing. In the fourth round RocksDB failed on one node, which kept running.
+- **The history with the declared loss failed `slow_delivery`**, with a p99 of 31.6 s. It was 5.2 s in the fourth round.
+  Fixes and faster machines are not separated: a node of the third round had 20% steal time.
+- A deleted replica returned after a power loss and appeared in `cluster status`. It no longer does.
+
+Findings of the fourth round:
+
+- **Goodput during the repair was 5.4% below that before the fault** (1.5% in the third round), JIT warm-up included.
+  The repair copied 622 MB in at most 77 s.
+- **The history with two lost nodes fails.** Of 48,938 accepted messages, `cluster list-lost` named 2,404 deliveries.
+  Seven more messages (11 deliveries) were neither delivered nor listed. The two nodes had accepted them in their last
+  0.1 s, which fits the documented case of a message without a copy or a delivery record. Nothing was duplicated or
+  reordered, and 12 of 40 mailboxes got a new UIDVALIDITY.
+- Five more findings there come from the checker. Three appended messages have no queue id to match with the list, which
+  has unmatched entries for their mailboxes. Two unreadable UIDs are in mailboxes where a listed message had been copied.
+  In both rounds `slow_delivery` fails too (144 s), because pollers do not list old UIDs under a new UIDVALIDITY.
+- Reading past lost bodies timed out on one folder in the third round, which stayed unchecked; the other 39 mailboxes
+  matched the list. In the fourth it timed out on three, so a corrected recorder read the same cluster again.
