@@ -4,7 +4,27 @@ The tag `baseline` is commit `9699d493a710`, the first that does the main job en
 all 6,046 corpus messages byte for byte and found each by search, passed `bench kill-all` and `bench kill-one`, and
 worked with swaks, smtplib and imaplib.
 
-## Against commit 060eca2
+## Against commit f9d53f5
+
+`bench peak --pin --warm-up 50s` with the [steady definition of peak](load-generator.md#peak), both mixes side by side on
+32-core virtual machines. Three alternating pairs were planned, but host B failed during the fourth run. Each cell is
+messages/s, CPU µs per message and utilization.
+
+| Host | Commit | `corpus` | `inbound` |
+|---|---|---|---|
+| A | baseline, after a stall | 4,171; 1,014; 85% | 1,775; 2,332; 83% |
+| A | 7d94709 | 12,611; 383; 97% | 5,481; 898; 98% |
+| B | baseline | 4,095; 1,111; 91% | 2,146; 2,146; 92% |
+| B | f9d53f5 | 11,313; 424; 96% | 5,441; 901; 98% |
+| B | baseline | 5,048; 895; 90% | 2,903; 1,613; 94% |
+| C, contended | f9d53f5 | 9,498; 518; 98% | 4,991; 982; 98% |
+| C | f9d53f5 | 12,518; 387; 97% | 6,561; 749; 98% |
+| D | 514a4dc, before compiler threads got spare CPUs | 6,566; 744; 98% | 3,276; 1,506; 99% |
+
+The steady method is harder on the baseline: its offered rate swung by a factor of two or more, and the earlier method
+below gave it up to 6,857/s for `corpus`. Against that figure the gain is 1.65x.
+
+## Against commit 060eca2, with the earlier method
 
 `bench peak --nodes 5 --pin --warm-up 60s --duration 20s`, alternately, on one 32-core AMD EPYC virtual machine. The
 later commit's benchmark drove both, with `STAGEFLOW_JAVA_OPTIONS=-Dstageflow.home=CHECKOUT`.
