@@ -59,3 +59,10 @@ fixed commit timeout flooded the partition. A timeout that doubles changed nothi
 leader, because the slow members' round trips exceeded the election timeout.
 - The benchmark marked the third run invalid too: its generator fell behind while the nodes warmed up, and had caught up
   before the fault. Its sampled check found no violation. Its share of peak was not measured.
+
+## Repair after the change to connection shedding
+
+One run on c10021e: six one-core nodes on one host, 5,500 `corpus` messages/s to five of them, and the sixth killed. Nothing
+was refused in the 50 s before it was declared lost. Repair then copied 620 MB, at 27 MB/s in its first 20 s. Goodput was
+27% below the offered rate in the first 10 s, 13% in the next 10 s, and about 1% afterwards. The sampled check passed. The
+share of peak was not measured, and whether the copying, the state transfers or the new streams cause the drop is not known.
