@@ -116,7 +116,7 @@ rates are not comparable with the earlier rounds. Both rounds ran the same sched
 | The same, power loss of all | 41; 36 | |
 | Two of seven nodes lost, which shared two copysets | | 21 to 24; 17 |
 
-With at most one lost member, neither round violated a safety rule (1,145,186 and 1,251,856 accepted messages), and no
+With at most one lost member, the runs above violated no safety rule (1,145,186 and 1,251,856 accepted messages), and no
 UIDVALIDITY changed. Findings of the third round:
 
 - **Three of seven nodes exited when all disks were full.** A scan wrote the store's cache back, and RocksDB refused the
@@ -140,3 +140,10 @@ Findings of the fourth round:
   In both rounds `slow_delivery` fails too (144 s), because pollers do not list old UIDs under a new UIDVALIDITY.
 - Reading past lost bodies timed out on one folder in the third round, which stayed unchecked; the other 39 mailboxes
   matched the list. In the fourth it timed out on three, so a corrected recorder read the same cluster again.
+- The overload case ran twice. The first time, its history passed, but the cluster was wiped for the next case while
+  `bench load` was still reading its own mail back. That check reported 61,554 lost deliveries and is void. The second
+  time, on a new cluster, it found all 89,992 (71,534 in the third round). In every run the generator missed its offered
+  rate at times, so these runs give no goodput figure.
+- **The second overload history fails `missing_uid`** once, in 11,281 accepted messages. A command on the isolated node
+  returned OK after 16 s without a UID; APPEND omits it when its follow-up query fails. No message was lost or duplicated.
+  A single faulted node's mail took 3.0 to 6.9 s in that run.
