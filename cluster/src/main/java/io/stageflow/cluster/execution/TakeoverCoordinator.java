@@ -2,7 +2,7 @@ package io.stageflow.cluster.execution;
 
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.NodeEnvironment;
-import io.stageflow.cluster.keyed.proto.DeliveryBatch;
+import io.stageflow.cluster.keyed.proto.MergedBatches;
 import io.stageflow.cluster.keyed.proto.PartitionOperation;
 import io.stageflow.cluster.log.StreamId;
 import io.stageflow.cluster.log.StreamRecovery;
@@ -44,7 +44,7 @@ final class TakeoverCoordinator<I> {
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
     private static final int PROBE_COUNT = 3;
     private static final byte[] PROBE_OPERATION = PartitionOperation.newBuilder()
-            .setDeliveries(DeliveryBatch.getDefaultInstance())
+            .setDeliveries(MergedBatches.getDefaultInstance())
             .build()
             .toByteArray();
 

@@ -217,7 +217,7 @@ public final class DeliveryForwarder {
                 groups.replicate(
                         partitionId,
                         PartitionOperation.newBuilder()
-                                .setMergedBatches(merged)
+                                .setDeliveries(merged)
                                 .build()
                                 .toByteArray(),
                         COMMIT_TIMEOUT.multipliedBy(timeoutFactor)),

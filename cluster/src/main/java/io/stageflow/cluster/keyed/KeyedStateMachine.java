@@ -32,7 +32,6 @@ import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.util.SequenceSet;
 import java.io.IOException;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -66,9 +65,7 @@ public final class KeyedStateMachine<I> implements GroupStateMachine {
     public byte[] applyOperation(int groupId, KeyValueTransaction state, byte[] encodedOperation) {
         PartitionOperation operation = parseMessage(PartitionOperation.parser(), encodedOperation);
         return switch (operation.getKindCase()) {
-            case DELIVERIES ->
-                applyBatches(state, List.of(operation.getDeliveries())).toByteArray();
-            case MERGED_BATCHES -> applyMergedBatches(state, operation.getMergedBatches());
+            case DELIVERIES -> applyBatches(state, operation.getDeliveries());
             case COMMAND -> applyCommand(state, operation.getCommand());
             case COMPLETED_RELEASES -> removeReleases(state, operation.getCompletedReleases());
             case REPLAY_END -> endReplay(state, operation.getReplayEnd());
@@ -135,27 +132,19 @@ public final class KeyedStateMachine<I> implements GroupStateMachine {
         return NO_RESULT;
     }
 
-    private byte[] applyMergedBatches(KeyValueTransaction state, MergedBatches merged) {
-        return applyBatches(
-                        state,
-                        merged.getBatchesList().stream()
-                                .map(batch -> parseMessage(DeliveryBatch.parser(), batch.toByteArray()))
-                                .toList())
-                .toByteArray();
-    }
-
-    private BatchOutcomes applyBatches(KeyValueTransaction state, List<DeliveryBatch> batches) {
+    private byte[] applyBatches(KeyValueTransaction state, MergedBatches merged) {
         long replayId = getReplayId(state);
         StageTransaction transaction = new StageTransaction(state);
         BatchOutcomes.Builder outcomes = BatchOutcomes.newBuilder();
-        for (DeliveryBatch batch : batches) {
+        for (ByteString encodedBatch : merged.getBatchesList()) {
+            DeliveryBatch batch = parseMessage(DeliveryBatch.parser(), encodedBatch);
             outcomes.addOutcomes(
                     batch.getReplayId() == replayId
                             ? applyBatch(state, transaction, batch)
                             : BatchOutcome.BATCH_REJECTED);
         }
         transaction.flushOutputs();
-        return outcomes.build();
+        return outcomes.build().toByteArray();
     }
 
     private BatchOutcome applyBatch(KeyValueTransaction state, StageTransaction transaction, DeliveryBatch batch) {

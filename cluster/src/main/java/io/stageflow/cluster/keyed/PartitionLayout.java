@@ -2,8 +2,10 @@ package io.stageflow.cluster.keyed;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
+import com.google.protobuf.UnsafeByteOperations;
 import io.stageflow.cluster.keyed.proto.StreamKey;
 import io.stageflow.cluster.log.StreamId;
 import io.stageflow.core.graph.KeyValueReader;
@@ -98,8 +100,12 @@ final class PartitionLayout {
 
     /** Parses bytes that this package encoded; an absent value is the default instance. */
     static <M> M parseMessage(Parser<M> parser, byte @Nullable [] bytes) {
+        return parseMessage(parser, bytes == null ? ByteString.EMPTY : UnsafeByteOperations.unsafeWrap(bytes));
+    }
+
+    static <M> M parseMessage(Parser<M> parser, ByteString bytes) {
         try {
-            return parser.parseFrom(bytes == null ? new byte[0] : bytes);
+            return parser.parseFrom(bytes);
         } catch (InvalidProtocolBufferException exception) {
             throw new IllegalStateException("a checksummed partition value is malformed", exception);
         }

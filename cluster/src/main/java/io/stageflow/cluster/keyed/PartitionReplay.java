@@ -7,6 +7,7 @@ import io.stageflow.cluster.keyed.proto.BatchOutcome;
 import io.stageflow.cluster.keyed.proto.BatchOutcomes;
 import io.stageflow.cluster.keyed.proto.DeliveryBatch;
 import io.stageflow.cluster.keyed.proto.DeliveryRecord;
+import io.stageflow.cluster.keyed.proto.MergedBatches;
 import io.stageflow.cluster.keyed.proto.PartitionOperation;
 import io.stageflow.cluster.keyed.proto.ReplayEnd;
 import io.stageflow.cluster.keyed.proto.StreamDeliveries;
@@ -234,11 +235,9 @@ public final class PartitionReplay {
                             sizeBytes += records.element().getSerializedSize();
                             deliveries.addRecords(records.remove());
                         }
-                        return replicateOperation(PartitionOperation.newBuilder()
-                                        .setDeliveries(DeliveryBatch.newBuilder()
-                                                .setReplayId(replayId)
-                                                .setWereFinished(wereFinished)
-                                                .addStreams(deliveries)))
+                        return replicateBatch(DeliveryBatch.newBuilder()
+                                        .setWereFinished(wereFinished)
+                                        .addStreams(deliveries))
                                 .thenApply(result -> {
                                     if (PartitionLayout.parseMessage(BatchOutcomes.parser(), result)
                                                     .getOutcomes(0)
@@ -254,12 +253,16 @@ public final class PartitionReplay {
         private CompletableFuture<byte[]> storeProgress(StreamKey stream, SequenceSet unrelated) {
             return unrelated.isEmpty()
                     ? CompletableFuture.completedFuture(new byte[0])
-                    : replicateOperation(PartitionOperation.newBuilder()
-                            .setDeliveries(DeliveryBatch.newBuilder()
-                                    .setReplayId(replayId)
-                                    .addStreams(StreamDeliveries.newBuilder()
-                                            .setStream(stream)
-                                            .addAllUnrelatedDeltas(unrelated.toDeltas()))));
+                    : replicateBatch(DeliveryBatch.newBuilder()
+                            .addStreams(StreamDeliveries.newBuilder()
+                                    .setStream(stream)
+                                    .addAllUnrelatedDeltas(unrelated.toDeltas())));
+        }
+
+        private CompletableFuture<byte[]> replicateBatch(DeliveryBatch.Builder batch) {
+            return replicateOperation(PartitionOperation.newBuilder()
+                    .setDeliveries(MergedBatches.newBuilder()
+                            .addBatches(batch.setReplayId(replayId).build().toByteString())));
         }
 
         private CompletableFuture<byte[]> replicateOperation(PartitionOperation.Builder operation) {

@@ -27,7 +27,7 @@ final class GroupState {
 
     /** Receives each entry's writes, with entry keys. */
     interface ChangeListener {
-        void onEntryApplied(long index, List<KeyValueStore.Mutation> mutations);
+        void onEntryApplied(long index, OverlayTransaction writes);
     }
 
     final List<ChangeListener> changeListeners = new ArrayList<>();
@@ -96,12 +96,10 @@ final class GroupState {
                     groupId, transaction, entry.getTermStart().getHasLostMajority());
         }
         List<KeyValueStore.Mutation> mutations = new ArrayList<>();
-        transaction.visitWrites((key, value) -> mutations.add(new KeyValueStore.Mutation(key, value)));
-        List<KeyValueStore.Mutation> prefixedMutations = new ArrayList<>(mutations);
-        prefixedMutations.replaceAll(
-                mutation -> new KeyValueStore.Mutation(reader.addPrefix(mutation.key()), mutation.value()));
-        writeBatch(prefixedMutations, next.build());
-        changeListeners.forEach(listener -> listener.onEntryApplied(entry.getIndex(), mutations));
+        transaction.visitWrites(
+                (key, value) -> mutations.add(new KeyValueStore.Mutation(reader.addPrefix(key), value)));
+        writeBatch(mutations, next.build());
+        changeListeners.forEach(listener -> listener.onEntryApplied(entry.getIndex(), transaction));
         return result;
     }
 

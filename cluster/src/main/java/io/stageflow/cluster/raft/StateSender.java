@@ -6,9 +6,9 @@ import io.stageflow.cluster.raft.proto.StateChunk;
 import io.stageflow.cluster.raft.proto.StateChunkRequest;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.Priority;
+import io.stageflow.core.util.OverlayTransaction;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -52,14 +52,15 @@ final class StateSender {
         }
 
         @Override
-        public void onEntryApplied(long index, List<KeyValueStore.Mutation> mutations) {
+        public void onEntryApplied(long index, OverlayTransaction writes) {
             if (index != changesIndex + 1) {
                 return;
             }
-            for (KeyValueStore.Mutation mutation : mutations) {
-                KeyValueStore.Mutation replaced = changes.put(mutation.key(), mutation);
+            writes.visitWrites((key, value) -> {
+                KeyValueStore.Mutation mutation = new KeyValueStore.Mutation(key, value);
+                KeyValueStore.Mutation replaced = changes.put(key, mutation);
                 changesSizeBytes += getSizeBytes(mutation) - (replaced == null ? 0 : getSizeBytes(replaced));
-            }
+            });
             if (changesSizeBytes <= MAX_CHANGES_SIZE_BYTES) {
                 changesIndex = index;
             } else {

@@ -25,7 +25,7 @@ final class WalSegments {
     private static final int MAX_RECORD_SIZE_BYTES = RaftGroups.MAX_OPERATION_SIZE_BYTES + 1024;
     private static final int MAX_SEGMENT_COUNT = 256;
     private static final int MAGIC = 0x53465257;
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
     static final String DIRECTORY = "raft";
     private static final String SUFFIX = ".wal";
     private static final Logger LOGGER = LoggerFactory.getLogger(WalSegments.class);
