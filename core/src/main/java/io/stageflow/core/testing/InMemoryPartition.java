@@ -31,6 +31,7 @@ public final class InMemoryPartition<T> implements KeyedClient {
     private volatile boolean isAvailable = true;
     private volatile long lossGeneration;
     private volatile long replayCount;
+    private int failedCallCount;
 
     InMemoryPartition(Object lock, Graph.KeyedVertex<T> vertex) {
         this.lock = lock;
@@ -53,6 +54,13 @@ public final class InMemoryPartition<T> implements KeyedClient {
     /** Sets the value that {@link KeyedState#getReplayCount} returns. The entries are kept. */
     public void setReplayCount(long replayCount) {
         this.replayCount = replayCount;
+    }
+
+    /** Returns the number of commands and queries that failed because the partition was unavailable. */
+    public int getFailedCallCount() {
+        synchronized (lock) {
+            return failedCallCount;
+        }
     }
 
     public List<KeyedOutput> listOutputs() {
@@ -107,6 +115,7 @@ public final class InMemoryPartition<T> implements KeyedClient {
 
     private CompletableFuture<byte[]> callStage(String key, Function<State, byte[]> call) {
         synchronized (lock) {
+            failedCallCount += isAvailable ? 0 : 1;
             return isAvailable
                     ? CompletableFuture.completedFuture(call.apply(states.computeIfAbsent(key, State::new)))
                     : CompletableFuture.failedFuture(new UnavailableException("the partition is unavailable"));

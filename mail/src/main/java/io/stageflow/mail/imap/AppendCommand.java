@@ -16,15 +16,19 @@ import io.stageflow.mail.proto.MailboxReply;
 import io.stageflow.mail.proto.StoredMessage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.LongStream;
 
 /**
  * APPEND: streams the message to the message log, and adds it to the folder once it is durable on two machines (I4).
  */
 final class AppendCommand {
+    private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+
     private AppendCommand() {}
 
     /** Returns the response code. */
@@ -74,7 +78,7 @@ final class AppendCommand {
                 .setReceivedEpochSeconds(epochSeconds);
         // The message may appear despite a failure, so the IOException ends the connection without a NO (I3).
         MessageUploads.awaitCompletion(MessageUploads.commitMessage(upload, account.mailbox(), command));
-        return findResponseCode(client, folderId, target.getState().getLastUid() + 1, appendId);
+        return awaitResponseCode(client, folderId, target.getState().getLastUid() + 1, appendId);
     }
 
     /** Defines the keywords, so that the folder cannot reject the message, and returns the folder's state. */
@@ -91,27 +95,39 @@ final class AppendCommand {
         }
     }
 
-    /** Returns no code if the message is already expunged or cannot be looked up, because APPEND has succeeded. */
-    private static String findResponseCode(MailboxClient client, int folderId, long firstUid, long appendId) {
-        try {
-            MailboxReply reply;
-            long startUid = firstUid;
-            do {
-                reply = client.readMessages(
-                        folderId,
-                        LongStream.range(startUid, startUid + MailboxStage.BATCH_SIZE)
-                                .boxed()
-                                .toList());
-                for (StoredMessage message : reply.getMessagesList()) {
-                    if (message.getAppendId() == appendId) {
-                        return "APPENDUID " + reply.getUidValidity() + " " + message.getUid();
-                    }
+    /** Retries during a leader change. The message is in the folder, so a failure ends the connection without a NO. */
+    private static String awaitResponseCode(MailboxClient client, int folderId, long firstUid, long appendId)
+            throws IOException {
+        long deadlineNanos = System.nanoTime() + MessageUploads.TIMEOUT.toNanos();
+        while (true) {
+            try {
+                return findResponseCode(client, folderId, firstUid, appendId);
+            } catch (MailboxException _) {
+                // Another session has deleted the folder.
+                return "";
+            } catch (CompletionException failure) {
+                if (System.nanoTime() - deadlineNanos > 0) {
+                    throw new IOException("[UNAVAILABLE] The message is stored, but its UID cannot be read", failure);
                 }
-                startUid += MailboxStage.BATCH_SIZE;
-            } while (startUid <= reply.getState().getLastUid());
-            return "";
-        } catch (MailboxException | CompletionException _) {
-            return "";
+                LockSupport.parkNanos(RETRY_DELAY.toNanos());
+            }
+        }
+    }
+
+    /** Returns no code if another session has expunged the message. */
+    private static String findResponseCode(MailboxClient client, int folderId, long firstUid, long appendId) {
+        for (long startUid = firstUid; ; startUid += MailboxStage.BATCH_SIZE) {
+            long endUid = startUid + MailboxStage.BATCH_SIZE;
+            MailboxReply reply = client.readMessages(
+                    folderId, LongStream.range(startUid, endUid).boxed().toList());
+            for (StoredMessage message : reply.getMessagesList()) {
+                if (message.getAppendId() == appendId) {
+                    return "APPENDUID " + reply.getUidValidity() + " " + message.getUid();
+                }
+            }
+            if (endUid > reply.getState().getLastUid()) {
+                return "";
+            }
         }
     }
 }

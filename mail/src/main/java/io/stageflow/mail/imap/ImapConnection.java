@@ -73,10 +73,11 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> {
         return clientAddress;
     }
 
-    /** Whether no hop of the connection crosses a network. */
-    boolean isLoopback() {
-        return clientAddress.isLoopbackAddress()
-                && channel.remoteAddress().getAddress().isLoopbackAddress();
+    /** Whether the connection is encrypted, or none of its hops crosses a network. */
+    boolean isConfidential() {
+        return isEncrypted()
+                || (clientAddress.isLoopbackAddress()
+                        && channel.remoteAddress().getAddress().isLoopbackAddress());
     }
 
     boolean isEncrypted() {

@@ -1,8 +1,5 @@
 package io.stageflow.mail.imap;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.netty.handler.ssl.SslContext;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.mail.directory.UserDirectory;
@@ -14,8 +11,6 @@ import io.stageflow.mail.proto.MailboxReply;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.Base64;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -122,7 +117,10 @@ final class ImapSession implements Runnable {
                 isLoggedOut = true;
             }
             case "LOGIN", "AUTHENTICATE" -> {
-                logIn(name, reader);
+                if (account != null) {
+                    throw ImapException.createBad("The session is already authenticated");
+                }
+                account = new LoginCommand(context, connection).authenticateUser(name, reader);
                 return "CAPABILITY " + listCapabilities();
             }
             case "UNAUTHENTICATE" -> {
@@ -229,59 +227,6 @@ final class ImapSession implements Runnable {
         }
     }
 
-    private void logIn(String name, CommandReader reader) throws IOException {
-        if (account != null) {
-            throw ImapException.createBad("The session is already authenticated");
-        }
-        if (!isLoginAllowed()) {
-            throw ImapException.createNo("[PRIVACYREQUIRED] A password needs TLS; use STARTTLS");
-        }
-        List<String> credentials = name.equals("LOGIN")
-                ? List.of(reader.readText(UTF_8), reader.readText(UTF_8))
-                : readPlainCredentials(reader);
-        reader.expectEnd();
-        if (context.loginThrottle().isBlocked(connection.getClientAddress(), System.nanoTime())) {
-            throw ImapException.createNo("[UNAVAILABLE] Too many failed logins from this address; try again later");
-        }
-        account = context.directory()
-                .authenticate(credentials.get(0), credentials.get(1))
-                .exceptionally(_ -> {
-                    throw new UnavailableException("the user directory is unavailable");
-                })
-                .join()
-                .orElse(null);
-        if (account == null) {
-            context.loginThrottle().recordFailure(connection.getClientAddress(), System.nanoTime());
-            throw ImapException.createNo("[AUTHENTICATIONFAILED] Wrong user name or password");
-        }
-    }
-
-    private List<String> readPlainCredentials(CommandReader reader) throws IOException {
-        if (!reader.readKeyword().equals("PLAIN")) {
-            throw ImapException.createNo("The only mechanism is PLAIN");
-        }
-        if (reader.peekCharacter() == '\n') {
-            connection.writeLine("+ ");
-            reader.readNextLine();
-        }
-        String[] fields;
-        try {
-            fields = new String(Base64.getDecoder().decode(reader.readString().getBytes(ISO_8859_1)), UTF_8)
-                    .split("\0", -1);
-        } catch (IllegalArgumentException _) {
-            throw ImapException.createBad("Authentication was cancelled, or the response is not base64");
-        }
-        if (fields.length != 3 || !(fields[0].isEmpty() || fields[0].equalsIgnoreCase(fields[1]))) {
-            throw ImapException.createNo(
-                    "[AUTHORIZATIONFAILED] Expected a user name and a password, and no other identity");
-        }
-        return List.of(fields[1], fields[2]);
-    }
-
-    private boolean isLoginAllowed() {
-        return connection.isEncrypted() || connection.isLoopback();
-    }
-
     private String listCapabilities() {
         String capabilities =
                 CAPABILITIES + " APPENDLIMIT=" + context.settings().maxMessageSizeBytes();
@@ -289,7 +234,7 @@ final class ImapSession implements Runnable {
                 ? capabilities
                 : capabilities
                         + (context.tlsContext().get() != null && !connection.isEncrypted() ? " STARTTLS" : "")
-                        + (isLoginAllowed() ? " AUTH=PLAIN" : " LOGINDISABLED");
+                        + (connection.isConfidential() ? " AUTH=PLAIN" : " LOGINDISABLED");
     }
 
     private SslContext requireTlsContext() {

@@ -16,7 +16,7 @@ import java.util.concurrent.TimeUnit;
  * failure leaves a body that the mailbox does not know (I5).
  */
 public final class MessageUploads {
-    private static final Duration TIMEOUT = Duration.ofSeconds(30);
+    public static final Duration TIMEOUT = Duration.ofSeconds(30);
 
     private MessageUploads() {}
 

@@ -292,6 +292,22 @@ class ImapServerTest {
     }
 
     @Test
+    void appendNamesItsUidAfterThePartitionWasUnavailable() throws Exception {
+        var partition = fixture.runtime.getKeyedClient();
+        fixture.runtime.getSource().holdCommits();
+        Client appender = fixture.selectInbox();
+        appender.sendLine("tag APPEND Junk {1+}\na");
+        awaitHeldCommit();
+        partition.setAvailable(false);
+        fixture.runtime.getSource().releaseCommits();
+        while (partition.getFailedCallCount() == 0) {
+            Thread.sleep(5);
+        }
+        partition.setAvailable(true);
+        assertThat(appender.readUntil("tag")).contains("tag OK [APPENDUID 2 1]");
+    }
+
+    @Test
     void fetchReturnsOtherMessagesWhenOneBodyIsLost() throws IOException {
         Stream.of("\na", "\nb", "\nc").forEach(fixture::deliverMessage);
         ImapFixture.Client client = fixture.selectInbox();

@@ -1,0 +1,60 @@
+package io.stageflow.mail.imap;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.stageflow.core.graph.UnavailableException;
+import io.stageflow.mail.directory.UserDirectory;
+import java.io.IOException;
+import java.util.Base64;
+import java.util.List;
+
+/** LOGIN and AUTHENTICATE PLAIN. */
+record LoginCommand(ImapContext context, ImapConnection connection) {
+    UserDirectory.Account authenticateUser(String name, CommandReader reader) throws IOException {
+        if (!connection.isConfidential()) {
+            throw ImapException.createNo("[PRIVACYREQUIRED] A password needs TLS; use STARTTLS");
+        }
+        List<String> credentials = name.equals("LOGIN")
+                ? List.of(reader.readText(UTF_8), reader.readText(UTF_8))
+                : readPlainCredentials(reader);
+        reader.expectEnd();
+        if (context.loginThrottle().isBlocked(connection.getClientAddress(), System.nanoTime())) {
+            throw ImapException.createNo("[UNAVAILABLE] Too many failed logins from this address; try again later");
+        }
+        UserDirectory.Account account = context.directory()
+                .authenticate(credentials.get(0), credentials.get(1))
+                .exceptionally(_ -> {
+                    throw new UnavailableException("the user directory is unavailable");
+                })
+                .join()
+                .orElse(null);
+        if (account == null) {
+            context.loginThrottle().recordFailure(connection.getClientAddress(), System.nanoTime());
+            throw ImapException.createNo("[AUTHENTICATIONFAILED] Wrong user name or password");
+        }
+        return account;
+    }
+
+    private List<String> readPlainCredentials(CommandReader reader) throws IOException {
+        if (!reader.readKeyword().equals("PLAIN")) {
+            throw ImapException.createNo("The only mechanism is PLAIN");
+        }
+        if (reader.peekCharacter() == '\n') {
+            connection.writeLine("+ ");
+            reader.readNextLine();
+        }
+        String[] fields;
+        try {
+            fields = new String(Base64.getDecoder().decode(reader.readString().getBytes(ISO_8859_1)), UTF_8)
+                    .split("\0", -1);
+        } catch (IllegalArgumentException _) {
+            throw ImapException.createBad("Authentication was cancelled, or the response is not base64");
+        }
+        if (fields.length != 3 || !(fields[0].isEmpty() || fields[0].equalsIgnoreCase(fields[1]))) {
+            throw ImapException.createNo(
+                    "[AUTHORIZATIONFAILED] Expected a user name and a password, and no other identity");
+        }
+        return List.of(fields[1], fields[2]);
+    }
+}
