@@ -8,6 +8,7 @@ import io.stageflow.bench.mix.MessageMix;
 import io.stageflow.bench.report.Report;
 import io.stageflow.bench.scenario.BenchRun;
 import io.stageflow.bench.scenario.LoadOptions;
+import io.stageflow.bench.scenario.ReportMerger;
 import io.stageflow.bench.scenario.Scenario;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -123,9 +124,7 @@ public final class BenchMain implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         if (!mergedFiles.isEmpty()) {
-            Report merged = Report.mergeFiles(mergedFiles);
-            loadOptions.getAssumedPeak().ifPresent(peak -> merged.figures().put(Report.PEAK_FIGURE, peak));
-            return publishReport(merged);
+            return publishReport(ReportMerger.mergeFiles(mergedFiles, loadOptions));
         }
         if (scenario == null) {
             throw new IOException("Name a scenario: " + List.of(Scenario.values()));

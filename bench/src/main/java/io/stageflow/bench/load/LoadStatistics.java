@@ -1,5 +1,8 @@
 package io.stageflow.bench.load;
 
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Base64;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -8,6 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import java.util.zip.DataFormatException;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
 
@@ -60,6 +64,17 @@ public final class LoadStatistics {
         }
     }
 
+    /** An {@link Interval} as a report stores it, with compressed histograms in Base64. */
+    public record EncodedInterval(double seconds, Map<Counter, Long> counts, Map<Latency, String> latencies) {
+        public Interval decode() throws DataFormatException {
+            Map<Latency, Histogram> histograms = new EnumMap<>(Latency.class);
+            for (Map.Entry<Latency, String> entry : latencies.entrySet()) {
+                histograms.put(entry.getKey(), Histogram.fromString(entry.getValue()));
+            }
+            return new Interval(seconds, counts, histograms);
+        }
+    }
+
     /** The measurements between two calls of {@link #takeInterval}. */
     public record Interval(double seconds, Map<Counter, Long> counts, Map<Latency, Histogram> latencies) {
         private static final double MAX_GENERATOR_LAG_MILLIS = 500;
@@ -86,6 +101,16 @@ public final class LoadStatistics {
                         .add(histogram));
             }
             return total;
+        }
+
+        public EncodedInterval encode() {
+            Map<Latency, String> texts = new EnumMap<>(Latency.class);
+            latencies.forEach((latency, histogram) -> {
+                byte[] bytes = new byte[histogram.getNeededByteBufferCapacity()];
+                int sizeBytes = histogram.encodeIntoCompressedByteBuffer(ByteBuffer.wrap(bytes));
+                texts.put(latency, Base64.getEncoder().encodeToString(Arrays.copyOf(bytes, sizeBytes)));
+            });
+            return new EncodedInterval(seconds, counts, texts);
         }
 
         /** Whether the generator offered the scheduled load. */

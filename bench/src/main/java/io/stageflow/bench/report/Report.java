@@ -1,6 +1,7 @@
 package io.stageflow.bench.report;
 
 import io.stageflow.bench.cluster.ClusterMonitor;
+import io.stageflow.bench.load.LoadStatistics;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,26 +17,40 @@ import java.util.stream.Collectors;
  * @param failures the broken promises, and the reasons for which the run is invalid
  */
 public record Report(
-        String scenario, Map<String, Object> figures, List<String> failures, List<TimelinePoint> timeline) {
+        String scenario,
+        List<Integer> monitoredNodeIds,
+        Map<String, Object> figures,
+        List<String> failures,
+        List<TimelinePoint> timeline,
+        Map<String, LoadStatistics.EncodedInterval> totalsByPhase) {
     public static final String CHECK_INTERVAL_FIGURE = "checked_one_mailbox_in";
     public static final String PEAK_FIGURE = "peak_messages_per_second";
 
-    /** Combines the JSON reports of generators that ran at the same time. Each has checked its own history. */
-    public static Report mergeFiles(List<Path> files) throws IOException {
-        Report all = new Report("merge", new LinkedHashMap<>(), new ArrayList<>(), new ArrayList<>());
-        for (Path file : files) {
-            Report report = ClusterMonitor.JSON.readValue(Files.readAllBytes(file), Report.class);
-            all.figures.put(file.toString(), report.figures);
-            all.failures.addAll(report.failures);
-            all.timeline.addAll(report.timeline);
+    public static Report createEmpty(String scenario, List<Integer> monitoredNodeIds) {
+        return new Report(
+                scenario,
+                monitoredNodeIds,
+                new LinkedHashMap<>(),
+                new ArrayList<>(),
+                new ArrayList<>(),
+                new LinkedHashMap<>());
+    }
+
+    public static double roundFigure(double value) {
+        return Math.round(value * 10_000) / 10_000.0;
+    }
+
+    /** Omits a {@code value} of NaN, which stands for a figure that could not be measured. */
+    public void addFigure(String name, double value) {
+        if (Double.isFinite(value)) {
+            figures.put(name, roundFigure(value));
         }
-        List<TimelinePoint> timeline = TimelinePoint.mergeTimelines(all.timeline);
-        all.figures.put(
-                "goodput_by_phase",
-                timeline.stream()
-                        .collect(Collectors.groupingBy(
-                                TimelinePoint::phase, Collectors.averagingDouble(TimelinePoint::goodput))));
-        return new Report(all.scenario, all.figures, all.failures, timeline);
+    }
+
+    public void requireThat(boolean condition, String failure) {
+        if (!condition) {
+            failures.add(failure);
+        }
     }
 
     public String formatText() {

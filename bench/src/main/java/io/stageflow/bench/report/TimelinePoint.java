@@ -27,31 +27,38 @@ public record TimelinePoint(
         double acceptedBytes,
         double nodeCores,
         double generatorCores) {
-    /** Combines the timelines of generators that ran at the same time: rates add up, and the worst latency counts. */
-    public static List<TimelinePoint> mergeTimelines(List<TimelinePoint> points) {
+    /**
+     * Combines the timelines of generators that ran at the same time: rates add up, and the worst latency counts.
+     *
+     * @param areNodesShared whether all generators monitored the same nodes; otherwise each monitored different ones
+     */
+    public static List<TimelinePoint> mergeTimelines(List<TimelinePoint> points, boolean areNodesShared) {
         return List.copyOf(points.stream()
                 .collect(Collectors.toMap(
-                        TimelinePoint::epochSecond, point -> point, TimelinePoint::mergeWith, TreeMap::new))
+                        TimelinePoint::epochSecond,
+                        point -> point,
+                        (point, other) -> point.mergeWith(other, areNodesShared),
+                        TreeMap::new))
                 .values());
     }
 
-    /** Both points subtract the same growth of the cluster's backlog, so the sum subtracts it once. */
-    private TimelinePoint mergeWith(TimelinePoint other) {
+    /** With shared nodes, both points subtract the same growth of the backlog, so the sum subtracts it once. */
+    private TimelinePoint mergeWith(TimelinePoint other, boolean areNodesShared) {
         return new TimelinePoint(
                 epochSecond,
                 phase,
                 offered + other.offered,
                 accepted + other.accepted,
-                goodput + other.accepted,
+                goodput + (areNodesShared ? other.accepted : other.goodput),
                 refused + other.refused,
                 unanswered + other.unanswered,
                 Math.max(acknowledgmentP99Millis, other.acknowledgmentP99Millis),
                 Math.max(deliveryMaxMillis, other.deliveryMaxMillis),
                 Math.max(oldestUndeliveredSeconds, other.oldestUndeliveredSeconds),
-                indexBacklog,
-                oldestUnindexedSeconds,
+                indexBacklog + (areNodesShared ? 0 : other.indexBacklog),
+                Math.max(oldestUnindexedSeconds, other.oldestUnindexedSeconds),
                 acceptedBytes + other.acceptedBytes,
-                nodeCores,
+                nodeCores + (areNodesShared ? 0 : other.nodeCores),
                 generatorCores + other.generatorCores);
     }
 }

@@ -22,7 +22,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -70,7 +69,7 @@ public final class BenchRun implements AutoCloseable {
                 nodes.subList(0, Math.clamp(Math.round(options.entryShare * nodes.size()), 1, nodes.size())));
         this.history = new History(
                 (System.currentTimeMillis() << 16) + options.generatorIndex, Math.max(1, options.mailboxCheckInterval));
-        this.report = new Report(scenario.toString(), new LinkedHashMap<>(), new ArrayList<>(), new ArrayList<>());
+        this.report = Report.createEmpty(scenario.toString(), listNodeIds());
         this.poller = new StatusPoller(monitor.cluster());
         this.random = new SplittableRandom((options.seed << 16) + options.generatorIndex);
     }
@@ -256,17 +255,12 @@ public final class BenchRun implements AutoCloseable {
         return point;
     }
 
-    /** Omits a {@code value} of NaN, which stands for a figure that could not be measured. */
     void addFigure(String name, double value) {
-        if (Double.isFinite(value)) {
-            report.figures().put(name, Phase.roundFigure(value));
-        }
+        report.addFigure(name, value);
     }
 
     void requireThat(boolean condition, String failure) {
-        if (!condition) {
-            report.failures().add(failure);
-        }
+        report.requireThat(condition, failure);
     }
 
     /**

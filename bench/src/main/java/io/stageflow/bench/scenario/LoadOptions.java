@@ -3,7 +3,6 @@ package io.stageflow.bench.scenario;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -118,10 +117,6 @@ public final class LoadOptions {
             paramLabel = "N",
             description = "Read back only one mailbox in N. For experiments only.")
     int mailboxCheckInterval = 1;
-
-    public Optional<Double> getAssumedPeak() {
-        return Optional.ofNullable(assumedPeak);
-    }
 
     public long getSeed() {
         return seed;

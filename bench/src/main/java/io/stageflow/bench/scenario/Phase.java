@@ -22,10 +22,6 @@ record Phase(String name, List<TimelinePoint> points, List<Interval> totals) {
     private static final double MAX_DELIVERY_P99_MILLIS = 30_000;
     private static final int SECONDS_PER_MINUTE = 60;
 
-    static double roundFigure(double value) {
-        return Math.round(value * 10_000) / 10_000.0;
-    }
-
     /** Joins consecutive phases of one generator. */
     static Phase concatenate(List<Phase> phases) {
         List<Interval> intervals = phases.stream().map(Phase::getTotal).toList();
@@ -84,28 +80,32 @@ record Phase(String name, List<TimelinePoint> points, List<Interval> totals) {
         return window.stream().mapToDouble(TimelinePoint::goodput).average().orElseThrow();
     }
 
-    /** Adds this phase's figures to the report, and checks the promises that hold in every phase. */
     Phase reportTo(BenchRun run) {
+        return reportTo(run.report);
+    }
+
+    /** Adds this phase's figures to the report, and checks the promises that hold in every phase. */
+    Phase reportTo(Report report) {
         Interval total = getTotal();
+        report.totalsByPhase().put(name, total.encode());
         double meanOfferedBytes = (double) total.getCount(Counter.ATTEMPTED_BYTES) / total.getCount(Counter.ATTEMPTED);
         double meanAcceptedBytes = (double) total.getCount(Counter.ACCEPTED_BYTES) / total.getCount(Counter.ACCEPTED);
         Map<String, Double> numbers = new LinkedHashMap<>();
         numbers.put("offered_per_second", total.getRate(Counter.OFFERED));
         numbers.put("goodput_per_second", getGoodput());
-        if (run.report.figures().get(Report.PEAK_FIGURE) instanceof Double peak) {
+        if (report.figures().get(Report.PEAK_FIGURE) instanceof Double peak) {
             numbers.put("share_of_peak", getGoodput() / peak);
             numbers.put("byte_share_of_peak", getGoodput() / peak * meanAcceptedBytes / meanOfferedBytes);
             if (points.size() >= 2 * SECONDS_PER_MINUTE) {
                 numbers.put("last_third.goodput_per_second", averageGoodput(getLastThird()));
                 numbers.put("last_third.indexed_share_of_peak", computeIndexedGoodput(getLastThird()) / peak);
-                run.report
-                        .figures()
+                report.figures()
                         .put(
                                 name + ".share_of_peak_by_minute",
                                 points.stream()
                                         .gather(Gatherers.windowFixed(SECONDS_PER_MINUTE))
                                         .filter(minute -> minute.size() == SECONDS_PER_MINUTE)
-                                        .map(minute -> roundFigure(averageGoodput(minute) / peak))
+                                        .map(minute -> Report.roundFigure(averageGoodput(minute) / peak))
                                         .toList());
             }
             numbers.put(
@@ -142,16 +142,15 @@ record Phase(String name, List<TimelinePoint> points, List<Interval> totals) {
                     (double) totals.getFirst().getCount(Counter.ACCEPTED)
                             / totals.getFirst().getCount(Counter.OFFERED));
         }
-        numbers.forEach((figure, value) -> run.addFigure(name + "." + figure, value));
+        numbers.forEach((figure, value) -> report.addFigure(name + "." + figure, value));
         for (Latency latency : Latency.values()) {
             if (total.getLatency(latency).count() > 0) {
-                run.report
-                        .figures()
-                        .put(name + "." + latency.name().toLowerCase(Locale.ROOT), total.getLatency(latency));
+                report.figures().put(name + "." + latency.name().toLowerCase(Locale.ROOT), total.getLatency(latency));
             }
         }
-        run.requireThat(total.isValid(), "The run is invalid: the generator could not offer the load of phase=" + name);
-        run.requireThat(
+        report.requireThat(
+                total.isValid(), "The run is invalid: the generator could not offer the load of phase=" + name);
+        report.requireThat(
                 total.getLatency(Latency.DELIVERY).p99Millis() <= MAX_DELIVERY_P99_MILLIS,
                 "Delivery p99 exceeds 30 s in phase=" + name);
         return this;
