@@ -27,6 +27,8 @@ public final class SimulatedNetwork {
         private final BitSet blockedTargets = new BitSet();
         private final BitSet connectedPeers = new BitSet();
         private final Map<Integer, Long> linkDelayNanos = new HashMap<>();
+        private final BitSet unflushedTargets = new BitSet();
+        private long lastSendNanos;
         private long nodeDelayNanos;
         private long lastDepartureNanos;
         private boolean isMachineUp = true;
@@ -52,6 +54,7 @@ public final class SimulatedNetwork {
                 sizeBytes += attachment.length;
             }
             frameCount++;
+            countWrite(targetId);
             sentBytes += sizeBytes;
             simulation.recordTrace(Arrays.hashCode(frame.header()) + sizeBytes + targetId);
             lastDepartureNanos =
@@ -64,6 +67,15 @@ public final class SimulatedNetwork {
                 }
             }
             return true;
+        }
+
+        private void countWrite(int targetId) {
+            if (lastSendNanos != simulation.getNanoTime()) {
+                lastSendNanos = simulation.getNanoTime();
+                unflushedTargets.clear();
+            }
+            writeCount += unflushedTargets.get(targetId) ? 0 : 1;
+            unflushedTargets.set(targetId);
         }
 
         void attachProcess(SimulatedProcess newProcess) {
@@ -134,6 +146,7 @@ public final class SimulatedNetwork {
     private double reorderingProbability;
     private long maxReorderingNanos;
     private long frameCount;
+    private long writeCount;
     private long sentBytes;
 
     SimulatedNetwork(Simulation simulation) {
@@ -191,6 +204,11 @@ public final class SimulatedNetwork {
 
     public long getFrameCount() {
         return frameCount;
+    }
+
+    /** Returns the number of socket writes: frames for one peer at one instant share a write. */
+    public long getWriteCount() {
+        return writeCount;
     }
 
     public long getSentBytes() {

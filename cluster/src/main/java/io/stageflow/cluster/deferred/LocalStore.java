@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves the requests to this node's {@link DeferredStore}: coverage, results and queries. Owned by the event loop. */
 final class LocalStore {
-    private static final int QUERY_THREAD_COUNT = 4;
+
     private static final int MAX_PENDING_QUERY_COUNT = 256;
 
     /** One pass of the {@link RetractionSweeper} over the outputs {@code range} of a partition. */
@@ -69,7 +69,8 @@ final class LocalStore {
         this.updater = new StoreUpdater(context, maxPendingBytes);
         this.sweeper = new RetractionSweeper(context, this);
         this.maxPendingBytes = maxPendingBytes;
-        this.queryExecutor = environment.createBlockingExecutor(context.vertex().name() + "-query", QUERY_THREAD_COUNT);
+        this.queryExecutor = environment.createBlockingExecutor(
+                context.vertex().name() + "-query", environment.getReadThreadCount());
     }
 
     void start() {

@@ -26,6 +26,11 @@ public interface NodeEnvironment {
      */
     TaskExecutor createBlockingExecutor(String name, int maxThreadCount);
 
+    /** Returns the size of a blocking executor that reads from the disk. */
+    default int getReadThreadCount() {
+        return Math.min(4, 2 * getWorkers().getThreadCount());
+    }
+
     Transport getTransport();
 
     Disk getDisk();

@@ -45,7 +45,7 @@ final class LogStore {
     private static final int INDEX_FLUSH_INTERVAL_BYTES = 256 << 20;
 
     private static final int MAX_RECENT_BATCH_BYTES = 16 << 20;
-    private static final int READ_THREAD_COUNT = 4;
+
     private static final Duration SPACE_CHECK_INTERVAL = Duration.ofMillis(250);
     private static final int FAILURE_CHECK_COUNT = 8;
 
@@ -81,7 +81,7 @@ final class LogStore {
                 segments, index, batch -> environment.getEventLoop().execute(() -> corruptionListener.accept(batch)));
         reserve = new DiskReserve(environment.getDisk(), environment.getMemoryBudgetBytes());
         writeExecutor = environment.createBlockingExecutor("log-write", 1);
-        readExecutor = environment.createBlockingExecutor("log-read", READ_THREAD_COUNT);
+        readExecutor = environment.createBlockingExecutor("log-read", environment.getReadThreadCount());
         environment.getMetrics().registerCounter("log_written_bytes", "Record bytes that this node stored", () ->
                 (double) writtenBytes);
         environment.getMetrics().registerCounter("log_syncs", "Group commits of the message log", () ->

@@ -8,8 +8,8 @@ import io.stageflow.cluster.rpc.Rpc;
 import io.stageflow.cluster.rpc.RpcMethod;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
@@ -66,12 +66,7 @@ final class HealthProbe {
 
     /** Returns the health of those of {@code nodeIds} that answer, by node id. Never fails. */
     CompletableFuture<Map<Integer, NodeHealth>> collectHealth(Collection<Integer> nodeIds) {
-        Map<Integer, NodeHealth> healthByNodeId = new TreeMap<>();
-        CompletableFuture<?>[] calls = nodeIds.stream()
-                .map(nodeId -> rpc.call(nodeId, GET_HEALTH, Packet.of(MapRequest.getDefaultInstance()), TIMEOUT)
-                        .thenAccept(response -> healthByNodeId.put(nodeId, response.message())))
-                .toArray(CompletableFuture<?>[]::new);
-        return CompletableFuture.allOf(calls).handle((_, _) -> healthByNodeId);
+        return rpc.callAll(List.copyOf(nodeIds), GET_HEALTH, MapRequest.getDefaultInstance(), TIMEOUT, _ -> false);
     }
 
     private NodeHealth createHealth() {

@@ -7,6 +7,8 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.ScheduledFuture;
 import io.stageflow.core.scheduler.EventLoop;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -14,7 +16,6 @@ import java.util.function.Consumer;
 public final class NettyEventLoop implements EventLoop, AutoCloseable {
     private final SingleThreadEventLoop nettyLoop;
     private final Consumer<Throwable> defectHandler;
-    private final long startNanos = System.nanoTime();
 
     /** {@code defectHandler} receives every exception that a task throws, and must stop the node. */
     public NettyEventLoop(String threadName, Consumer<Throwable> defectHandler) {
@@ -42,10 +43,10 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
     @Override
     public void scheduleRepeatedly(Duration interval, Runnable task) {
-        // Slightly shorter delays move every task to a multiple of its interval, so an idle node wakes up once for all
-        // of them.
+        // Slightly shorter delays move every task to a multiple of its interval on the wall clock. An idle node then
+        // wakes up once for all of them, and for the heartbeats of its partners.
         long intervalNanos = interval.toNanos();
-        long phaseNanos = (System.nanoTime() - startNanos) % intervalNanos;
+        long phaseNanos = ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now()) % intervalNanos;
         schedule(intervalNanos - Math.min(phaseNanos, intervalNanos / 20), () -> {
             task.run();
             scheduleRepeatedly(interval, task);

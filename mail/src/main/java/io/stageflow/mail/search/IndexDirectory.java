@@ -178,13 +178,17 @@ final class IndexDirectory {
     }
 
     /** Returns {@code file} without its checksum. */
-    private static MemorySegment verifyContent(String name, MemorySegment file) throws IOException {
+    static MemorySegment verifyContent(String name, MemorySegment file) throws IOException {
         MemorySegment content = file.asSlice(0, Math.max(0, file.byteSize() - Integer.BYTES));
         CRC32C checksum = new CRC32C();
         // One call for a whole file would delay a safepoint for as long as it reads.
         for (long offset = 0; offset < content.byteSize(); offset += Body.CHUNK_SIZE_BYTES) {
-            checksum.update(content.asSlice(offset, Math.min(Body.CHUNK_SIZE_BYTES, content.byteSize() - offset))
-                    .asByteBuffer());
+            MemorySegment chunk = content.asSlice(offset, Math.min(Body.CHUNK_SIZE_BYTES, content.byteSize() - offset));
+            checksum.update(chunk.asByteBuffer());
+            if (chunk.isMapped()) {
+                // The pages stay in the page cache, but the whole index no longer counts as resident memory.
+                chunk.unload();
+            }
         }
         if (content.byteSize() == 0
                 || file.asSlice(content.byteSize()).asByteBuffer().getInt() != (int) checksum.getValue()) {

@@ -13,8 +13,8 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Measures how the counts of frames, syncs and Raft operations grow with the cluster size, with direct delivery, with
- * relays, and with two members of the map group down.
+ * Measures how the counts of socket writes, syncs and Raft operations grow with the cluster size, with direct delivery,
+ * with relays, and with two members of the map group down.
  */
 public final class ScaleRunner {
     private static final Duration REQUEST_INTERVAL = Duration.ofMillis(2);
@@ -24,7 +24,7 @@ public final class ScaleRunner {
     private static final int KEY_COUNT = 40_000_000;
 
     private record Counts(
-            double frames, double sentBytes, double syncs, double operations, double hopRequests, double deliveries) {}
+            double writes, double sentBytes, double syncs, double operations, double hopRequests, double deliveries) {}
 
     private final ScenarioCluster cluster = new ScenarioCluster(0, false, _ -> {});
     private final Simulation simulation = cluster.simulation;
@@ -51,11 +51,11 @@ public final class ScaleRunner {
 
         System.out.println(String.format(
                 Locale.ROOT,
-                "nodes=%d coldStartMillis=%d mapSpreadMillis=%d idleFramesPerNodeSecond=%.1f",
+                "nodes=%d coldStartMillis=%d mapSpreadMillis=%d idleWritesPerNodeSecond=%.1f",
                 nodeCount,
                 coldStartMillis,
                 mapSpreadMillis,
-                idle.frames() / nodeCount / (double) MEASUREMENT_DURATION.toSeconds()));
+                idle.writes() / nodeCount / (double) MEASUREMENT_DURATION.toSeconds()));
         System.out.println(measureLoad("direct", Integer.MAX_VALUE));
         System.out.println(measureLoad("relayed", 0));
         map.getGroupCopyset(ClusterMap.MAP_GROUP_ID).nodeIds().stream()
@@ -72,10 +72,10 @@ public final class ScaleRunner {
         Counts loaded = measureCounts();
         return String.format(
                 Locale.ROOT,
-                "%s: deliveriesPerNodeSecond=%.0f; per delivery: frames=%.2f hopRequests=%.2f bytes=%.0f syncs=%.2f raftOperations=%.2f",
+                "%s: deliveriesPerNodeSecond=%.0f; per delivery: socketWrites=%.2f hopRequests=%.2f bytes=%.0f syncs=%.2f raftOperations=%.2f",
                 phaseName,
                 loaded.deliveries() / clients.size() / (double) MEASUREMENT_DURATION.toSeconds(),
-                loaded.frames() / loaded.deliveries(),
+                loaded.writes() / loaded.deliveries(),
                 loaded.hopRequests() / loaded.deliveries(),
                 loaded.sentBytes() / loaded.deliveries(),
                 loaded.syncs() / loaded.deliveries(),
@@ -104,7 +104,7 @@ public final class ScaleRunner {
         simulation.advanceTime(MEASUREMENT_DURATION);
         Counts end = readCounts();
         return new Counts(
-                end.frames() - start.frames(),
+                end.writes() - start.writes(),
                 end.sentBytes() - start.sentBytes(),
                 end.syncs() - start.syncs(),
                 end.operations() - start.operations(),
@@ -115,7 +115,7 @@ public final class ScaleRunner {
     private Counts readCounts() {
         SimulatedNetwork network = cluster.machines.getNetwork();
         return new Counts(
-                (double) network.getFrameCount(),
+                (double) network.getWriteCount(),
                 (double) network.getSentBytes(),
                 (double) cluster.listMachines().stream()
                         .mapToLong(machine -> machine.getDisk().getSyncCount())
