@@ -17,7 +17,7 @@ record ExecutionContext<I>(
         DeliveryRouter router) {
     /** Returns the encoded input of the keyed stage for a record that was read from the log. */
     CompletableFuture<byte[]> processStoredRecord(RecordContent content, boolean usesFallback) {
-        I input = StageConsumer.decodeItem(inputCodec, Objects.requireNonNull(content.input()));
+        I input = Codec.decodeTrusted(inputCodec::decode, Objects.requireNonNull(content.input()));
         return log.hasUnreadableChunk(content).thenCompose(isUnreadable -> {
             CompletableFuture<byte[]> item = new CompletableFuture<>();
             if (usesFallback || isUnreadable) {

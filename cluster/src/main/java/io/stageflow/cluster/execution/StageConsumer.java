@@ -16,7 +16,6 @@ import io.stageflow.core.graph.Graph;
 import io.stageflow.core.scheduler.Priority;
 import io.stageflow.core.stage.StageResult;
 import io.stageflow.core.stage.StageRunner;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -80,7 +79,11 @@ final class StageConsumer<I, O> {
             RecordContent content = new RecordContent(
                     0, List.of(), null, chunks, request.attachments().get(index));
             processItem(
-                    decodeItem(vertex.inputCodec(), items.get(index).getInput().toByteArray()), content, result -> {
+                    Codec.decodeTrusted(
+                            vertex.inputCodec()::decode,
+                            items.get(index).getInput().toByteArray()),
+                    content,
+                    result -> {
                         response.setResults(itemIndex, encodeResult(result));
                         if (pendingCount.decrementAndGet() == 0) {
                             respond.run();
@@ -95,20 +98,11 @@ final class StageConsumer<I, O> {
         return future;
     }
 
-    /** Decodes an item that a node of this cluster encoded. */
-    static <T> T decodeItem(Codec<T> codec, byte[] bytes) {
-        try {
-            return codec.decode(bytes);
-        } catch (IOException exception) {
-            throw new IllegalStateException("a codec of the graph cannot decode its own output", exception);
-        }
-    }
-
     StageResult<O> decodeResult(ItemResult result) {
         return switch (result.getKindCase()) {
             case OUTPUT ->
-                new StageResult.Completed<>(
-                        decodeItem(vertex.outputCodec(), result.getOutput().toByteArray()));
+                new StageResult.Completed<>(Codec.decodeTrusted(
+                        vertex.outputCodec()::decode, result.getOutput().toByteArray()));
             case FAILURE -> new StageResult.Failed<>(result.getFailure());
             case KIND_NOT_SET -> new StageResult.Unavailable<>();
         };

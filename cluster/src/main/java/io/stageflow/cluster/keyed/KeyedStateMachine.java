@@ -25,12 +25,12 @@ import io.stageflow.cluster.keyed.proto.StreamDeliveries;
 import io.stageflow.cluster.keyed.proto.StreamKey;
 import io.stageflow.cluster.raft.GroupStateMachine;
 import io.stageflow.core.graph.BodyReference;
+import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.Graph;
 import io.stageflow.core.graph.KeyValueReader;
 import io.stageflow.core.graph.KeyValueTransaction;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.util.SequenceSet;
-import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -189,13 +189,8 @@ public final class KeyedStateMachine<I> implements GroupStateMachine {
     }
 
     private void applyRecord(StageTransaction transaction, DeliveryRecord record) {
-        I item;
-        try {
-            item = vertex.inputCodec().decode(record.getItem().toByteArray());
-        } catch (IOException exception) {
-            throw new IllegalStateException(
-                    "the codec of stage=" + vertex.name() + " cannot decode its own output", exception);
-        }
+        I item = Codec.decodeTrusted(
+                vertex.inputCodec()::decode, record.getItem().toByteArray());
         BodyReference body = new BodyReference(record.getBodyReference().toByteArray());
         for (String key : record.getKeysList()) {
             vertex.stage().applyItem(transaction.openKey(key), item, body);

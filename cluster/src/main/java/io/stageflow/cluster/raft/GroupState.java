@@ -1,14 +1,13 @@
 package io.stageflow.cluster.raft;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.stageflow.cluster.io.KeyValueStore;
 import io.stageflow.cluster.raft.proto.AppliedState;
 import io.stageflow.cluster.raft.proto.LogPosition;
 import io.stageflow.cluster.raft.proto.RaftEntry;
 import io.stageflow.cluster.raft.proto.StateChunk;
+import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.KeyValueReader;
 import io.stageflow.core.util.OverlayTransaction;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,12 +41,7 @@ final class GroupState {
         this.groupId = groupId;
         this.store = store;
         this.stateMachine = stateMachine;
-        byte[] descriptor = store.get(createPrefix(DESCRIPTOR_TAG));
-        try {
-            applied = descriptor == null ? AppliedState.getDefaultInstance() : AppliedState.parseFrom(descriptor);
-        } catch (InvalidProtocolBufferException exception) {
-            throw new UncheckedIOException("The applied state of groupId=" + groupId + " is malformed", exception);
-        }
+        applied = Codec.decodeTrusted(AppliedState::parseFrom, store.get(createPrefix(DESCRIPTOR_TAG)));
         reader = createReader(store, applied.getGeneration());
     }
 

@@ -2,6 +2,7 @@ package io.stageflow.core.graph;
 
 import java.io.IOException;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Converts the items of one edge to and from bytes. Encoded items are stored, so every later version must decode them.
@@ -14,6 +15,15 @@ public interface Codec<T> {
     /** A decoding function, such as the {@code parseFrom} of a Protocol Buffers message. */
     interface Decoder<T> {
         T decode(byte[] bytes) throws IOException;
+    }
+
+    /** Decodes checksummed bytes that this cluster encoded, so a failure is a defect. Null counts as no bytes. */
+    static <T> T decodeTrusted(Decoder<T> decoder, byte @Nullable [] bytes) {
+        try {
+            return decoder.decode(bytes == null ? new byte[0] : bytes);
+        } catch (IOException exception) {
+            throw new IllegalStateException("a value that this cluster encoded is malformed", exception);
+        }
     }
 
     static <T> Codec<T> of(Function<T, byte[]> encoder, Decoder<T> decoder) {

@@ -1,6 +1,7 @@
 package io.stageflow.mail.mailbox;
 
 import com.google.protobuf.ByteString;
+import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.KeyedView;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
@@ -38,7 +39,7 @@ class FolderReader {
         }
         this.reader = reader;
         this.folderId = folderId;
-        this.folder = MailboxLayout.parseValue(FolderState.parser(), value).toBuilder();
+        this.folder = Codec.decodeTrusted(FolderState::parseFrom, value).toBuilder();
         if (folder.getLastUid() + countNewReplays() * REPLAY_UID_GAP > MAX_SKIPPED_UID) {
             folder.setUidValidityOffset(folder.getUidValidityOffset() + countNewReplays())
                     .setReplayCount(reader.getReplayCount());
@@ -61,10 +62,9 @@ class FolderReader {
                     folderId,
                     range.start(),
                     range.end(),
-                    (entryKey, value) ->
-                            messages.add(MailboxLayout.parseValue(StoredMessage.parser(), value).toBuilder()
-                                    .setUid(MailboxLayout.getNumber(entryKey))
-                                    .build()));
+                    (entryKey, value) -> messages.add(Codec.decodeTrusted(StoredMessage::parseFrom, value).toBuilder()
+                            .setUid(MailboxLayout.getNumber(entryKey))
+                            .build()));
         }
         return messages;
     }
@@ -126,7 +126,7 @@ class FolderReader {
 
     private void readChangeEntries(MailboxLayout kind, long start, MailboxReply.Builder reply) {
         kind.scanEntries(reader, folderId, start, Long.MAX_VALUE, (_, value) -> {
-            reply.addChanges(MailboxLayout.parseValue(FolderChange.parser(), value));
+            reply.addChanges(Codec.<FolderChange>decodeTrusted(FolderChange::parseFrom, value));
             return true;
         });
     }

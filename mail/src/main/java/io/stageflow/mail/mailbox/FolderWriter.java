@@ -1,6 +1,7 @@
 package io.stageflow.mail.mailbox;
 
 import com.google.protobuf.ByteString;
+import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.KeyedState;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.mail.proto.FolderChange;
@@ -193,8 +194,8 @@ final class FolderWriter extends FolderReader {
         for (SequenceSet.Range range : expungedUids.listRanges()) {
             blocks.computeIfAbsent(
                             range.start() / EXPUNGED_BLOCK_SIZE,
-                            block -> SequenceSet.fromDeltas(MailboxLayout.parseValue(
-                                            FolderChange.parser(),
+                            block -> SequenceSet.fromDeltas(Codec.decodeTrusted(
+                                            FolderChange::parseFrom,
                                             state.get(MailboxLayout.EXPUNGED.createKey(folderId, block)))
                                     .getExpungedUidsList()))
                     .addRange(range.start(), range.end());

@@ -1,6 +1,7 @@
 package io.stageflow.mail.mailbox;
 
 import com.google.protobuf.ByteString;
+import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.KeyedClient;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.util.SequenceSet;
@@ -146,7 +147,7 @@ public record MailboxClient(KeyedClient keyedClient, String mailbox, long uidVal
     }
 
     public static SequenceBlock decodeBlock(ByteString block) {
-        return MailboxLayout.parseValue(SequenceBlock.parser(), block.toByteArray());
+        return Codec.decodeTrusted(SequenceBlock::parseFrom, block.toByteArray());
     }
 
     public static SequenceSet collectExpungedUids(MailboxReply reply) {
@@ -163,7 +164,7 @@ public record MailboxClient(KeyedClient keyedClient, String mailbox, long uidVal
     }
 
     private MailboxReply decodeReply(byte[] encodedReply) {
-        MailboxReply reply = MailboxLayout.parseValue(MailboxReply.parser(), encodedReply);
+        MailboxReply reply = Codec.decodeTrusted(MailboxReply::parseFrom, encodedReply);
         if (reply.getStatus() != MailboxReply.Status.OK) {
             throw new MailboxException(reply.getStatus());
         }

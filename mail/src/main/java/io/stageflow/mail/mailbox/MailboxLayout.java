@@ -1,10 +1,7 @@
 package io.stageflow.mail.mailbox;
 
-import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.Parser;
 import io.stageflow.core.graph.KeyValueReader;
 import java.nio.ByteBuffer;
-import org.jspecify.annotations.Nullable;
 
 /** The kinds of entries of a mailbox. */
 enum MailboxLayout {
@@ -48,14 +45,5 @@ enum MailboxLayout {
 
     static long getNumber(byte[] entryKey) {
         return ByteBuffer.wrap(entryKey).getLong(1 + Integer.BYTES);
-    }
-
-    /** Parses {@code value}; an absent one is the default instance. */
-    static <T> T parseValue(Parser<T> parser, byte @Nullable [] value) {
-        try {
-            return parser.parseFrom(value == null ? new byte[0] : value);
-        } catch (InvalidProtocolBufferException exception) {
-            throw new IllegalStateException("a mailbox record is malformed", exception);
-        }
     }
 }

@@ -4,6 +4,7 @@ import static io.stageflow.mail.proto.MailboxReply.Status.NO_SUCH_FOLDER;
 
 import com.google.protobuf.ByteString;
 import io.stageflow.core.graph.BodyReference;
+import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.KeyedStage;
 import io.stageflow.core.graph.KeyedState;
 import io.stageflow.core.graph.KeyedView;
@@ -53,7 +54,7 @@ public final class MailboxStage implements KeyedStage<Delivery> {
 
     @Override
     public byte[] applyCommand(KeyedState state, byte[] encodedCommand) {
-        MailboxCommand command = MailboxLayout.parseValue(MailboxCommand.parser(), encodedCommand);
+        MailboxCommand command = Codec.decodeTrusted(MailboxCommand::parseFrom, encodedCommand);
         PendingDeliveries.applyDeliveries(state);
         return buildReply(reply -> {
             if (command.getFolderId() == 0) {
@@ -67,7 +68,7 @@ public final class MailboxStage implements KeyedStage<Delivery> {
     @Override
     public byte[] runQuery(KeyedView storedState, byte[] encodedQuery) {
         KeyedView state = PendingDeliveries.createAppliedView(storedState);
-        StateQuery query = MailboxLayout.parseValue(StateQuery.parser(), encodedQuery);
+        StateQuery query = Codec.decodeTrusted(StateQuery::parseFrom, encodedQuery);
         return buildReply(reply -> {
             switch (query.getSubjectCase()) {
                 case CATALOG -> reply.setCatalog(readCatalog(state));
@@ -104,13 +105,13 @@ public final class MailboxStage implements KeyedStage<Delivery> {
     }
 
     private static FolderCatalog readCatalog(KeyedView state) {
-        return MailboxLayout.parseValue(FolderCatalog.parser(), state.get(CATALOG_KEY));
+        return Codec.decodeTrusted(FolderCatalog::parseFrom, state.get(CATALOG_KEY));
     }
 
     private static FolderState.Builder sumFolders(KeyedView state) {
         FolderState.Builder total = FolderState.newBuilder();
         state.scan(MailboxLayout.FOLDER.createKey(0, 0), MailboxLayout.FOLDER.createKey(-1, 1), (_, value) -> {
-            FolderState folder = MailboxLayout.parseValue(FolderState.parser(), value);
+            FolderState folder = Codec.decodeTrusted(FolderState::parseFrom, value);
             total.setMessageCount(total.getMessageCount() + folder.getMessageCount())
                     .setSizeBytes(total.getSizeBytes() + folder.getSizeBytes());
             return true;

@@ -1,6 +1,7 @@
 package io.stageflow.mail.mailbox;
 
 import io.stageflow.core.graph.BodyReference;
+import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.KeyValueTransaction;
 import io.stageflow.core.graph.KeyedState;
 import io.stageflow.core.graph.KeyedView;
@@ -68,7 +69,7 @@ final class PendingDeliveries {
                 0,
                 cursor == null ? 1 : ByteBuffer.wrap(cursor).getLong() + 1,
                 Long.MAX_VALUE,
-                (_, value) -> deliveries.add(MailboxLayout.parseValue(PendingDelivery.parser(), value)));
+                (_, value) -> deliveries.add(Codec.decodeTrusted(PendingDelivery::parseFrom, value)));
         return deliveries;
     }
 

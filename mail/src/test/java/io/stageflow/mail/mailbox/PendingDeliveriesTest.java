@@ -52,7 +52,7 @@ class PendingDeliveriesTest {
                 .setMessages(UidRanges.newBuilder()
                         .addAllDeltas(SequenceSets.createRange(1, 1000).toDeltas()))
                 .build();
-        return MailboxLayout.parseValue(MailboxReply.parser(), harness.runQuery("user", query.toByteArray()))
+        return Codec.decodeTrusted(MailboxReply::parseFrom, harness.runQuery("user", query.toByteArray()))
                 .getMessagesList();
     }
 }
