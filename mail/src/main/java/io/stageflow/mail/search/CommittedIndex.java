@@ -1,304 +1,241 @@
 package io.stageflow.mail.search;
 
-import io.stageflow.mail.proto.IndexManifest;
+import io.stageflow.mail.proto.IndexCoverage;
 import java.io.Closeable;
-import java.io.FilterOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.LongBuffer;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import org.apache.lucene.util.FixedBitSet;
+import org.apache.lucene.codecs.Codec;
+import org.apache.lucene.index.CodecReader;
+import org.apache.lucene.index.ConcurrentMergeScheduler;
+import org.apache.lucene.index.CorruptIndexException;
+import org.apache.lucene.index.DirectoryReader;
+import org.apache.lucene.index.IndexFormatTooNewException;
+import org.apache.lucene.index.IndexFormatTooOldException;
+import org.apache.lucene.index.IndexNotFoundException;
+import org.apache.lucene.index.IndexWriter;
+import org.apache.lucene.index.IndexWriterConfig;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.MergePolicy;
+import org.apache.lucene.index.MergeTrigger;
+import org.apache.lucene.index.ReaderManager;
+import org.apache.lucene.index.SegmentCommitInfo;
+import org.apache.lucene.index.SegmentInfos;
+import org.apache.lucene.index.SerialMergeScheduler;
+import org.apache.lucene.index.TieredMergePolicy;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.store.AlreadyClosedException;
+import org.apache.lucene.store.Directory;
+import org.apache.lucene.store.NIOFSDirectory;
+import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The segment files of a node, and the manifest that names them and their coverage. Commits and the ends of merges hold
- * this object's monitor; queries do not.
+ * The Lucene index of a node. Each commit has an {@code IndexCoverage} as its user data (I12). Queries may run
+ * concurrently with one commit.
  */
 final class CommittedIndex implements Closeable {
+    /** A search pays one term lookup for a segment without its mailbox, so many segments cost less than more merges. */
+    static final int MERGE_FACTOR = 32;
+
     private static final Logger LOGGER = LoggerFactory.getLogger(CommittedIndex.class);
+    private static final String COVERAGE_KEY = "coverage";
+    private static final int MAX_MERGED_MIB = 1024;
 
-    /** @param deletionsFileId 0 if the view has no deletions */
-    record Member(IndexDirectory.SegmentFile file, SegmentView view, long deletionsFileId) {}
+    /**
+     * Runs merges on one thread of low priority, and {@code addIndexes}, which updates wait for, on its caller's
+     * thread.
+     */
+    private static final class BackgroundMergeScheduler extends ConcurrentMergeScheduler {
+        @Override
+        @SuppressWarnings(
+                "UnsynchronizedOverridesSynchronized") // A flush must not hold the monitor of the merge thread.
+        public void merge(MergeSource source, MergeTrigger trigger) throws IOException {
+            if (trigger == MergeTrigger.ADD_INDEXES) {
+                new SerialMergeScheduler().merge(source, trigger);
+            } else {
+                super.merge(source, trigger);
+            }
+        }
 
-    private final IndexDirectory directory;
-    private final Object membersLock = new Object();
+        @Override
+        public Directory wrapForMerge(MergePolicy.OneMerge merge, Directory unthrottled) {
+            return unthrottled;
+        }
 
-    @SuppressWarnings("ThreadPriorityCheck") // The priority affects latency only.
-    private final ExecutorService mergeThread = Executors.newSingleThreadExecutor(Thread.ofPlatform()
-            .name("index-merge")
-            .daemon()
-            .priority(Thread.MIN_PRIORITY)
-            .factory());
+        @Override
+        @SuppressWarnings("ThreadPriorityCheck") // The priority affects latency only.
+        protected synchronized MergeThread getMergeThread(MergeSource source, MergePolicy.OneMerge merge)
+                throws IOException {
+            MergeThread thread = super.getMergeThread(source, merge);
+            thread.setPriority(Thread.MIN_PRIORITY);
+            return thread;
+        }
 
-    private List<Member> members = new ArrayList<>();
-    private List<IndexManifest.Partition> partitions = List.of();
-    private boolean isMerging;
-    private volatile @Nullable IOException permanentFailure;
+        @Override
+        protected synchronized boolean maybeStall(MergeSource source) {
+            return mergeThreadCount() == 0;
+        }
+
+        @Override
+        protected void handleMergeException(Throwable failure) {
+            LOGGER.warn("An index merge failed: {}", failure.toString());
+        }
+    }
+
+    private final Directory directory;
+    private final BackgroundMergeScheduler mergeScheduler = new BackgroundMergeScheduler();
+    private final IndexCoverage recoveredCoverage;
+    private final IndexWriter writer;
+    private final ReaderManager readers;
 
     /** Opens the index in {@code path}, or an empty one if that is corrupt or has another version. */
     CommittedIndex(Path path) throws IOException {
+        // Verifying mapped files would make the whole index count as resident memory.
+        try (Directory unmapped = new NIOFSDirectory(path)) {
+            recoveredCoverage = recoverCoverage(unmapped);
+        }
         directory = new IndexDirectory(path);
+        writer = new IndexWriter(
+                directory,
+                new IndexWriterConfig()
+                        .setCodec(
+                                Boolean.getBoolean("stageflow.index.stockCodec")
+                                        ? Codec.getDefault()
+                                        : new IndexCodec())
+                        .setCommitOnClose(false)
+                        .setMaxFullFlushMergeWaitMillis(0)
+                        .setMergeScheduler(mergeScheduler)
+                        .setMergePolicy(createMergePolicy(path)));
         try {
-            IndexManifest manifest = directory.recoverManifest();
-            for (IndexManifest.SegmentFile entry : manifest.getSegmentsList()) {
-                members.add(openMember(entry));
-            }
-            partitions = manifest.getPartitionsList();
-        } catch (IndexDirectory.UnusableIndexException | NoSuchFileException failure) {
-            LOGGER.warn("The index in directory={} is unusable and will be rebuilt: {}", path, failure.toString());
-            releaseMembers(swapMembers(List.of()));
-            directory.deleteManifest();
-            directory.recoverManifest();
+            readers = new ReaderManager(writer);
         } catch (IOException failure) {
-            releaseMembers(members);
+            writer.close();
             throw failure;
         }
     }
 
-    synchronized List<IndexManifest.Partition> listPartitions() {
-        return partitions;
+    List<IndexCoverage.Partition> listRecoveredPartitions() {
+        return recoveredCoverage.getPartitionsList();
     }
 
-    /** Returns the segments of the last commit, which the caller must pass to {@link #releaseMembers}. */
-    List<Member> acquireMembers() throws IOException {
-        synchronized (membersLock) {
-            requireUsable();
-            members.forEach(member -> member.file().addReference());
-            return members;
+    /** Returns the reader of the last commit. The caller must call {@code decRef} on it. */
+    DirectoryReader acquireReader() throws IOException {
+        if (!writer.isOpen()) {
+            throw new IOException("the index has failed or is closed", writer.getTragicException());
+        }
+        try {
+            return readers.acquire();
+        } catch (AlreadyClosedException failure) {
+            throw new IOException("the index is closed", failure);
         }
     }
 
-    static void releaseMembers(List<Member> released) {
-        released.forEach(member -> member.file().releaseReference());
-    }
-
     /**
-     * Adds {@code buffered} as one file, applies {@code deletions} to all segments, and commits both with
-     * {@code newPartitions}.
+     * Adds {@code ranges} as one segment, applies {@code deletions} to all segments, and commits both with
+     * {@code partitions}.
      */
-    synchronized void commitChanges(
-            List<SegmentView> buffered, Deletions deletions, List<IndexManifest.Partition> newPartitions)
+    void commitChanges(List<RangeReader> ranges, List<Query> deletions, List<IndexCoverage.Partition> partitions)
             throws IOException {
-        requireUsable();
+        IndexCoverage coverage = IndexCoverage.newBuilder()
+                .setAnalyzerVersion(IndexSchema.ANALYZER_VERSION)
+                .addAllPartitions(partitions)
+                .build();
         try {
-            List<Member> newMembers = new ArrayList<>();
-            for (Member member : members) {
-                newMembers.add(replaceView(member, deletions.applyTo(member.view())));
+            if (!ranges.isEmpty()) {
+                writer.addIndexes(ranges.toArray(CodecReader[]::new));
             }
-            List<Member> created =
-                    writeSegment(buffered.stream().map(deletions::applyTo).toList());
-            newMembers.addAll(created);
-            partitions = newPartitions;
-            publishMembers(newMembers, created);
+            if (!deletions.isEmpty()) {
+                writer.deleteDocuments(deletions.toArray(Query[]::new));
+            }
+            writer.setLiveCommitData(
+                    List.of(Map.entry(COVERAGE_KEY, Base64.getEncoder().encodeToString(coverage.toByteArray()))));
+            writer.commit();
+            readers.maybeRefreshBlocking();
+            writer.maybeMerge();
         } catch (IOException | RuntimeException failure) {
             // A later commit would lack these deletions.
-            throw markFailed(failure);
-        }
-        if (!isMerging) {
-            isMerging = true;
-            mergeThread.execute(this::runMerges);
+            IOUtils.closeWhileHandlingException(writer);
+            throw new IOException("the index commit failed: " + failure, failure);
         }
     }
 
-    /** Blocks until the merges that earlier commits started have ended. */
+    /** Blocks until the merges that earlier commits started have ended. The next commit deletes their inputs. */
     void awaitMerges() {
-        CompletableFuture.runAsync(() -> {}, mergeThread).join();
-    }
-
-    @Override
-    public void close() {
-        synchronized (this) {
-            permanentFailure = new IOException("the index is closed");
-        }
-        mergeThread.close();
-        releaseMembers(swapMembers(List.of()));
-    }
-
-    private void runMerges() {
-        try {
-            for (List<Member> inputs = startMerge(); !inputs.isEmpty(); inputs = startMerge()) {
-                try {
-                    for (Member input : inputs) {
-                        input.file().verifyChecksum();
-                    }
-                    finishMerge(
-                            inputs,
-                            writeSegment(inputs.stream().map(Member::view).toList()));
-                } finally {
-                    releaseMembers(inputs);
-                }
-            }
-        } catch (IndexDirectory.UnusableIndexException | RuntimeException failure) {
-            LOGGER.warn("An index merge failed: {}", markFailed(failure).toString());
-        } catch (IOException failure) {
-            if (permanentFailure == null) {
-                LOGGER.warn("An index merge failed and is repeated after the next commit: {}", failure.toString());
-            }
-            synchronized (this) {
-                isMerging = false;
-            }
-        }
-    }
-
-    private synchronized List<Member> startMerge() {
-        List<Segment> selected = MergePolicy.selectMerge(
-                        members.stream().map(Member::view).toList())
-                .stream()
-                .map(SegmentView::segment)
-                .toList();
-        List<Member> inputs = members.stream()
-                .filter(member -> selected.contains(member.file().segment))
-                .toList();
-        // A merge holds its inputs and its output at once, and must leave most of the free space to accepted mail.
-        if (selected.stream().mapToLong(Segment::getSizeBytes).sum() > directory.getUsableBytes() / 4) {
-            inputs = List.of();
-        }
-        inputs.forEach(input -> input.file().addReference());
-        isMerging = !inputs.isEmpty();
-        return inputs;
-    }
-
-    /** Replaces {@code inputs} with {@code created}, less the documents that were deleted during the merge. */
-    private synchronized void finishMerge(List<Member> inputs, List<Member> created) throws IOException {
-        Map<Long, Member> remaining = new LinkedHashMap<>();
-        members.forEach(member -> remaining.put(member.file().fileId, member));
-        FixedBitSet deleted = new FixedBitSet(inputs.stream()
-                .mapToInt(input -> input.view().countLiveDocuments())
-                .sum());
-        int newDocument = 0;
-        for (Member input : inputs) {
-            SegmentView current = Objects.requireNonNull(remaining.remove(input.file().fileId))
-                    .view();
-            for (int document = input.view().findNextDocument(0);
-                    document >= 0;
-                    document = input.view().findNextDocument(document + 1)) {
-                if (current.isDeleted(document)) {
-                    deleted.set(newDocument);
-                }
-                newDocument++;
-            }
-        }
-        try {
-            List<Member> newMembers = new ArrayList<>(remaining.values());
-            for (Member member : created) {
-                newMembers.add(replaceView(member, member.view().deleteDocuments(deleted)));
-            }
-            publishMembers(newMembers, created);
-        } catch (IOException failure) {
-            throw markFailed(failure);
-        }
-    }
-
-    /** Merges {@code views} into a new file. The result is empty if they have no live document. */
-    private List<Member> writeSegment(List<SegmentView> views) throws IOException {
-        if (views.stream().allMatch(view -> view.countLiveDocuments() == 0)) {
-            return List.of();
-        }
-        long fileId = directory.writeFile(output -> SegmentMerger.mergeSegments(views, new FilterOutputStream(output) {
-            @Override
-            public void write(byte[] bytes, int offset, int length) throws IOException {
-                requireUsable();
-                output.write(bytes, offset, length);
-            }
-        }));
-        return List.of(openMember(
-                IndexManifest.SegmentFile.newBuilder().setFileId(fileId).build()));
-    }
-
-    private Member openMember(IndexManifest.SegmentFile entry) throws IOException {
-        long[] words = null;
-        if (entry.getDeletionsFileId() != 0) {
-            LongBuffer content = directory.readFile(entry.getDeletionsFileId()).asLongBuffer();
-            words = new long[content.remaining()];
-            content.get(words);
-        }
-        IndexDirectory.SegmentFile file = directory.openSegment(entry.getFileId());
-        return new Member(
-                file,
-                new SegmentView(
-                        file.segment, words == null ? null : new FixedBitSet(words, file.segment.getDocumentCount())),
-                entry.getDeletionsFileId());
-    }
-
-    private Member replaceView(Member member, SegmentView view) throws IOException {
-        FixedBitSet deleted = view.deletions();
-        if (deleted == null || view.equals(member.view())) {
-            return member;
-        }
-        ByteBuffer content = ByteBuffer.allocate(Long.BYTES * deleted.getBits().length);
-        content.asLongBuffer().put(deleted.getBits());
-        return new Member(member.file(), view, directory.writeFile(output -> output.write(content.array())));
-    }
-
-    /**
-     * Commits {@code newMembers}, deletes the files that are no longer used, and releases the first reference of
-     * {@code created}.
-     */
-    private void publishMembers(List<Member> newMembers, List<Member> created) throws IOException {
-        try {
-            requireUsable();
-            IndexManifest.Builder manifest = IndexManifest.newBuilder()
-                    .setAnalyzerVersion(IndexSchema.ANALYZER_VERSION)
-                    .addAllPartitions(partitions);
-            newMembers.forEach(member -> manifest.addSegmentsBuilder()
-                    .setFileId(member.file().fileId)
-                    .setDeletionsFileId(member.deletionsFileId()));
-            directory.writeManifest(manifest.build());
-            newMembers.forEach(member -> member.file().addReference());
-        } finally {
-            releaseMembers(created);
-        }
-        List<Member> oldMembers = swapMembers(newMembers);
-        releaseMembers(oldMembers);
-        Set<Long> unusedFileIds = listFileIds(oldMembers);
-        unusedFileIds.removeAll(listFileIds(newMembers));
-        for (long fileId : unusedFileIds) {
-            directory.deleteFile(fileId);
-        }
-    }
-
-    private static Set<Long> listFileIds(List<Member> owners) {
-        Set<Long> fileIds = new HashSet<>();
-        owners.forEach(member -> fileIds.addAll(List.of(member.file().fileId, member.deletionsFileId())));
-        return fileIds;
-    }
-
-    private List<Member> swapMembers(List<Member> newMembers) {
-        synchronized (membersLock) {
-            List<Member> oldMembers = members;
-            members = newMembers;
-            return oldMembers;
-        }
-    }
-
-    /** Makes every later call fail, so that the runtime opens the last commit again. */
-    private IOException markFailed(Exception cause) {
-        IOException failure = new IOException("the index has failed: " + cause, cause);
-        permanentFailure = failure;
-        return failure;
-    }
-
-    private void requireUsable() throws IOException {
-        IOException failure = permanentFailure;
-        if (failure != null) {
-            throw new IOException(failure.getMessage(), failure);
-        }
+        mergeScheduler.sync();
     }
 
     boolean hasFailed() {
-        return permanentFailure != null;
+        return writer.getTragicException() != null;
+    }
+
+    @Override
+    public void close() throws IOException {
+        IOUtils.close(readers, writer, directory);
+    }
+
+    /** Verifies all checksums of the last commit and returns its coverage. Deletes an index that is unusable. */
+    private static IndexCoverage recoverCoverage(Directory directory) throws IOException {
+        String cause;
+        try (DirectoryReader reader = DirectoryReader.open(directory)) {
+            IndexCoverage coverage = IndexCoverage.parseFrom(Base64.getDecoder()
+                    .decode(reader.getIndexCommit().getUserData().getOrDefault(COVERAGE_KEY, "")));
+            for (LeafReaderContext leaf : reader.leaves()) {
+                leaf.reader().checkIntegrity();
+            }
+            if (coverage.getAnalyzerVersion() == IndexSchema.ANALYZER_VERSION) {
+                return coverage;
+            }
+            cause = "analyzerVersion=" + coverage.getAnalyzerVersion() + " is not " + IndexSchema.ANALYZER_VERSION;
+        } catch (CorruptIndexException
+                | IndexFormatTooOldException
+                | IndexFormatTooNewException
+                | IndexNotFoundException
+                | NoSuchFileException
+                | EOFException
+                | RuntimeException failure) {
+            cause = failure.toString();
+        }
+        String[] names = directory.listAll();
+        if (names.length > 0) {
+            LOGGER.warn("The index is unusable and will be rebuilt: {}", cause);
+            IOUtils.deleteFiles(directory, List.of(names));
+        }
+        return IndexCoverage.getDefaultInstance();
+    }
+
+    private static MergePolicy createMergePolicy(Path path) {
+        TieredMergePolicy policy = new TieredMergePolicy() {
+            @Override
+            public @Nullable MergeSpecification findMerges(
+                    MergeTrigger trigger, SegmentInfos segments, MergeContext context) throws IOException {
+                MergeSpecification selected = super.findMerges(trigger, segments, context);
+                if (selected != null) {
+                    // A merge holds its inputs and its output at once, and must leave most of the free space to
+                    // accepted mail.
+                    long remainingBytes = path.toFile().getUsableSpace() / 4;
+                    for (OneMerge merge : List.copyOf(selected.merges)) {
+                        for (SegmentCommitInfo input : merge.segments) {
+                            remainingBytes -= size(input, context);
+                        }
+                        if (remainingBytes < 0) {
+                            selected.merges.remove(merge);
+                        }
+                    }
+                }
+                return selected;
+            }
+        };
+        policy.setNoCFSRatio(0);
+        return policy.setSegmentsPerTier(MERGE_FACTOR)
+                .setMaxMergeAtOnce(MERGE_FACTOR)
+                .setFloorSegmentMB(2)
+                .setMaxMergedSegmentMB(MAX_MERGED_MIB);
     }
 }

@@ -1,7 +1,5 @@
 package io.stageflow.mail.search;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.stageflow.mail.proto.IndexCondition;
 import java.time.LocalDate;
 import java.time.YearMonth;
@@ -20,7 +18,7 @@ sealed interface CompiledCondition {
     /** Consecutive words, of which the last is a prefix. */
     record Phrase(List<byte[]> words, boolean includesHeaders) implements CompiledCondition {}
 
-    /** A predicate that some folded value of the field {@code name} satisfies. */
+    /** A predicate that some folded value of the field {@code name} satisfies. It takes one or more values as lines. */
     record FieldValue(String name, Predicate<BytesRef> predicate) implements CompiledCondition {}
 
     /** Blank text, which every message contains. */
@@ -55,12 +53,14 @@ sealed interface CompiledCondition {
                         condition.getFieldName().toLowerCase(Locale.ROOT), value -> containsBytes(value, text));
             }
             case START_EPOCH_DAY ->
-                new FieldValue("date", value -> {
-                    LocalDate date = parseDate(value);
-                    return date != null
-                            && date.toEpochDay() >= condition.getStartEpochDay()
-                            && date.toEpochDay() < condition.getEndEpochDay();
-                });
+                new FieldValue(
+                        "date",
+                        values -> values.utf8ToString()
+                                .lines()
+                                .map(CompiledCondition::parseDate)
+                                .anyMatch(date -> date != null
+                                        && date.toEpochDay() >= condition.getStartEpochDay()
+                                        && date.toEpochDay() < condition.getEndEpochDay()));
         };
     }
 
@@ -98,8 +98,8 @@ sealed interface CompiledCondition {
         return false;
     }
 
-    private static @Nullable LocalDate parseDate(BytesRef value) {
-        Matcher matcher = DATE.matcher(new String(value.bytes, value.offset, value.length, UTF_8));
+    private static @Nullable LocalDate parseDate(String value) {
+        Matcher matcher = DATE.matcher(value);
         if (!matcher.find() || !MONTHS.contains(matcher.group(2))) {
             return null;
         }

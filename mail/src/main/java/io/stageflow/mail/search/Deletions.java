@@ -1,35 +1,35 @@
 package io.stageflow.mail.search;
 
 import io.stageflow.core.graph.DeferredStore;
-import io.stageflow.mail.proto.SegmentTrailer;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.Collections;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Set;
-import java.util.TreeMap;
-import org.apache.lucene.util.FixedBitSet;
+import org.apache.lucene.document.NumericDocValuesField;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.BooleanClause;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.TermInSetQuery;
+import org.apache.lucene.search.TermQuery;
+import org.apache.lucene.util.BytesRef;
 
 /** The deletions that await a commit. Not thread-safe. */
 final class Deletions {
     private static final int BYTES_PER_RETRACTION = 256;
 
-    private final Set<Integer> partitionIds = new HashSet<>();
-
-    /** By partition id, the mailbox of each sequence. */
-    private final Map<Integer, NavigableMap<Long, String>> mailboxes = new HashMap<>();
-
+    private final List<Query> partitionQueries = new ArrayList<>();
+    private final Map<Integer, List<DeferredStore.Retraction>> retractionsByPartition = new HashMap<>();
     private long sizeBytes;
 
     void addPartition(int partitionId) {
-        partitionIds.add(partitionId);
+        partitionQueries.add(new TermQuery(new Term(IndexSchema.KEYS, IndexSchema.createPartitionTerm(partitionId))));
     }
 
     void addRetraction(int partitionId, DeferredStore.Retraction retraction) {
-        mailboxes.computeIfAbsent(partitionId, _ -> new TreeMap<>()).put(retraction.sequence(), retraction.key());
+        retractionsByPartition
+                .computeIfAbsent(partitionId, _ -> new ArrayList<>())
+                .add(retraction);
         sizeBytes += BYTES_PER_RETRACTION;
     }
 
@@ -37,30 +37,25 @@ final class Deletions {
         return sizeBytes;
     }
 
-    /** Returns {@code view} without the deleted documents, or {@code view} itself if it has none of them. */
-    SegmentView applyTo(SegmentView view) {
-        if (partitionIds.isEmpty() && mailboxes.isEmpty()) {
-            return view;
+    /** Returns queries that match the deleted documents. A sequence is unique among the mailboxes of one partition. */
+    List<Query> createQueries() {
+        List<Query> queries = new ArrayList<>(partitionQueries);
+        for (List<DeferredStore.Retraction> retractions : retractionsByPartition.values()) {
+            List<BytesRef> mailboxes = retractions.stream()
+                    .map(DeferredStore.Retraction::key)
+                    .distinct()
+                    .map(IndexSchema::createMailboxTerm)
+                    .toList();
+            long[] sequences = retractions.stream()
+                    .mapToLong(DeferredStore.Retraction::sequence)
+                    .toArray();
+            queries.add(new BooleanQuery.Builder()
+                    .add(new TermInSetQuery(IndexSchema.KEYS, mailboxes), BooleanClause.Occur.FILTER)
+                    .add(
+                            NumericDocValuesField.newSlowSetQuery(IndexSchema.SEQUENCE, sequences),
+                            BooleanClause.Occur.FILTER)
+                    .build());
         }
-        FixedBitSet deleted = new FixedBitSet(view.segment().getDocumentCount());
-        for (SegmentTrailer.Span span : view.segment().listSpans()) {
-            if (partitionIds.contains(span.getPartitionId())) {
-                view.visitKey(IndexSchema.createPartitionTerm(span.getPartitionId()), deleted::set);
-            }
-            Map<Long, String> retractions = mailboxes
-                    .getOrDefault(span.getPartitionId(), Collections.emptyNavigableMap())
-                    .subMap(span.getFirstSequence(), true, span.getLastSequence(), true);
-            Map<String, LongSet> sequencesByMailbox = new HashMap<>();
-            retractions.forEach((sequence, mailbox) -> sequencesByMailbox
-                    .computeIfAbsent(mailbox, _ -> new LongOpenHashSet(1))
-                    .add(sequence.longValue()));
-            sequencesByMailbox.forEach((mailbox, sequences) ->
-                    view.visitKey(IndexSchema.createMailboxTerm(mailbox), document -> {
-                        if (sequences.contains(view.getSequence(document))) {
-                            deleted.set(document);
-                        }
-                    }));
-        }
-        return view.deleteDocuments(deleted);
+        return queries;
     }
 }

@@ -1,26 +1,42 @@
 package io.stageflow.mail.search;
 
-/** Reads the entries of one field in order, through a window on the segment. */
+import io.stageflow.mail.proto.PostingsTrailer;
+import java.io.IOException;
+import org.apache.lucene.store.IndexInput;
+
+/** Reads the entries of one field in order, through a window on its input. */
 final class EntryCursor extends TermEntry {
     private static final int WINDOW_BYTES = 8192;
 
-    private final Segment segment;
-    private final int endOffset;
-    private int windowOffset;
+    private final IndexInput input;
+    private final long endOffset;
+    private long windowOffset;
     private int position;
-
     /** An entry that starts before this position is completely in the window. */
     private int refillPosition;
 
-    EntryCursor(Segment segment, int startOffset, int endOffset) {
-        super(Math.min(WINDOW_BYTES, endOffset - startOffset));
-        this.segment = segment;
-        this.endOffset = endOffset;
-        this.windowOffset = startOffset;
+    EntryCursor(IndexInput input, PostingsTrailer.Field layout) {
+        super((int) Math.min(WINDOW_BYTES, layout.getSeekTableOffset() - layout.getEntriesOffset()));
+        this.input = input.clone();
+        this.endOffset = layout.getSeekTableOffset();
+        this.windowOffset = layout.getEntriesOffset();
+    }
+
+    long getEntryOffset() {
+        return windowOffset + termOffset - 1;
+    }
+
+    /** Makes the entry at {@code offset} the next one. */
+    void seekEntry(long offset) {
+        if (offset < windowOffset || offset >= windowOffset + refillPosition) {
+            windowOffset = offset;
+            refillPosition = 0;
+        }
+        position = (int) (offset - windowOffset);
     }
 
     /** Moves to the next entry, or returns false at the end of the field. */
-    boolean readEntry() {
+    boolean readEntry() throws IOException {
         if (position >= refillPosition && !refillWindow()) {
             return false;
         }
@@ -41,16 +57,18 @@ final class EntryCursor extends TermEntry {
     /** Reads nothing and returns 0 if {@code presenceMask} is 0. */
     private int readVarint(int presenceMask) {
         int varint = TermBytes.readVarint(bytes, position) & presenceMask;
-        position += varint & 3;
-        return varint >>> 2;
+        position += varint & 7;
+        return varint >>> 3;
     }
 
-    private boolean refillWindow() {
+    private boolean refillWindow() throws IOException {
         windowOffset += position;
         position = 0;
-        int remainingBytes = endOffset - windowOffset;
-        segment.copyBytes(windowOffset, bytes, Math.min(WINDOW_BYTES, remainingBytes));
-        refillPosition = remainingBytes <= WINDOW_BYTES ? remainingBytes : WINDOW_BYTES - SegmentWriter.MAX_ENTRY_BYTES;
+        long remainingBytes = endOffset - windowOffset;
+        input.seek(windowOffset);
+        input.readBytes(bytes, 0, (int) Math.min(WINDOW_BYTES, remainingBytes));
+        refillPosition =
+                remainingBytes <= WINDOW_BYTES ? (int) remainingBytes : WINDOW_BYTES - PostingsWriter.MAX_ENTRY_BYTES;
         return remainingBytes > 0;
     }
 }

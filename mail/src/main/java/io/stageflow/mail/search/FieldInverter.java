@@ -110,10 +110,10 @@ final class FieldInverter {
     }
 
     /** Writes the field, and then empties it. */
-    void flushField(TermSorter sorter, SegmentWriter writer) throws IOException {
+    void flushField(TermSorter sorter, PostingsWriter writer) throws IOException {
         sortPostings();
         long[] sortedTerms = sorter.sortTerms(termBytes, termOffsets, termCount);
-        TermEntry entry = new TermEntry(SegmentWriter.MAX_ENTRY_BYTES);
+        TermEntry entry = new TermEntry(PostingsWriter.MAX_ENTRY_BYTES);
         for (int rank = 0; rank < termCount; rank++) {
             writeTerm((int) sortedTerms[rank] & ID_MASK, entry, writer);
         }
@@ -129,7 +129,7 @@ final class FieldInverter {
         document = 0;
     }
 
-    private void writeTerm(int termId, TermEntry entry, SegmentWriter writer) throws IOException {
+    private void writeTerm(int termId, TermEntry entry, PostingsWriter writer) throws IOException {
         int start = postingEnds[termId];
         int end = postingEnds[termId + 1];
         if (start < end) {

@@ -4,54 +4,89 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import org.apache.lucene.index.DocValuesSkipIndexType;
+import org.apache.lucene.index.DocValuesType;
+import org.apache.lucene.index.FieldInfo;
+import org.apache.lucene.index.FieldInfos;
+import org.apache.lucene.index.IndexOptions;
+import org.apache.lucene.index.VectorEncoding;
+import org.apache.lucene.index.VectorSimilarityFunction;
+import org.apache.lucene.util.BytesRef;
 
 /** The fields and terms of the index. A term has 1 to {@link #MAX_TERM_BYTES} bytes, none of which is 0. */
 final class IndexSchema {
     /** Increase it with any change to text extraction, tokenization or a format of this package. */
-    static final int ANALYZER_VERSION = 3;
-
+    static final int ANALYZER_VERSION = 4;
     /** Longer words are truncated in the index, and a search for one verifies its candidates. */
     static final int MAX_TERM_BYTES = 32;
 
+    static final String BODY_WORDS = "body_words";
+    static final String HEADER_WORDS = "header_words";
+    /** Each document's mailbox and partition, and whether it is unanalyzed. */
+    static final String KEYS = "keys";
+    /** Sorted, as Lucene requires. */
+    static final List<String> INVERTED_FIELDS = List.of(BODY_WORDS, HEADER_WORDS, KEYS);
+    /** The numeric doc value with the output sequence. */
+    static final String SEQUENCE = "sequence";
+    /** The header fields that clients search most. Each has a {@link HeaderColumn}. */
+    static final List<String> HEADER_COLUMNS = List.of("from", "to", "cc", "bcc", "subject", "date", "message-id");
+
     private static final int MAILBOX_TERM_BYTES = 12;
-
-    enum Field {
-        /** Each document's mailbox and partition, and whether it is unanalyzed. */
-        KEYS(0),
-        HEADER_WORDS(1),
-        BODY_WORDS(2);
-
-        /** The field's position in a segment. */
-        final int number;
-
-        Field(int number) {
-            this.number = number;
-        }
-    }
 
     private IndexSchema() {}
 
+    static FieldInfos createFieldInfos() {
+        List<FieldInfo> fields = new ArrayList<>();
+        INVERTED_FIELDS.forEach(name -> addField(fields, name, IndexOptions.DOCS, DocValuesType.NONE));
+        HEADER_COLUMNS.forEach(name -> addField(fields, name, IndexOptions.NONE, DocValuesType.BINARY));
+        addField(fields, SEQUENCE, IndexOptions.NONE, DocValuesType.NUMERIC);
+        return new FieldInfos(fields.toArray(FieldInfo[]::new));
+    }
+
     /** Returns 84 bits of a hash, because a name may be longer than a term. */
-    static byte[] createMailboxTerm(String mailbox) {
+    static BytesRef createMailboxTerm(String mailbox) {
         try {
-            byte[] term = Arrays.copyOf(
-                    MessageDigest.getInstance("SHA-256").digest(mailbox.getBytes(UTF_8)), MAILBOX_TERM_BYTES);
-            for (int index = 0; index < term.length; index++) {
+            byte[] term = MessageDigest.getInstance("SHA-256").digest(mailbox.getBytes(UTF_8));
+            for (int index = 0; index < MAILBOX_TERM_BYTES; index++) {
                 term[index] |= Byte.MIN_VALUE;
             }
-            return term;
+            return new BytesRef(term, 0, MAILBOX_TERM_BYTES);
         } catch (NoSuchAlgorithmException failure) {
             throw new IllegalStateException("every Java platform has SHA-256", failure);
         }
     }
 
-    static byte[] createPartitionTerm(int partitionId) {
-        return ("p" + partitionId).getBytes(UTF_8);
+    static BytesRef createPartitionTerm(int partitionId) {
+        return new BytesRef("p" + partitionId);
     }
 
     /** Returns the term of the documents whose words are not indexed, which each search scans. */
-    static byte[] createUnanalyzedTerm() {
-        return new byte[] {'u'};
+    static BytesRef createUnanalyzedTerm() {
+        return new BytesRef("u");
+    }
+
+    private static void addField(List<FieldInfo> fields, String name, IndexOptions options, DocValuesType valuesType) {
+        fields.add(new FieldInfo(
+                name,
+                fields.size(),
+                false,
+                options == IndexOptions.DOCS,
+                false,
+                options,
+                valuesType,
+                DocValuesSkipIndexType.NONE,
+                -1,
+                new HashMap<>(),
+                0,
+                0,
+                0,
+                0,
+                VectorEncoding.FLOAT32,
+                VectorSimilarityFunction.EUCLIDEAN,
+                false,
+                false));
     }
 }

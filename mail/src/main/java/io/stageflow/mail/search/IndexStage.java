@@ -13,8 +13,8 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedDeque;
 
 /**
- * The deferred stage that makes delivered mail searchable. One member inverts a range of messages into a segment, and
- * two members store it.
+ * The deferred stage that makes delivered mail searchable. One member inverts a range of messages, and two members
+ * store it.
  */
 public final class IndexStage implements BatchedDeferredStage {
     /** A larger batch repeats fewer terms, but its hash tables no longer fit the processor's caches. */
@@ -26,7 +26,7 @@ public final class IndexStage implements BatchedDeferredStage {
     private final Path directory;
     private final long memoryBytes;
     private final int batchBytes;
-    private final Deque<SegmentBuilder> idleBuilders = new ConcurrentLinkedDeque<>();
+    private final Deque<RangeBuilder> idleBuilders = new ConcurrentLinkedDeque<>();
 
     /**
      * Creates the stage, whose index owns {@code directory}. Half of {@code memoryBytes} is for the batches in
@@ -41,8 +41,8 @@ public final class IndexStage implements BatchedDeferredStage {
 
     @Override
     public DeferredBatch startBatch(int partitionId) {
-        SegmentBuilder builder = Objects.requireNonNullElseGet(idleBuilders.pollFirst(), SegmentBuilder::new);
-        builder.startSegment(partitionId);
+        RangeBuilder builder = Objects.requireNonNullElseGet(idleBuilders.pollFirst(), RangeBuilder::new);
+        builder.startRange(partitionId);
         return new DeferredBatch() {
             @Override
             public void addOutput(KeyedOutput output, Body body) throws IOException {
@@ -62,9 +62,7 @@ public final class IndexStage implements BatchedDeferredStage {
             @Override
             public List<DeferredStore.Result> finishBatch() throws IOException {
                 boolean isReusable = getFillRatio() < 2;
-                List<DeferredStore.Result> results = builder.findNextDocument(0) < 0
-                        ? List.of()
-                        : List.of(new DeferredStore.Result(builder.getSequence(0), "", builder.finishSegment()));
+                List<DeferredStore.Result> results = builder.finishRange();
                 if (isReusable) {
                     idleBuilders.addFirst(builder);
                 }

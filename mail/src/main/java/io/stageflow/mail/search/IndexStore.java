@@ -2,24 +2,24 @@ package io.stageflow.mail.search;
 
 import io.stageflow.core.graph.DeferredStore;
 import io.stageflow.core.util.SequenceSet;
-import io.stageflow.mail.proto.IndexManifest;
+import io.stageflow.mail.proto.IndexCoverage;
 import io.stageflow.mail.proto.IndexQuery;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import org.apache.lucene.util.FixedBitSet;
+import org.apache.lucene.index.DirectoryReader;
+import org.apache.lucene.index.LeafReader;
 
 /**
- * The index of one node: the {@link CommittedIndex} and the segments received since. Queries read both, so a document
- * is searchable at once and no query causes a flush. This object's monitor guards the coverage and the buffer.
+ * The index of one node: the {@link CommittedIndex} and the ranges received since. Queries read both, so a document is
+ * searchable at once and no query causes a flush. This object's monitor guards the coverage and the buffer.
  */
 final class IndexStore implements DeferredStore {
-    /** Each buffered segment costs a query one term lookup, and a flush one read window. */
+    /** Each buffered range costs a query one term lookup, and a flush one read window. */
     private static final int MAX_BUFFERED_COUNT = 256;
 
     private final CommittedIndex committed;
@@ -27,14 +27,14 @@ final class IndexStore implements DeferredStore {
     private final Object commitLock = new Object();
     private final Map<Integer, SequenceSet> coverage = new TreeMap<>();
     private final Map<Integer, Long> retractionCursors = new ConcurrentHashMap<>();
-    private final List<SegmentView> buffered = new ArrayList<>();
+    private final List<RangeReader> buffered = new ArrayList<>();
     private Deletions deletions = new Deletions();
     private volatile boolean isCommitNeeded;
 
     IndexStore(Path directory, long memoryBytes) throws IOException {
         this.committed = new CommittedIndex(directory);
         this.memoryBytes = memoryBytes;
-        for (IndexManifest.Partition partition : committed.listPartitions()) {
+        for (IndexCoverage.Partition partition : committed.listRecoveredPartitions()) {
             coverage.put(partition.getPartitionId(), SequenceSet.fromDeltas(partition.getCoverageList()));
             retractionCursors.put(partition.getPartitionId(), partition.getRetractionCursor());
         }
@@ -50,15 +50,9 @@ final class IndexStore implements DeferredStore {
             int partitionId, SequenceSet.Range sequences, List<DeferredStore.Result> results) throws IOException {
         SequenceSet covered = coverage.computeIfAbsent(partitionId, _ -> new SequenceSet());
         for (DeferredStore.Result result : results) {
-            Segment segment = new Segment(MemorySegment.ofArray(result.value()));
-            FixedBitSet duplicates = new FixedBitSet(segment.getDocumentCount());
-            for (int document = 0; document < segment.getDocumentCount(); document++) {
-                if (covered.contains(segment.getSequence(document))) {
-                    duplicates.set(document);
-                }
-            }
-            if (duplicates.cardinality() < segment.getDocumentCount()) {
-                buffered.add(new SegmentView(segment, null).deleteDocuments(duplicates));
+            RangeReader range = new RangeReader(result.value(), covered);
+            if (range.numDocs() > 0) {
+                buffered.add(range);
             }
         }
         covered.addRange(sequences.start(), sequences.end());
@@ -109,22 +103,22 @@ final class IndexStore implements DeferredStore {
     @Override
     public void commit() throws IOException {
         synchronized (commitLock) {
-            List<SegmentView> segments;
+            List<RangeReader> ranges;
             Deletions committedDeletions;
-            List<IndexManifest.Partition> partitions = new ArrayList<>();
+            List<IndexCoverage.Partition> partitions = new ArrayList<>();
             synchronized (this) {
-                segments = List.copyOf(buffered);
+                ranges = List.copyOf(buffered);
                 committedDeletions = deletions;
                 deletions = new Deletions();
-                coverage.forEach((partitionId, sequences) -> partitions.add(IndexManifest.Partition.newBuilder()
+                coverage.forEach((partitionId, sequences) -> partitions.add(IndexCoverage.Partition.newBuilder()
                         .setPartitionId(partitionId)
                         .addAllCoverage(sequences.toDeltas())
                         .setRetractionCursor(getRetractionCursor(partitionId))
                         .build()));
             }
-            committed.commitChanges(segments, committedDeletions, partitions);
+            committed.commitChanges(ranges, committedDeletions.createQueries(), partitions);
             synchronized (this) {
-                buffered.subList(0, segments.size()).clear();
+                buffered.subList(0, ranges.size()).clear();
                 updateCommitNeed();
             }
         }
@@ -142,34 +136,35 @@ final class IndexStore implements DeferredStore {
             return new DeferredStore.Answer(new SequenceSet(), query.encodeAnswer());
         }
         SequenceSet covered;
-        List<SegmentView> views;
-        List<CommittedIndex.Member> members;
+        DirectoryReader reader;
+        List<LeafReader> segments;
         synchronized (this) {
             covered = coverage.getOrDefault(partitionId, new SequenceSet()).copy();
-            views = new ArrayList<>(buffered);
-            members = committed.acquireMembers();
+            segments = new ArrayList<>(buffered);
+            reader = committed.acquireReader();
         }
         try {
-            members.forEach(member -> views.add(member.view()));
-            views.forEach(query::searchSegment);
+            reader.leaves().forEach(leaf -> segments.add(leaf.reader()));
+            for (LeafReader segment : segments) {
+                query.searchSegment(segment);
+            }
         } catch (RuntimeException failure) {
             // Reads do not verify checksums, so a damaged segment may cause any exception.
             throw new IOException("the query failed: " + failure, failure);
         } finally {
-            CommittedIndex.releaseMembers(members);
+            reader.decRef();
         }
         return new DeferredStore.Answer(covered, query.encodeAnswer());
     }
 
     @Override
-    public void close() {
+    public void close() throws IOException {
         committed.close();
     }
 
     private void updateCommitNeed() {
-        long bufferedBytes = buffered.stream()
-                .mapToLong(view -> view.segment().getSizeBytes())
-                .sum();
+        long bufferedBytes =
+                buffered.stream().mapToLong(RangeReader::getSizeBytes).sum();
         isCommitNeeded =
                 bufferedBytes + deletions.getSizeBytes() > memoryBytes || buffered.size() >= MAX_BUFFERED_COUNT;
     }

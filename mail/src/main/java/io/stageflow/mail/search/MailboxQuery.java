@@ -3,21 +3,29 @@ package io.stageflow.mail.search;
 import io.stageflow.mail.proto.IndexAnswer;
 import io.stageflow.mail.proto.IndexQuery;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import org.apache.lucene.index.BinaryDocValues;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.NumericDocValues;
+import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.FixedBitSet;
+import org.apache.lucene.util.StringHelper;
+import org.jspecify.annotations.Nullable;
 
 /** Evaluates an IndexQuery on the documents of one mailbox, one segment at a time. */
 final class MailboxQuery {
     private record Hits(CompiledCondition condition, SequenceBitmap matches, SequenceBitmap candidates) {}
 
-    private final byte[] mailboxTerm;
+    private final Term mailboxTerm;
     private final List<Hits> hitsByCondition;
 
     MailboxQuery(String mailbox, IndexQuery query) {
-        this.mailboxTerm = IndexSchema.createMailboxTerm(mailbox);
+        this.mailboxTerm = new Term(IndexSchema.KEYS, IndexSchema.createMailboxTerm(mailbox));
         this.hitsByCondition = query.getConditionsList().stream()
                 .map(condition -> new Hits(
                         CompiledCondition.compileCondition(condition), new SequenceBitmap(), new SequenceBitmap()))
@@ -34,16 +42,22 @@ final class MailboxQuery {
         return answer.build().toByteArray();
     }
 
-    void searchSegment(SegmentView segment) {
-        FixedBitSet documents = segment.findKey(mailboxTerm);
+    void searchSegment(LeafReader segment) throws IOException {
+        FixedBitSet documents = findDocuments(segment, mailboxTerm);
         if (documents == null) {
             return;
         }
-        segment.visitKey(IndexSchema.createUnanalyzedTerm(), document -> {
-            if (documents.getAndClear(document)) {
-                hitsByCondition.forEach(hits -> hits.candidates().add(segment.getSequence(document)));
+        if (segment.hasDeletions()) {
+            segment.getLiveDocs().applyMask(documents, 0);
+        }
+        FixedBitSet unanalyzed = findDocuments(segment, new Term(IndexSchema.KEYS, IndexSchema.createUnanalyzedTerm()));
+        if (unanalyzed != null) {
+            unanalyzed.and(documents);
+            documents.andNot(unanalyzed);
+            for (Hits hits : hitsByCondition) {
+                collectSequences(segment, unanalyzed, hits.candidates());
             }
-        });
+        }
         for (Hits hits : hitsByCondition) {
             switch (hits.condition()) {
                 case CompiledCondition.EveryMessage _ -> collectSequences(segment, documents, hits.matches());
@@ -61,47 +75,110 @@ final class MailboxQuery {
         }
     }
 
+    /** Returns null if the segment lacks {@code term}. */
+    private static @Nullable FixedBitSet findDocuments(LeafReader segment, Term term) throws IOException {
+        PostingsEnum postings = segment.postings(term, PostingsEnum.NONE);
+        if (postings == null) {
+            return null;
+        }
+        FixedBitSet documents = new FixedBitSet(segment.maxDoc());
+        documents.or(postings);
+        return documents;
+    }
+
     private static void searchField(
-            SegmentView segment, FixedBitSet documents, CompiledCondition.FieldValue field, Hits hits) {
-        int fieldIndex = DocumentSummary.FIELD_NAMES.indexOf(field.name());
-        if (fieldIndex < 0) {
+            LeafReader segment, FixedBitSet documents, CompiledCondition.FieldValue field, Hits hits)
+            throws IOException {
+        if (!IndexSchema.HEADER_COLUMNS.contains(field.name())) {
             collectSequences(segment, documents, hits.candidates());
             return;
         }
-        BytesRef summary = new BytesRef();
-        BitSet.valueOf(documents.getBits()).stream().forEach(document -> {
-            segment.readSummary(document, summary);
-            switch (DocumentSummary.evaluateField(summary, fieldIndex, field.predicate())) {
-                case MATCH -> hits.matches().add(segment.getSequence(document));
-                case UNKNOWN -> hits.candidates().add(segment.getSequence(document));
-                case NO_MATCH -> {}
+        BinaryDocValues column = segment.getBinaryDocValues(field.name());
+        FixedBitSet matches = new FixedBitSet(segment.maxDoc());
+        FixedBitSet candidates = new FixedBitSet(segment.maxDoc());
+        documents.forEach(0, documents.length(), 0, document -> {
+            column.advanceExact(document);
+            BytesRef values = column.binaryValue();
+            boolean hasOmission =
+                    values.length > 0 && values.bytes[values.offset + values.length - 1] == HeaderColumn.OMISSION_MARK;
+            if (hasOmission) {
+                candidates.set(document);
+            } else if (values.length > 0 && field.predicate().test(values)) {
+                matches.set(document);
             }
         });
+        collectSequences(segment, matches, hits.matches());
+        collectSequences(segment, candidates, hits.candidates());
     }
 
     /** Returns the {@code documents} that contain every word of {@code phrase}, at any position. */
-    private static FixedBitSet filterByWords(
-            SegmentView segment, CompiledCondition.Phrase phrase, FixedBitSet documents) {
-        FixedBitSet remaining = documents;
-        for (int index = 0; index < phrase.words().size() && !remaining.scanIsEmpty(); index++) {
+    private static FixedBitSet filterByWords(LeafReader segment, CompiledCondition.Phrase phrase, FixedBitSet documents)
+            throws IOException {
+        FixedBitSet remaining = documents.clone();
+        for (int index = 0; index < phrase.words().size(); index++) {
             byte[] word = phrase.words().get(index);
-            byte[] term = Arrays.copyOf(word, Math.min(word.length, IndexSchema.MAX_TERM_BYTES));
+            BytesRef term = new BytesRef(word, 0, Math.min(word.length, IndexSchema.MAX_TERM_BYTES));
             boolean isPrefix = index == phrase.words().size() - 1;
-            FixedBitSet matches = segment.findWord(IndexSchema.Field.BODY_WORDS, term, isPrefix, remaining);
+            FixedBitSet unmatched = remaining.clone();
+            removeMatches(segment.terms(IndexSchema.BODY_WORDS), term, isPrefix, unmatched);
             if (phrase.includesHeaders()) {
-                matches.or(segment.findWord(IndexSchema.Field.HEADER_WORDS, term, isPrefix, remaining));
+                removeMatches(segment.terms(IndexSchema.HEADER_WORDS), term, isPrefix, unmatched);
             }
-            remaining = matches;
+            remaining.andNot(unmatched);
         }
         return remaining;
     }
 
-    private static void collectSequences(SegmentView segment, FixedBitSet documents, SequenceBitmap sequences) {
-        long[] words = documents.getBits();
+    /**
+     * Removes the documents that have {@code term}, or if {@code isPrefix} a term that starts with it, from
+     * {@code unmatched}. Lucene's {@code PrefixQuery} would decode the postings of all mailboxes.
+     */
+    private static void removeMatches(Terms field, BytesRef term, boolean isPrefix, FixedBitSet unmatched)
+            throws IOException {
+        TermsEnum terms = field.iterator();
+        int unmatchedCount = unmatched.cardinality();
+        if (unmatchedCount == 0 || terms.seekCeil(term) == TermsEnum.SeekStatus.END) {
+            return;
+        }
+        // Bit n is set if word n of the bit set is not 0, so that finding the next unmatched document is fast when few
+        // remain.
+        long[] words = unmatched.getBits();
+        BitSet occupiedWords = new BitSet(words.length);
         for (int index = 0; index < words.length; index++) {
-            for (long word = words[index]; word != 0; word &= word - 1) {
-                sequences.add(segment.getSequence(Long.SIZE * index + Long.numberOfTrailingZeros(word)));
+            if (words[index] != 0) {
+                occupiedWords.set(index);
             }
         }
+        PostingsEnum postings = null;
+        for (BytesRef current = terms.term();
+                current != null
+                        && !occupiedWords.isEmpty()
+                        && (isPrefix ? StringHelper.startsWith(current, term) : current.equals(term));
+                current = terms.next()) {
+            postings = terms.postings(postings, PostingsEnum.NONE);
+            int document = -1;
+            for (int index = occupiedWords.nextSetBit(0);
+                    index >= 0;
+                    index = occupiedWords.nextSetBit(document / Long.SIZE)) {
+                if (document < Long.SIZE * index) {
+                    document = postings.advance(Long.SIZE * index);
+                }
+                for (; document / Long.SIZE == index; document = postings.nextDoc()) {
+                    words[index] &= ~(1L << document);
+                }
+                if (words[index] == 0) {
+                    occupiedWords.clear(index);
+                }
+            }
+        }
+    }
+
+    private static void collectSequences(LeafReader segment, FixedBitSet documents, SequenceBitmap sequences)
+            throws IOException {
+        NumericDocValues values = segment.getNumericDocValues(IndexSchema.SEQUENCE);
+        documents.forEach(0, documents.length(), 0, document -> {
+            values.advanceExact(document);
+            sequences.add(values.longValue());
+        });
     }
 }

@@ -5,10 +5,12 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import org.apache.lucene.util.BytesRef;
 
 /** Operations on terms, eight bytes at a time. Every array must have {@link #PADDING_BYTES} after its last term. */
 final class TermBytes {
     static final int PADDING_BYTES = 2 * Long.BYTES;
+    static final int MAX_VARINT = (1 << 28) - 1;
 
     private static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
@@ -36,31 +38,24 @@ final class TermBytes {
         }
     }
 
-    static byte[] addPadding(byte[] term) {
-        return Arrays.copyOf(term, term.length + PADDING_BYTES);
+    static byte[] addPadding(BytesRef term) {
+        return Arrays.copyOfRange(term.bytes, term.offset, term.offset + term.length + PADDING_BYTES);
     }
 
-    /** Writes {@code value}, which is below 2^21, as a varint, and returns the next offset. */
+    /**
+     * Writes {@code value}, which is at most {@link #MAX_VARINT}, and returns the next offset. A varint of n bytes has
+     * n - 1 zero bits, a one bit and 7n bits of the value.
+     */
     static int writeVarint(byte[] target, int offset, int value) {
-        int hasSecond = (0x7f - value) >>> 31;
-        int hasThird = (0x3fff - value) >>> 31;
-        int encoded = ((value & 0x7f) << 16)
-                | (hasSecond << 23)
-                | ((value << 1) & 0x7f00)
-                | (hasThird << 15)
-                | (value >>> 14);
-        LONG_VIEW.set(target, offset, (long) encoded << 40);
-        return offset + 1 + hasSecond + hasThird;
+        int length = (38 - Integer.numberOfLeadingZeros(value | 1)) / 7;
+        LONG_VIEW.set(target, offset, (long) (value | (1 << (7 * length))) << (Long.SIZE - Byte.SIZE * length));
+        return offset + length;
     }
 
-    /** Returns the value of the varint at {@code offset} times 4, plus its length. */
+    /** Returns the value of the varint at {@code offset} times 8, plus its length. */
     static int readVarint(byte[] source, int offset) {
-        int encoded = (int) ((long) LONG_VIEW.get(source, offset) >>> 40);
-        int hasSecond = encoded >>> 23;
-        int hasThird = (encoded >>> 15) & hasSecond;
-        int value = ((encoded >>> 16) & 0x7f)
-                | ((encoded >>> 1) & 0x3f80 & -hasSecond)
-                | (((encoded & 0x7f) << 14) & -hasThird);
-        return 4 * value + 1 + hasSecond + hasThird;
+        long encoded = (long) LONG_VIEW.get(source, offset);
+        int length = Long.numberOfLeadingZeros(encoded) + 1;
+        return 8 * (int) ((encoded << length) >>> (Long.SIZE - 7 * length)) + length;
     }
 }

@@ -51,8 +51,8 @@ class TermEntry {
         for (int index = start; index < end; index++) {
             int gap = documents[index] - previous;
             int hasSecond = (0x7f - gap) >>> 31;
-            bytes[offset] = (byte) (gap | (hasSecond << 7));
-            bytes[offset + 1] = (byte) (gap >>> 7);
+            bytes[offset] = (byte) ((0x80 >> hasSecond) | (gap >> (Byte.SIZE * hasSecond)));
+            bytes[offset + 1] = (byte) gap;
             offset += 1 + hasSecond;
             previous = documents[index];
         }
@@ -66,12 +66,12 @@ class TermEntry {
         documents[0] = document;
         int count = 1;
         for (int offset = gapsOffset; offset < gapsOffset + gapsLength; ) {
-            if (bytes[offset] >= 0) {
-                document += bytes[offset++];
+            if (bytes[offset] < 0) {
+                document += bytes[offset++] & 0x7f;
             } else {
                 int varint = TermBytes.readVarint(bytes, offset);
-                offset += varint & 3;
-                document += varint >>> 2;
+                offset += varint & 7;
+                document += varint >>> 3;
             }
             documents[count++] = document;
         }

@@ -88,6 +88,7 @@ final class IndexBenchmark {
             }
             store.commit();
             ((IndexStore) store).awaitMerges();
+            store.commit();
             double divisor = 1000.0 * messageCount;
             return "per message: analysis %.1f us, flushes %.1f us, merges and GC %.1f us, result %d B, written %d B"
                             .formatted(

@@ -55,7 +55,7 @@ class IndexStoreTest {
             addMessage(store, 0, 1);
             store.commit();
         }
-        Files.write(directory.resolve("manifest"), new byte[100]);
+        Files.write(directory.resolve("segments_1"), new byte[100]);
         try (DeferredStore store = openStore()) {
             assertThat(store.getCoverage()).isEmpty();
             addMessage(store, 0, 1);
@@ -69,7 +69,7 @@ class IndexStoreTest {
             addMessage(store, 0, 1);
             store.commit();
         }
-        try (var termFiles = Files.newDirectoryStream(directory, "[0-9]*")) {
+        try (var termFiles = Files.newDirectoryStream(directory, "*.pst")) {
             Path file = termFiles.iterator().next();
             Files.writeString(
                     file,

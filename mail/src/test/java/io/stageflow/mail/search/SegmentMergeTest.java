@@ -18,6 +18,8 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.apache.lucene.index.SegmentInfos;
+import org.apache.lucene.store.Directory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -34,7 +36,7 @@ class SegmentMergeTest {
     void keepsResultsThroughMergesWithConcurrentDeletions() throws IOException {
         IndexStage stage = new IndexStage(directory, 8 << 20);
         try (IndexStore store = new IndexStore(directory, 8 << 20)) {
-            for (int round = 0; round < MergePolicy.MERGE_FACTOR + 8; round++) {
+            for (int round = 0; round < CommittedIndex.MERGE_FACTOR + 8; round++) {
                 addRange(stage, store, round % 4 == 0 ? DeferredBatch.MAX_OUTPUT_COUNT : 500);
                 addRange(stage, store, 1 + random.nextInt(5));
                 retractSequences(
@@ -46,9 +48,11 @@ class SegmentMergeTest {
             }
             assertSameResults(store);
             store.awaitMerges();
+            store.commit();
         }
-        assertThat(new IndexDirectory(directory).recoverManifest().getSegmentsCount())
-                .isLessThan(10);
+        try (Directory files = new IndexDirectory(directory)) {
+            assertThat(SegmentInfos.readLatestCommit(files).size()).isLessThan(10);
+        }
         try (IndexStore store = new IndexStore(directory, 8 << 20)) {
             assertSameResults(store);
         }
@@ -67,12 +71,13 @@ class SegmentMergeTest {
                             .toList());
             store.commit();
             store.awaitMerges();
+            store.commit();
             assertThat(measureDirectoryBytes()).isLessThan(fullSizeBytes / 3);
             assertSameResults(store);
             retractSequences(store, List.copyOf(wordsBySequence.keySet()));
             store.commit();
             store.awaitMerges();
-            assertThat(measureDirectoryBytes()).isLessThan(100);
+            assertThat(directory.toFile().list()).singleElement().asString().startsWith("segments_");
         }
     }
 

@@ -1,19 +1,25 @@
 package io.stageflow.mail.search;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.stageflow.core.graph.Body;
-import io.stageflow.core.graph.DeferredBatch;
+import io.stageflow.core.graph.DeferredStore;
 import io.stageflow.core.graph.KeyedOutput;
 import io.stageflow.mail.mime.HeaderField;
-import io.stageflow.mail.proto.SegmentTrailer;
-import java.io.ByteArrayOutputStream;
+import io.stageflow.mail.proto.IndexedRange;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import org.apache.lucene.store.ByteBuffersDataOutput;
+import org.apache.lucene.store.ByteBuffersIndexOutput;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
-/** Turns the messages of one range into a {@link Segment}. It keeps its arrays for the next range. Not thread-safe. */
-final class SegmentBuilder extends MessageTokenizer implements DocumentTable {
+/**
+ * Turns the messages of one range into an {@code IndexedRange}. It keeps its arrays for the next range. Not
+ * thread-safe.
+ */
+final class RangeBuilder extends MessageTokenizer {
     /** A message with this many distinct words in its body or in its header is scanned by each search instead. */
     private static final int MAX_WORD_COUNT = 40_000;
 
@@ -21,14 +27,14 @@ final class SegmentBuilder extends MessageTokenizer implements DocumentTable {
     private final FieldInverter headerWords = new FieldInverter();
     private final FieldInverter bodyWords = new FieldInverter();
 
-    /** In the order of {@link IndexSchema.Field}. */
-    private final List<FieldInverter> fields = List.of(keys, headerWords, bodyWords);
+    /** In the order of {@link IndexSchema#INVERTED_FIELDS}. */
+    private final List<FieldInverter> fields = List.of(bodyWords, headerWords, keys);
 
     private final TermSorter sorter = new TermSorter();
-    private final DocumentSummary summaries = new DocumentSummary();
-    private final int[] summaryOffsets = new int[DeferredBatch.MAX_OUTPUT_COUNT + 1];
-    private final long[] sequences = new long[DeferredBatch.MAX_OUTPUT_COUNT];
-    private final ByteArrayOutputStream encoded = new ByteArrayOutputStream();
+    private final List<HeaderColumn> columns =
+            IndexSchema.HEADER_COLUMNS.stream().map(_ -> new HeaderColumn()).toList();
+    private final IndexedRange.Builder range = IndexedRange.newBuilder();
+    private final ByteBuffersDataOutput postings = ByteBuffersDataOutput.newResettableInstance();
 
     /** Header fields that need no decoding. Tokenizing them together is faster than one at a time. */
     private final byte[] plainFields = new byte[4 * BLOCK_LENGTH];
@@ -38,15 +44,10 @@ final class SegmentBuilder extends MessageTokenizer implements DocumentTable {
     private @Nullable Body previousBody;
 
     private byte[] previousValue = new byte[0];
-    private int partitionId;
-    private byte[] partitionTerm = new byte[0];
-    private int documentCount;
+    private BytesRef partitionTerm = new BytesRef();
 
-    void startSegment(int partitionId) {
-        this.partitionId = partitionId;
+    void startRange(int partitionId) {
         partitionTerm = IndexSchema.createPartitionTerm(partitionId);
-        documentCount = 0;
-        summaries.truncate(0);
     }
 
     /** Adds a message; sequences must ascend. After an exception, the next call must be {@link #addUnanalyzed}. */
@@ -54,7 +55,7 @@ final class SegmentBuilder extends MessageTokenizer implements DocumentTable {
         if (body.equals(previousBody) && Arrays.equals(output.value(), previousValue)) {
             headerWords.repeatPreviousTerms();
             bodyWords.repeatPreviousTerms();
-            summaries.repeatSummary(summaryOffsets[documentCount - 1]);
+            columns.forEach(HeaderColumn::repeatPreviousValues);
             endDocument(output);
             return;
         }
@@ -74,34 +75,39 @@ final class SegmentBuilder extends MessageTokenizer implements DocumentTable {
         previousBody = null;
         headerWords.discardDocumentTerms();
         bodyWords.discardDocumentTerms();
-        summaries.truncate(summaryOffsets[documentCount]);
+        columns.forEach(HeaderColumn::discardDocumentValues);
         addKey(IndexSchema.createUnanalyzedTerm());
         endDocument(output);
     }
 
     /** Returns the estimated heap size of the documents so far. */
     long getSizeBytes() {
-        return keys.getSizeBytes()
-                + headerWords.getSizeBytes()
-                + bodyWords.getSizeBytes()
-                + 2L * summaryOffsets[documentCount];
+        long sizeBytes = keys.getSizeBytes() + headerWords.getSizeBytes() + bodyWords.getSizeBytes();
+        for (HeaderColumn column : columns) {
+            sizeBytes += 2L * column.getSizeBytes();
+        }
+        return sizeBytes;
     }
 
-    byte[] finishSegment() throws IOException {
+    List<DeferredStore.Result> finishRange() throws IOException {
         previousBody = null;
-        encoded.reset();
-        SegmentWriter writer = new SegmentWriter(encoded);
+        if (range.getSequencesCount() == 0) {
+            return List.of();
+        }
+        PostingsWriter writer = new PostingsWriter(new ByteBuffersIndexOutput(postings, "range", "range"));
         for (FieldInverter field : fields) {
             field.flushField(sorter, writer);
         }
-        writer.finishSegment(
-                List.of(this),
-                List.of(SegmentTrailer.Span.newBuilder()
-                        .setPartitionId(partitionId)
-                        .setFirstSequence(sequences[0])
-                        .setLastSequence(sequences[documentCount - 1])
-                        .build()));
-        return encoded.toByteArray();
+        range.setAnalyzerVersion(IndexSchema.ANALYZER_VERSION)
+                .setPostings(ByteString.copyFrom(postings.toWriteableBufferList().stream()
+                        .map(UnsafeByteOperations::unsafeWrap)
+                        .toList()));
+        columns.forEach(column -> range.addColumns(column.flushColumn()));
+        DeferredStore.Result result = new DeferredStore.Result(
+                range.getSequences(0), "", range.build().toByteArray());
+        range.clear();
+        postings.reset();
+        return List.of(result);
     }
 
     @Override
@@ -116,7 +122,7 @@ final class SegmentBuilder extends MessageTokenizer implements DocumentTable {
         field.copyRawBytes(plainFields, plainFieldsLength);
         plainFieldsLength += field.getRawLength();
         plainFields[plainFieldsLength++] = ' ';
-        if (field.isTopLevel() && DocumentSummary.hasField(field.getName())) {
+        if (field.isTopLevel() && IndexSchema.HEADER_COLUMNS.contains(field.getName())) {
             addMessageField(field.getName(), field.decodeValue());
         }
     }
@@ -131,34 +137,15 @@ final class SegmentBuilder extends MessageTokenizer implements DocumentTable {
 
     @Override
     void onMessageField(String name, String value) {
-        summaries.addField(name, value);
+        int columnIndex = IndexSchema.HEADER_COLUMNS.indexOf(name);
+        if (columnIndex >= 0) {
+            columns.get(columnIndex).addValue(TextFolding.foldText(value));
+        }
     }
 
     @Override
     void onWord(byte[] word, int offset, int length) {
         onWords(word, new int[] {offset, offset + length}, 1);
-    }
-
-    @Override
-    public int findNextDocument(int document) {
-        return document < documentCount ? document : -1;
-    }
-
-    @Override
-    public long getSequence(int document) {
-        return sequences[document];
-    }
-
-    @Override
-    public int getSummaryLength(int document) {
-        return summaryOffsets[document + 1] - summaryOffsets[document];
-    }
-
-    @Override
-    public void readSummary(int document, BytesRef summary) {
-        summary.bytes = summaries.getBytes();
-        summary.offset = summaryOffsets[document];
-        summary.length = getSummaryLength(document);
     }
 
     private void flushPlainFields() {
@@ -172,11 +159,11 @@ final class SegmentBuilder extends MessageTokenizer implements DocumentTable {
         addKey(IndexSchema.createMailboxTerm(output.key()));
         addKey(partitionTerm);
         fields.forEach(FieldInverter::endDocument);
-        sequences[documentCount++] = output.sequence();
-        summaryOffsets[documentCount] = summaries.endSummary();
+        columns.forEach(HeaderColumn::endDocument);
+        range.addSequences(output.sequence());
     }
 
-    private void addKey(byte[] term) {
+    private void addKey(BytesRef term) {
         keys.addTerms(TermBytes.addPadding(term), new int[] {0, term.length}, 1);
     }
 }

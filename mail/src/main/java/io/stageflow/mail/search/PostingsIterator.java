@@ -1,0 +1,97 @@
+package io.stageflow.mail.search;
+
+import java.io.IOException;
+import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+
+/** The documents of one term. {@code advance} skips whole entries without decoding them. */
+final class PostingsIterator extends PostingsEnum {
+    final TermIterator owner;
+    private final EntryCursor cursor;
+    private final TermEntry term = new TermEntry(IndexSchema.MAX_TERM_BYTES);
+    private final int[] documents = new int[PostingsWriter.MAX_GAPS_BYTES + 1];
+    /** The last document in {@code documents}, or -1 before the first entry. */
+    private int lastDocument;
+
+    private int nextIndex;
+    private int document;
+    private int estimatedCount;
+
+    PostingsIterator(TermIterator owner, EntryCursor cursor) {
+        this.owner = owner;
+        this.cursor = cursor;
+    }
+
+    void startTerm(EntryCursor firstEntry) {
+        term.startEntry(firstEntry.bytes, firstEntry.termOffset, firstEntry.termLength, 0);
+        cursor.seekEntry(firstEntry.getEntryOffset());
+        estimatedCount = firstEntry.gapsLength + 1;
+        lastDocument = -1;
+        document = -1;
+    }
+
+    @Override
+    public int nextDoc() throws IOException {
+        return advance(document + 1);
+    }
+
+    @Override
+    public int advance(int target) throws IOException {
+        if (target > lastDocument && !decodeEntry(target)) {
+            document = NO_MORE_DOCS;
+        }
+        while (document < target) {
+            document = documents[nextIndex++];
+        }
+        return document;
+    }
+
+    /** Decodes the first entry with a document of at least {@code target}, or returns false if the term has none. */
+    private boolean decodeEntry(int target) throws IOException {
+        while (cursor.readEntry() && cursor.compareTerms(term) == 0) {
+            if (cursor.lastDocument >= target) {
+                cursor.decodeDocuments(documents);
+                lastDocument = cursor.lastDocument;
+                nextIndex = 0;
+                return true;
+            }
+        }
+        return false;
+    }
+
+    @Override
+    public int docID() {
+        return document;
+    }
+
+    @Override
+    public long cost() {
+        return estimatedCount;
+    }
+
+    @Override
+    public int freq() {
+        return 1;
+    }
+
+    @Override
+    public int nextPosition() {
+        return -1;
+    }
+
+    @Override
+    public int startOffset() {
+        return -1;
+    }
+
+    @Override
+    public int endOffset() {
+        return -1;
+    }
+
+    @Override
+    public @Nullable BytesRef getPayload() {
+        return null;
+    }
+}
