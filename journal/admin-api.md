@@ -22,3 +22,7 @@ no 4xx reply.
 
 Found by running the procedures: a local cluster could not be reopened after `node remove`, because the launcher took
 the removed node's exit for a failure. That exit now has its own code, which also keeps systemd from restarting it.
+
+The install steps were followed on three Debian 12 containers with systemd, each with its own address: enable, mail over
+STARTTLS on ports 25 and 143, reload, restart, SIGKILL with an automatic restart, and stop. All worked. They showed that
+`node reload` and the other subcommands started with a node's JVM options, and printed its warning about thread priorities.

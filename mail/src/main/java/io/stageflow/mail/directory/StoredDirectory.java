@@ -11,7 +11,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -28,7 +27,6 @@ public final class StoredDirectory implements UserDirectory, AutoCloseable {
     private final ExecutorService lookupPool = createPool("directory-lookup-", LOOKUP_THREAD_COUNT);
     private final ExecutorService loginPool =
             createPool("directory-login-", Math.max(2, Runtime.getRuntime().availableProcessors() / 2));
-    private final AtomicLong nextWarningNanos = new AtomicLong(System.nanoTime());
 
     public StoredDirectory(UserStore store, LocalDomains domains) {
         this.store = store;
@@ -81,11 +79,7 @@ public final class StoredDirectory implements UserDirectory, AutoCloseable {
     }
 
     private void reportFailure(CompletableFuture<?> result, String cause) {
-        long dueNanos = nextWarningNanos.get();
-        if (System.nanoTime() - dueNanos >= 0
-                && nextWarningNanos.compareAndSet(dueNanos, System.nanoTime() + TimeUnit.MINUTES.toNanos(1))) {
-            LoggerFactory.getLogger(StoredDirectory.class).warn("The user directory is unavailable: {}", cause);
-        }
+        LoggerFactory.getLogger(StoredDirectory.class).warn("The user directory is unavailable: {}", cause);
         result.completeExceptionally(new UnavailableException("the user directory is unavailable"));
     }
 
