@@ -20,6 +20,8 @@
     </encoder>
   </appender>
   <logger name="io.microraft" level="ERROR"/>
+  <!-- It recommends a JVM module for vector search, which the index does not use. -->
+  <logger name="org.apache.lucene.internal.vectorization" level="ERROR"/>
   <root level="${STAGEFLOW_LOG_LEVEL:-INFO}">
     <appender-ref ref="${STAGEFLOW_LOG_FORMAT:-text}"/>
   </root>

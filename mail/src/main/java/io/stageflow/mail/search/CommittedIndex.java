@@ -9,7 +9,6 @@ import java.nio.file.Path;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
-import org.apache.lucene.codecs.Codec;
 import org.apache.lucene.index.CodecReader;
 import org.apache.lucene.index.ConcurrentMergeScheduler;
 import org.apache.lucene.index.CorruptIndexException;
@@ -105,10 +104,7 @@ final class CommittedIndex implements Closeable {
         writer = new IndexWriter(
                 directory,
                 new IndexWriterConfig()
-                        .setCodec(
-                                Boolean.getBoolean("stageflow.index.stockCodec")
-                                        ? Codec.getDefault()
-                                        : new IndexCodec())
+                        .setCodec(new IndexCodec())
                         .setCommitOnClose(false)
                         .setMaxFullFlushMergeWaitMillis(0)
                         .setMergeScheduler(mergeScheduler)

@@ -19,7 +19,7 @@ import org.apache.lucene.util.BytesRef;
 /** The fields and terms of the index. A term has 1 to {@link #MAX_TERM_BYTES} bytes, none of which is 0. */
 final class IndexSchema {
     /** Increase it with any change to text extraction, tokenization or a format of this package. */
-    static final int ANALYZER_VERSION = 4;
+    static final int ANALYZER_VERSION = 5;
     /** Longer words are truncated in the index, and a search for one verifies its candidates. */
     static final int MAX_TERM_BYTES = 32;
 
@@ -32,7 +32,17 @@ final class IndexSchema {
     /** The numeric doc value with the output sequence. */
     static final String SEQUENCE = "sequence";
     /** The header fields that clients search most. Each has a {@link HeaderColumn}. */
-    static final List<String> HEADER_COLUMNS = List.of("from", "to", "cc", "bcc", "subject", "date", "message-id");
+    static final List<String> HEADER_COLUMNS = List.of(
+            "from",
+            "to",
+            "cc",
+            "bcc",
+            "subject",
+            SentDays.FIELD_NAME,
+            "message-id",
+            "in-reply-to",
+            "references",
+            "list-id");
 
     private static final int MAILBOX_TERM_BYTES = 12;
 

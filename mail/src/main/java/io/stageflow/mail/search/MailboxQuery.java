@@ -10,7 +10,6 @@ import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.Term;
-import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.FixedBitSet;
@@ -20,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 /** Evaluates an IndexQuery on the documents of one mailbox, one segment at a time. */
 final class MailboxQuery {
     private record Hits(CompiledCondition condition, SequenceBitmap matches, SequenceBitmap candidates) {}
+
+    /** Reading this far is cheaper than skipping to each block. */
+    private static final int READ_AHEAD_DOCUMENT_COUNT = 8192;
 
     private final Term mailboxTerm;
     private final List<Hits> hitsByCondition;
@@ -90,7 +92,16 @@ final class MailboxQuery {
             LeafReader segment, FixedBitSet documents, CompiledCondition.FieldValue field, Hits hits)
             throws IOException {
         if (!IndexSchema.HEADER_COLUMNS.contains(field.name())) {
-            collectSequences(segment, documents, hits.candidates());
+            // The name of a field is among the header words.
+            boolean isAscii = field.name().chars().allMatch(character -> character < 0x80);
+            collectSequences(
+                    segment,
+                    isAscii
+                                    && CompiledCondition.compilePhrase(field.name(), true)
+                                            instanceof CompiledCondition.Phrase name
+                            ? filterByWords(segment, name, documents)
+                            : documents,
+                    hits.candidates());
             return;
         }
         BinaryDocValues column = segment.getBinaryDocValues(field.name());
@@ -114,61 +125,53 @@ final class MailboxQuery {
     /** Returns the {@code documents} that contain every word of {@code phrase}, at any position. */
     private static FixedBitSet filterByWords(LeafReader segment, CompiledCondition.Phrase phrase, FixedBitSet documents)
             throws IOException {
-        FixedBitSet remaining = documents.clone();
-        for (int index = 0; index < phrase.words().size(); index++) {
+        FixedBitSet remaining = documents;
+        for (int index = 0; index < phrase.words().size() && !remaining.scanIsEmpty(); index++) {
             byte[] word = phrase.words().get(index);
             BytesRef term = new BytesRef(word, 0, Math.min(word.length, IndexSchema.MAX_TERM_BYTES));
             boolean isPrefix = index == phrase.words().size() - 1;
-            FixedBitSet unmatched = remaining.clone();
-            removeMatches(segment.terms(IndexSchema.BODY_WORDS), term, isPrefix, unmatched);
+            BitSet blocks = findOccupiedBlocks(remaining);
+            FixedBitSet matches = new FixedBitSet(segment.maxDoc());
+            addMatches(segment.terms(IndexSchema.BODY_WORDS).iterator(), term, isPrefix, blocks, matches);
             if (phrase.includesHeaders()) {
-                removeMatches(segment.terms(IndexSchema.HEADER_WORDS), term, isPrefix, unmatched);
+                addMatches(segment.terms(IndexSchema.HEADER_WORDS).iterator(), term, isPrefix, blocks, matches);
             }
-            remaining.andNot(unmatched);
+            matches.and(remaining);
+            remaining = matches;
         }
         return remaining;
     }
 
-    /**
-     * Removes the documents that have {@code term}, or if {@code isPrefix} a term that starts with it, from
-     * {@code unmatched}. Lucene's {@code PrefixQuery} would decode the postings of all mailboxes.
-     */
-    private static void removeMatches(Terms field, BytesRef term, boolean isPrefix, FixedBitSet unmatched)
-            throws IOException {
-        TermsEnum terms = field.iterator();
-        int unmatchedCount = unmatched.cardinality();
-        if (unmatchedCount == 0 || terms.seekCeil(term) == TermsEnum.SeekStatus.END) {
-            return;
-        }
-        // Bit n is set if word n of the bit set is not 0, so that finding the next unmatched document is fast when few
-        // remain.
-        long[] words = unmatched.getBits();
-        BitSet occupiedWords = new BitSet(words.length);
+    /** Returns the indexes of the blocks of 64 documents that have one of {@code documents}. */
+    private static BitSet findOccupiedBlocks(FixedBitSet documents) {
+        long[] words = documents.getBits();
+        BitSet blocks = new BitSet(words.length);
         for (int index = 0; index < words.length; index++) {
             if (words[index] != 0) {
-                occupiedWords.set(index);
+                blocks.set(index);
             }
         }
+        return blocks;
+    }
+
+    /**
+     * Adds the documents in {@code blocks} that have {@code term}, or if {@code isPrefix} a term that starts with it,
+     * to {@code matches}. Lucene's {@code PrefixQuery} would decode the postings of all mailboxes.
+     */
+    private static void addMatches(TermsEnum terms, BytesRef term, boolean isPrefix, BitSet blocks, FixedBitSet matches)
+            throws IOException {
         PostingsEnum postings = null;
-        for (BytesRef current = terms.term();
-                current != null
-                        && !occupiedWords.isEmpty()
-                        && (isPrefix ? StringHelper.startsWith(current, term) : current.equals(term));
+        for (BytesRef current = terms.seekCeil(term) == TermsEnum.SeekStatus.END ? null : terms.term();
+                current != null && (isPrefix ? StringHelper.startsWith(current, term) : current.equals(term));
                 current = terms.next()) {
             postings = terms.postings(postings, PostingsEnum.NONE);
-            int document = -1;
-            for (int index = occupiedWords.nextSetBit(0);
-                    index >= 0;
-                    index = occupiedWords.nextSetBit(document / Long.SIZE)) {
-                if (document < Long.SIZE * index) {
-                    document = postings.advance(Long.SIZE * index);
+            for (int block = blocks.nextSetBit(0);
+                    block >= 0;
+                    block = blocks.nextSetBit(postings.docID() / Long.SIZE)) {
+                if (postings.docID() < Long.SIZE * block) {
+                    postings.advance(Long.SIZE * block);
                 }
-                for (; document / Long.SIZE == index; document = postings.nextDoc()) {
-                    words[index] &= ~(1L << document);
-                }
-                if (words[index] == 0) {
-                    occupiedWords.clear(index);
-                }
+                postings.intoBitSet(Long.SIZE * block + READ_AHEAD_DOCUMENT_COUNT, matches, 0);
             }
         }
     }

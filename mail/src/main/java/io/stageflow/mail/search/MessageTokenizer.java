@@ -49,6 +49,9 @@ abstract class MessageTokenizer extends WordTokenizer implements MimeHandler {
 
     final void addMessageField(String name, String value) {
         onMessageField(name, value);
+        if (name.equals(SentDays.SOURCE_NAME)) {
+            SentDays.parseDay(value).ifPresent(day -> onMessageField(SentDays.FIELD_NAME, day.toString()));
+        }
         if (ADDRESS_FIELDS.contains(name) && value.endsWith(">") && value.lastIndexOf('(') > value.lastIndexOf('<')) {
             // IMAP searches the addresses of the envelope, which have no comments.
             onMessageField(name, value.replaceAll(" ?\\([^()]*+\\) ?", ""));

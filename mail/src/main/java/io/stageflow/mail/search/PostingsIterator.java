@@ -3,6 +3,7 @@ package io.stageflow.mail.search;
 import java.io.IOException;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
 /** The documents of one term. {@code advance} skips whole entries without decoding them. */
@@ -45,6 +46,24 @@ final class PostingsIterator extends PostingsEnum {
             document = documents[nextIndex++];
         }
         return document;
+    }
+
+    @Override
+    public void intoBitSet(int endDocument, FixedBitSet target, int offset) throws IOException {
+        long[] words = target.getBits();
+        while (document < endDocument) {
+            int limit = Math.min(endDocument, lastDocument);
+            int index = nextIndex - 1;
+            for (; documents[index] < limit; index++) {
+                words[(documents[index] - offset) >> 6] |= 1L << (documents[index] - offset);
+            }
+            nextIndex = index + 1;
+            document = documents[index];
+            if (document < endDocument) {
+                target.set(document - offset);
+                nextDoc();
+            }
+        }
     }
 
     /** Decodes the first entry with a document of at least {@code target}, or returns false if the term has none. */

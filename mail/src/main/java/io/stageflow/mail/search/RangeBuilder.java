@@ -10,6 +10,8 @@ import io.stageflow.mail.proto.IndexedRange;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.apache.lucene.store.ByteBuffersDataOutput;
 import org.apache.lucene.store.ByteBuffersIndexOutput;
 import org.apache.lucene.util.BytesRef;
@@ -22,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 final class RangeBuilder extends MessageTokenizer {
     /** A message with this many distinct words in its body or in its header is scanned by each search instead. */
     private static final int MAX_WORD_COUNT = 40_000;
+
+    private static final Map<String, Integer> COLUMN_INDEXES = IndexSchema.HEADER_COLUMNS.stream()
+            .collect(Collectors.toMap(name -> name, IndexSchema.HEADER_COLUMNS::indexOf));
 
     private final FieldInverter keys = new FieldInverter();
     private final FieldInverter headerWords = new FieldInverter();
@@ -122,7 +127,9 @@ final class RangeBuilder extends MessageTokenizer {
         field.copyRawBytes(plainFields, plainFieldsLength);
         plainFieldsLength += field.getRawLength();
         plainFields[plainFieldsLength++] = ' ';
-        if (field.isTopLevel() && IndexSchema.HEADER_COLUMNS.contains(field.getName())) {
+        if (field.isTopLevel()
+                && (COLUMN_INDEXES.containsKey(field.getName())
+                        || field.getName().equals(SentDays.SOURCE_NAME))) {
             addMessageField(field.getName(), field.decodeValue());
         }
     }
@@ -137,7 +144,7 @@ final class RangeBuilder extends MessageTokenizer {
 
     @Override
     void onMessageField(String name, String value) {
-        int columnIndex = IndexSchema.HEADER_COLUMNS.indexOf(name);
+        int columnIndex = COLUMN_INDEXES.getOrDefault(name, -1);
         if (columnIndex >= 0) {
             columns.get(columnIndex).addValue(TextFolding.foldText(value));
         }

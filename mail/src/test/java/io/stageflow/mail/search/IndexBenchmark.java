@@ -156,8 +156,9 @@ final class IndexBenchmark {
                 new TextCondition.BodyText("the"),
                 new TextCondition.MessageText("48213"),
                 new TextCondition.MessageText("a"),
-                new TextCondition.HeaderText("from", "yahoo"))) {
-            long[] durations = new long[15];
+                new TextCondition.HeaderText("from", "yahoo"),
+                new TextCondition.SentDate(11_900, 11_920))) {
+            long[] durations = new long[31];
             int matchCount = 0;
             for (int index = 0; index < durations.length; index++) {
                 long startNanos = getThreadCpuNanos();
