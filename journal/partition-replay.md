@@ -79,3 +79,24 @@ still awaited if it shares a copyset with a lost or restarting node, or if its o
 Declaring a node lost also moves its slots, and each change of the map restarts a replay. On seven loaded one-core machines
 the replays ended 13 to 19 s after the last move. A restart now skips the 2 s delay, holders skip the records that the
 partition has covered, and four writers' streams run at once. That run has not been repeated.
+
+## Losses that no record names
+
+After two of seven nodes were lost, seven accepted messages were neither delivered nor listed, and the list looked
+complete. The first guess was that they were their streams' last records, of which no survivor can know. The recorded
+history shows otherwise: they are sequences 3681 to 3684 of a stream that continued to 3691, and 2775, 2776 and 2778 of one
+that continued to 2849. Each group was acknowledged at one instant, as one batch. Sequence 2777 and another recipient of 2776
+were listed, which proves that the second batch was on the lost pair. For the first there is no such proof, since the disks
+are gone. So survivors can see most such losses as holes in a checkpoint, and a listed message can have unlisted recipients.
+
+`list-lost` now prints the holes and the open end of each closed stream with a lost pair, and the sequences that a replay
+could not find. The replay must store those, because the next watermark covers them. Reporting every sequence without a
+copy would need no new state, but would have named more than a thousand fully listed messages.
+
+The other findings of that run came from the checker. Each of three appended messages is in its folder at the UID of its
+reply, and the list has an entry without an SMTP transaction for that mailbox, with a sequence from the time of the APPEND.
+Each of two mailboxes has one more unreadable UID than entries, and a COPY of a listed message.
+
+Reading the code found a real loss. Sealing passed a gap only if the writer was lost too. A writer that had used a pair of two
+partners and then restarted had the successors of the lost record discarded, although they had copies. Sealing now passes
+gaps in every stream with a lost pair.

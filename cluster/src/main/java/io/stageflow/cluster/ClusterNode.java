@@ -14,7 +14,9 @@ import io.stageflow.cluster.keyed.PartitionClient;
 import io.stageflow.cluster.keyed.PartitionReplay;
 import io.stageflow.cluster.keyed.ReleaseOutbox;
 import io.stageflow.cluster.keyed.proto.LostItemsResponse;
+import io.stageflow.cluster.log.LogInventory;
 import io.stageflow.cluster.log.ReplicatedLog;
+import io.stageflow.cluster.log.StreamGaps;
 import io.stageflow.cluster.membership.ClusterAdministration;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.MembershipService;
@@ -134,6 +136,12 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
     public CompletableFuture<LostItemsResponse> listLostItems(int partitionId, long startSequence) {
         return CompletableFuture.supplyAsync(
                         () -> lostItemFinder.listLostItems(partitionId, startSequence), environment.getEventLoop())
+                .thenCompose(Function.identity());
+    }
+
+    /** See {@link LogInventory#listGaps}. Thread-safe. */
+    public CompletableFuture<List<StreamGaps>> listStreamGaps() {
+        return CompletableFuture.supplyAsync(() -> log.getInventory().listGaps(), environment.getEventLoop())
                 .thenCompose(Function.identity());
     }
 

@@ -160,6 +160,9 @@ public final class KeyedStateMachine<I> implements GroupStateMachine {
             if (deliveries.getUnrelatedDeltasCount() > 0) {
                 applied.addAll(SequenceSet.fromDeltas(deliveries.getUnrelatedDeltasList()));
             }
+            if (deliveries.getMissingDeltasCount() > 0) {
+                LostItemFinder.storeGaps(state, deliveries);
+            }
             for (DeliveryRecord record : deliveries.getRecordsList()) {
                 if (applied.contains(record.getSequence())) {
                     duplicateCount++;

@@ -5,21 +5,28 @@ import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.keyed.proto.LostItem;
 import io.stageflow.cluster.keyed.proto.LostItemsRequest;
 import io.stageflow.cluster.keyed.proto.LostItemsResponse;
+import io.stageflow.cluster.keyed.proto.StreamDeliveries;
 import io.stageflow.cluster.log.MessageId;
 import io.stageflow.cluster.log.ReplicatedLog;
+import io.stageflow.cluster.log.StreamGaps;
+import io.stageflow.cluster.log.StreamId;
 import io.stageflow.cluster.raft.RaftGroups;
 import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.cluster.rpc.Rpc;
 import io.stageflow.cluster.rpc.RpcMethod;
 import io.stageflow.core.graph.KeyValueReader;
+import io.stageflow.core.graph.KeyValueTransaction;
 import io.stageflow.core.graph.KeyedOutput;
 import io.stageflow.core.graph.UnavailableException;
+import io.stageflow.core.util.SequenceSet;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Lists the outputs of the keyed stage whose body has no copy left. Owned by the event loop. */
+/**
+ * Lists the outputs of the keyed stage whose body has no copy left, and the sequences that a replay could not find.
+ * Owned by the event loop.
+ */
 public final class LostItemFinder {
     private static final RpcMethod<LostItemsRequest, LostItemsResponse> FIND =
             new RpcMethod<>(95, "find-lost-items", LostItemsRequest.parser(), LostItemsResponse.parser());
@@ -45,7 +52,7 @@ public final class LostItemFinder {
      * body is unreadable and one of its nodes may still return.
      */
     public CompletableFuture<LostItemsResponse> listLostItems(int partitionId, long startSequence) {
-        List<LostItem> items = new ArrayList<>();
+        LostItemsResponse.Builder response = LostItemsResponse.newBuilder();
         LostItemsRequest.Builder request =
                 LostItemsRequest.newBuilder().setPartitionId(partitionId).setStartSequence(startSequence);
         // The empty query updates the leader hint.
@@ -54,15 +61,39 @@ public final class LostItemFinder {
                         environment,
                         () -> rpc.call(groups.getLeaderHint(partitionId), FIND, Packet.of(request.build()), TIMEOUT)
                                 .thenApply(page -> {
-                                    items.addAll(page.message().getItemsList());
+                                    response.mergeFrom(page.message());
                                     request.setStartSequence(page.message().getNextSequence());
                                     return request.getStartSequence() != 0
                                             && request.getStartSequence() < startSequence + MAX_OUTPUT_COUNT;
                                 })))
-                .thenApply(_ -> LostItemsResponse.newBuilder()
-                        .addAllItems(items)
-                        .setNextSequence(request.getStartSequence())
-                        .build());
+                .thenApply(_ ->
+                        response.setNextSequence(request.getStartSequence()).build());
+    }
+
+    public static List<StreamGaps> decodeGaps(LostItemsResponse response) {
+        return response.getGapsList().stream()
+                .map(gaps -> new StreamGaps(
+                        new StreamId(
+                                gaps.getStream().getNodeId(), gaps.getStream().getEpoch()),
+                        SequenceSet.fromDeltas(gaps.getMissingDeltasList()),
+                        0))
+                .toList();
+    }
+
+    /** Adds the missing sequences of {@code deliveries} to those of earlier windows and replays. */
+    static void storeGaps(KeyValueTransaction state, StreamDeliveries deliveries) {
+        byte[] key = PartitionLayout.createGapsKey(deliveries.getStream());
+        SequenceSet missing =
+                SequenceSet.fromDeltas(PartitionLayout.parseMessage(StreamDeliveries.parser(), state.get(key))
+                        .getMissingDeltasList());
+        missing.addAll(SequenceSet.fromDeltas(deliveries.getMissingDeltasList()));
+        state.put(
+                key,
+                StreamDeliveries.newBuilder()
+                        .setStream(deliveries.getStream())
+                        .addAllMissingDeltas(missing.toDeltas())
+                        .build()
+                        .toByteArray());
     }
 
     private CompletableFuture<LostItemsResponse> checkPage(LostItemsRequest request) {
@@ -76,12 +107,19 @@ public final class LostItemFinder {
         long endSequence = request.getStartSequence() + PAGE_SIZE;
         List<KeyedOutput> outputs = new LocalPartitionOutputs(groups)
                 .readOutputs(request.getPartitionId(), request.getStartSequence(), endSequence);
+        LostItemsResponse.Builder response = LostItemsResponse.newBuilder();
+        if (outputs.size() < PAGE_SIZE) {
+            state.scan(PartitionLayout.GAPS_START_KEY, PartitionLayout.GAPS_END_KEY, (_, value) -> {
+                response.addGaps(PartitionLayout.parseMessage(StreamDeliveries.parser(), value));
+                return true;
+            });
+        } else {
+            response.setNextSequence(endSequence);
+        }
         return Futures.collectResults(outputs.stream()
                         .map(output -> log.isBodyLost(output.body()))
                         .toList())
                 .thenApply(results -> {
-                    LostItemsResponse.Builder response = LostItemsResponse.newBuilder()
-                            .setNextSequence(outputs.size() < PAGE_SIZE ? 0 : endSequence);
                     for (int index = 0; index < outputs.size(); index++) {
                         if (results.get(index)) {
                             KeyedOutput output = outputs.get(index);

@@ -24,6 +24,8 @@ final class PartitionLayout {
     static final byte[] OUTPUT_GENERATION_KEY = {10};
     static final byte[] REPLAY_COUNT_KEY = {11};
     static final byte[] CONFIRMED_LOSS_KEY = {12};
+    static final byte[] GAPS_START_KEY = {13};
+    static final byte[] GAPS_END_KEY = {14};
 
     static final byte APPLIED_SEQUENCES = 0;
     static final byte LOWEST_PENDING_COMMAND = 2;
@@ -58,6 +60,14 @@ final class PartitionLayout {
         return ByteBuffer.allocate(22)
                 .put(createStreamKey(stream, COMMAND_RESULT))
                 .putLong(commandId)
+                .array();
+    }
+
+    static byte[] createGapsKey(StreamKey stream) {
+        return ByteBuffer.allocate(13)
+                .put(GAPS_START_KEY)
+                .putInt(stream.getNodeId())
+                .putLong(stream.getEpoch())
                 .array();
     }
 

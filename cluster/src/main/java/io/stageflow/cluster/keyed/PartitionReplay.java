@@ -188,23 +188,29 @@ public final class PartitionReplay {
                                                 environment,
                                                 steps,
                                                 records -> Futures.collectResults(records.stream()
-                                                                .map(this::processRecord)
+                                                                .map(record -> processRecord(record, window.missing()))
                                                                 .toList())
                                                         .thenCompose(deliveries -> sendDeliveries(
                                                                 stream,
                                                                 new ArrayDeque<>(deliveries.stream()
                                                                         .flatMap(Optional::stream)
                                                                         .toList()))))
-                                        .thenCompose(_ -> storeProgress(streamKey, window.unrelated()))
+                                        .thenCompose(_ -> storeProgress(streamKey, window))
                                         .thenApply(_ -> !window.isLast());
                             }));
         }
 
-        private CompletableFuture<Optional<DeliveryRecord>> processRecord(LogInventory.StoredRecord record) {
+        private CompletableFuture<Optional<DeliveryRecord>> processRecord(
+                LogInventory.StoredRecord record, SequenceSet missing) {
             return record.recover(key -> membership.getMap().findPartitionId(key) == partitionId)
-                    .exceptionallyCompose(failure -> RecordLostException.isPermanent(failure)
-                            ? CompletableFuture.completedFuture(Optional.empty())
-                            : CompletableFuture.failedFuture(failure))
+                    .exceptionallyCompose(failure -> {
+                        if (Futures.unwrapFailure(failure) instanceof RecordLostException) {
+                            missing.add(record.getMessageId().sequence());
+                        }
+                        return RecordLostException.isPermanent(failure)
+                                ? CompletableFuture.completedFuture(Optional.empty())
+                                : CompletableFuture.failedFuture(failure);
+                    })
                     .thenCompose(recovered -> recovered.isEmpty()
                             ? CompletableFuture.completedFuture(Optional.empty())
                             : itemFactory
@@ -250,13 +256,13 @@ public final class PartitionReplay {
                     });
         }
 
-        private CompletableFuture<byte[]> storeProgress(StreamKey stream, SequenceSet unrelated) {
-            return unrelated.isEmpty()
+        private CompletableFuture<byte[]> storeProgress(StreamKey stream, LogInventory.Window window) {
+            return window.unrelated().isEmpty() && window.missing().isEmpty()
                     ? CompletableFuture.completedFuture(new byte[0])
                     : replicateBatch(DeliveryBatch.newBuilder()
                             .addStreams(StreamDeliveries.newBuilder()
                                     .setStream(stream)
-                                    .addAllUnrelatedDeltas(unrelated.toDeltas())));
+                                    .addAllUnrelatedDeltas(window.unrelated().toDeltas()).addAllMissingDeltas(window.missing().toDeltas())));
         }
 
         private CompletableFuture<byte[]> replicateBatch(DeliveryBatch.Builder batch) {

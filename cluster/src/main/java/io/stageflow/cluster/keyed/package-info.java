@@ -19,6 +19,7 @@
  * 10                                  -> output generation (8); if absent, the loss generation
  * 11                                  -> replay count (8)
  * 12                                  -> 1 (8), if the replay in progress has confirmed a loss
+ * 13 nodeId(4) epoch(8)               -> StreamDeliveries, with the missing_deltas of all replays
  * }</pre>
  *
  * <p>A delivery record carries all keys of its message in one partition, so deduplicating by message id per partition

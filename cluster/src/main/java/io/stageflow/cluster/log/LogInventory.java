@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Finds the stored records of all streams, finished or not, for the replay of a partition. Owned by the event loop.
@@ -48,6 +49,8 @@ public final class LogInventory {
         /** Whether a missing record may have been acknowledged, so that its successors must be delivered. */
         private boolean allowsGaps;
 
+        private boolean hasLostPair;
+
         private StoredStream(StreamId streamId, long mapEpoch, List<Integer> silentNodeIds) {
             this.silentNodeIds = silentNodeIds;
             this.mapEpoch = mapEpoch;
@@ -59,16 +62,35 @@ public final class LogInventory {
             return finished.contains(sequence);
         }
 
+        /** Returns the sequences of a window that may have been acknowledged, and are neither stored nor covered. */
+        private SequenceSet findMissingSequences(
+                long startSequence, boolean isLastWindow, SequenceSet storedOrCovered) {
+            SequenceSet missing = finished.copy();
+            if (hasLostPair) {
+                // Beyond the last known sequence, listGaps reports the stream.
+                long knownEnd = storedOrCovered.isEmpty()
+                        ? startSequence
+                        : storedOrCovered.listRanges().getLast().end();
+                missing.addRange(
+                        startSequence,
+                        !isLastWindow ? nextSequence : endSequence == Long.MAX_VALUE ? knownEnd : endSequence);
+            }
+            missing.removeRange(0, startSequence);
+            missing.removeRange(isLastWindow ? endSequence : nextSequence, Long.MAX_VALUE);
+            storedOrCovered.listRanges().forEach(range -> missing.removeRange(range.start(), range.end()));
+            return missing;
+        }
+
         public StreamId getStreamId() {
             return streamId;
         }
     }
 
     /**
-     * The records with an input in a range of sequences, in sequence order, and the sequences known to have no key in
-     * the partition.
+     * The records with an input in a range of sequences, in sequence order, the sequences known to have no key in the
+     * partition, and those that may have had one but have no copy left.
      */
-    public record Window(List<StoredRecord> records, SequenceSet unrelated, boolean isLast) {}
+    public record Window(List<StoredRecord> records, SequenceSet unrelated, SequenceSet missing, boolean isLast) {}
 
     private final LogContext context;
     private final ReplicaSelector selector;
@@ -102,34 +124,38 @@ public final class LogInventory {
                 .thenCompose(found -> requestInventories(silentNodeIds).thenApply(settled -> {
                     found.values().forEach(inventory -> checkMapEpoch(mapEpoch, inventory.getMapEpoch()));
                     Map<StreamId, StoredStream> streams = new TreeMap<>();
-                    found.forEach((nodeId, inventory) -> inventory
-                            .getStoredStreamsList()
-                            .forEach(state -> {
-                                StoredStream stream = streams.computeIfAbsent(
-                                        new StreamId(state.getNodeId(), state.getEpoch()),
-                                        streamId -> new StoredStream(streamId, mapEpoch, silentNodeIds));
-                                stream.holderNodeIds.add(nodeId);
-                                stream.finished.addAll(SequenceSet.fromDeltas(state.getCheckpointDeltasList()));
-                                stream.deliverable.addAll(stream.finished);
-                                stream.allowsGaps |= state.getHasLostPair();
-                                if (stream.allowsGaps && silentNodeIds.contains(state.getNodeId())) {
-                                    // Only the writer can tell a lost record from one that it is still appending.
-                                    throw new UnavailableException("awaiting nodes " + List.of(state.getNodeId()));
-                                }
-                                InventoryResponse writer =
-                                        settled.getOrDefault(state.getNodeId(), InventoryResponse.getDefaultInstance());
-                                if (writer.getSettledEpoch() == state.getEpoch()) {
-                                    stream.endSequence = writer.getSettledSequence() + 1;
-                                    stream.allowsGaps |= writer.getIsDurable();
-                                }
-                            }));
+                    found.values()
+                            .forEach(inventory -> Stream.concat(
+                                            inventory.getStoredStreamsList().stream(),
+                                            inventory.getOtherStreamsList().stream())
+                                    .forEach(state -> {
+                                        StoredStream stream = streams.computeIfAbsent(
+                                                new StreamId(state.getNodeId(), state.getEpoch()),
+                                                streamId -> new StoredStream(streamId, mapEpoch, silentNodeIds));
+                                        stream.hasLostPair |= state.getHasLostPair();
+                                        stream.finished.addAll(SequenceSet.fromDeltas(state.getCheckpointDeltasList()));
+                                        stream.deliverable.addAll(stream.finished);
+                                        stream.allowsGaps |= state.getHasLostPair();
+                                        if (stream.allowsGaps && silentNodeIds.contains(state.getNodeId())) {
+                                            // Only the writer can tell a lost record from one that it is still
+                                            // appending.
+                                            throw new UnavailableException(
+                                                    "awaiting nodes " + List.of(state.getNodeId()));
+                                        }
+                                        InventoryResponse writer = settled.getOrDefault(
+                                                state.getNodeId(), InventoryResponse.getDefaultInstance());
+                                        if (writer.getSettledEpoch() == state.getEpoch()) {
+                                            stream.endSequence = writer.getSettledSequence() + 1;
+                                            stream.allowsGaps |= writer.getIsDurable();
+                                        }
+                                    }));
                     return streams;
                 }))
-                .thenCompose(streams -> addLateHolders(streams, mapEpoch, silentNodeIds));
+                .thenCompose(streams -> addHolders(streams, mapEpoch, silentNodeIds));
     }
 
     /** A settled record may be the first of its stream on a node, and have arrived after the first round. */
-    private CompletableFuture<List<StoredStream>> addLateHolders(
+    private CompletableFuture<List<StoredStream>> addHolders(
             Map<StreamId, StoredStream> streams, long mapEpoch, List<Integer> silentNodeIds) {
         return requestInventories(silentNodeIds).thenApply(inventories -> {
             inventories.forEach((nodeId, inventory) -> {
@@ -172,12 +198,18 @@ public final class LogInventory {
                 .build();
         return callEveryNode(stream.holderNodeIds, LogMethods.WINDOW, request).thenApply(responses -> {
             TreeMap<Long, StoredRecord> records = new TreeMap<>();
+            SequenceSet storedOrCovered = covered.copy();
             checkMapEpoch(stream.mapEpoch, context.getMap().epoch());
             responses.forEach((nodeId, response) -> {
                 checkMapEpoch(stream.mapEpoch, response.getMapEpoch());
                 response.getBatchesList().stream()
                         .filter(batch -> isReadableOn(nodeId, RecordLocation.getFirst(batch)))
-                        .forEach(batch -> addBatch(records, batch));
+                        .forEach(batch -> {
+                            long firstSequence =
+                                    RecordLocation.getFirst(batch).messageId().sequence();
+                            storedOrCovered.addRange(firstSequence, firstSequence + batch.getRecordSizesCount());
+                            addBatch(records, batch);
+                        });
             });
             SequenceSet unrelated = new SequenceSet();
             responses
@@ -198,12 +230,35 @@ public final class LogInventory {
                 }
             });
             stream.nextSequence = endSequence;
+            boolean isLast = endSequence == stream.endSequence
+                    || responses.values().stream().noneMatch(WindowResponse::getHasLaterRecords);
             return new Window(
-                    listed,
-                    unrelated,
-                    endSequence == stream.endSequence
-                            || responses.values().stream().noneMatch(WindowResponse::getHasLaterRecords));
+                    listed, unrelated, stream.findMissingSequences(startSequence, isLast, storedOrCovered), isLast);
         });
+    }
+
+    /**
+     * Lists the unfinished sequences of the closed streams that lost a pair. Sealing has finished each record that had
+     * a copy. Fails unless every node answers and has seen those streams closed.
+     */
+    public CompletableFuture<List<StreamGaps>> listGaps() {
+        return callEveryNode(
+                        listDataNodeIds(List.of()), LogMethods.LOST_PAIR_STREAMS, InventoryRequest.getDefaultInstance())
+                .thenApply(responses -> {
+                    responses
+                            .values()
+                            .forEach(response -> response.getStreamsList().forEach(context.streams()::mergeState));
+                    return context.streams().listStreams(stream -> stream.hasLostPair && stream.isClosed).stream()
+                            .map(stream -> {
+                                SequenceSet unfinished = new SequenceSet();
+                                unfinished.addRange(1, Long.MAX_VALUE);
+                                stream.checkpoint
+                                        .listRanges()
+                                        .forEach(range -> unfinished.removeRange(range.start(), range.end()));
+                                return new StreamGaps(stream.streamId, unfinished, stream.lastAppendEpochMillis);
+                            })
+                            .toList();
+                });
     }
 
     /** A slot move shifts records between nodes, so listings from different map epochs can miss a record. */

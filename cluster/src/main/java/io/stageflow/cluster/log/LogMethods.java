@@ -38,6 +38,9 @@ final class LogMethods {
     static final RpcMethod<ReleaseList, ReleaseResponse> RELEASE =
             new RpcMethod<>(32, "log-release", ReleaseList.parser(), ReleaseResponse.parser());
 
+    static final RpcMethod<InventoryRequest, StreamExchange> LOST_PAIR_STREAMS =
+            new RpcMethod<>(33, "log-lost-pair-streams", InventoryRequest.parser(), StreamExchange.parser());
+
     static final Duration TIMEOUT = Duration.ofSeconds(5);
 
     private LogMethods() {}

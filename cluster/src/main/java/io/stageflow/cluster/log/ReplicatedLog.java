@@ -62,6 +62,10 @@ public final class ReplicatedLog implements MessageLog {
         context.rpc()
                 .registerHandler(
                         LogMethods.INVENTORY, (_, _) -> createInventory().thenApply(Packet::of));
+        context.rpc()
+                .registerHandler(
+                        LogMethods.LOST_PAIR_STREAMS,
+                        (_, _) -> CompletableFuture.completedFuture(Packet.of(scanner.listLostPairStreams())));
         context.membership().registerHeartbeatExtension(Membership.HeartbeatTopic.MESSAGE_LOG, new Heartbeats());
         maintenance.start();
         EventLoop eventLoop = context.environment().getEventLoop();
@@ -245,6 +249,11 @@ public final class ReplicatedLog implements MessageLog {
                             .addAllRepairedCopysetIds(repairedCopysetIds)
                             .setMapEpoch(context.getMap().epoch())
                             .setIsDurable(last.streamId().equals(getCurrentStream()));
+                    // A replay must also report the streams of which no record is left.
+                    context.streams()
+                            .listStreams(stream -> (stream.hasLostPair || !stream.checkpoint.isEmpty())
+                                    && !streamIds.contains(stream.streamId))
+                            .forEach(stream -> response.addOtherStreams(stream.encodeState()));
                     for (StreamId streamId : streamIds) {
                         KnownStream stream = context.streams().findStream(streamId);
                         response.addStoredStreams(

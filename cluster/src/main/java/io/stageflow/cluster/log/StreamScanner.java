@@ -4,6 +4,7 @@ import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.log.StreamTable.KnownStream;
 import io.stageflow.cluster.log.proto.BatchHeader;
 import io.stageflow.cluster.log.proto.ScanResponse;
+import io.stageflow.cluster.log.proto.StreamExchange;
 import io.stageflow.cluster.membership.Copyset;
 import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.core.graph.UnavailableException;
@@ -62,7 +63,7 @@ final class StreamScanner implements StreamRecovery {
                 .toList();
         return context.rpc()
                 .callAll(nodeIds, LogMethods.SCAN, stream.encodeState(), PROMPT_TIMEOUT, _ -> false)
-                .thenApply(responses -> mergeResponses(stream, responses));
+                .thenApply(responses -> mergeResponses(stream, responses, /* isSealed= */ false));
     }
 
     @Override
@@ -78,8 +79,9 @@ final class StreamScanner implements StreamRecovery {
         return context.rpc()
                 .callAll(nodeIds, LogMethods.SCAN, stream.encodeState(), LogMethods.TIMEOUT, isComplete)
                 .thenApply(responses -> {
-                    StreamScan scan = mergeResponses(stream, responses);
-                    if (!stream.isClosed && !isSealed(stream, responses)) {
+                    boolean isSealed = isSealed(stream, responses);
+                    StreamScan scan = mergeResponses(stream, responses, isSealed);
+                    if (!stream.isClosed && !isSealed) {
                         throw new UnavailableException("cannot fence streamId=" + streamId + ": only nodeIds="
                                 + responses.keySet() + " answered");
                     }
@@ -95,6 +97,21 @@ final class StreamScanner implements StreamRecovery {
         listHolders(stream)
                 .forEach(nodeId -> context.rpc().send(nodeId, LogMethods.SCAN, Packet.of(stream.encodeState())));
         return context.streams().persistStream(stream).thenApply(_ -> computeFloor(streamId.nodeId()));
+    }
+
+    /**
+     * Returns the closed streams that lost a pair. Fails while this node waits for another such stream to be sealed.
+     */
+    StreamExchange listLostPairStreams() {
+        StreamExchange.Builder response = StreamExchange.newBuilder();
+        for (KnownStream stream : context.streams().listStreams(known -> known.hasLostPair)) {
+            if (stream.isClosed) {
+                response.addStreams(stream.encodeState());
+            } else if (isSuperseded(stream)) {
+                throw new UnavailableException("streamId=" + stream.streamId + " is not sealed yet");
+            }
+        }
+        return response.build();
     }
 
     /** Only a writer with an open stream has heard of all its earlier streams. */
@@ -164,7 +181,7 @@ final class StreamScanner implements StreamRecovery {
                 .count();
     }
 
-    private StreamScan mergeResponses(KnownStream stream, Map<Integer, ScanResponse> responses) {
+    private StreamScan mergeResponses(KnownStream stream, Map<Integer, ScanResponse> responses, boolean isSealed) {
         responses.values().forEach(response -> context.streams().mergeState(response.getStream()));
         detectLostPair(stream);
         Map<Long, ScannedRecord> records = new TreeMap<>();
@@ -194,7 +211,7 @@ final class StreamScanner implements StreamRecovery {
             }
         });
         records.keySet().removeIf(stream.checkpoint::contains);
-        if (stream.hasLostPair && context.isLost(stream.streamId.nodeId()) && isSealed(stream, responses)) {
+        if (stream.hasLostPair && isSealed) {
             // A missing predecessor may have been acknowledged and then lost, so its successors are delivered, in
             // sequence order.
             long previousSequence = 0;

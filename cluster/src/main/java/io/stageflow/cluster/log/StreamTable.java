@@ -29,6 +29,7 @@ final class StreamTable {
         boolean isFenced;
         boolean isClosed;
         boolean hasLostPair;
+        long lastAppendEpochMillis;
         private StreamState durableState = StreamState.getDefaultInstance();
 
         private KnownStream(StreamId streamId, List<Integer> copysetIds) {
@@ -40,7 +41,8 @@ final class StreamTable {
             return StreamState.newBuilder()
                     .setNodeId(streamId.nodeId())
                     .setEpoch(streamId.epoch())
-                    .addAllCopysetIds(copysetIds);
+                    .addAllCopysetIds(copysetIds)
+                    .setLastAppendEpochMillis(lastAppendEpochMillis);
         }
 
         StreamState encodeState() {
@@ -77,6 +79,7 @@ final class StreamTable {
         stream.checkpoint.addAll(SequenceSet.fromDeltas(state.getCheckpointDeltasList()));
         stream.isClosed |= state.getIsClosed();
         stream.hasLostPair |= state.getHasLostPair();
+        stream.lastAppendEpochMillis = Math.max(stream.lastAppendEpochMillis, state.getLastAppendEpochMillis());
         stream.isFenced |= state.getIsFenced() || stream.isClosed;
         return stream;
     }

@@ -121,6 +121,7 @@ final class StreamWriter {
         contents.clear();
         predecessorDistances.clear();
         batchSizeBytes = 0;
+        stream.lastAppendEpochMillis = context.environment().getEventLoop().getEpochMillis();
         lastFlushNanos = context.getNanoTime();
         Futures.handleResult(
                 context.environment(),

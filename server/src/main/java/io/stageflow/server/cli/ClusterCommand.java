@@ -6,6 +6,7 @@ import io.stageflow.server.local.ClusterFile;
 import io.stageflow.server.local.LocalCluster;
 import io.stageflow.server.node.ApplicationLoader;
 import io.stageflow.server.node.ClusterStatus;
+import io.stageflow.server.node.LostIdRange;
 import io.stageflow.server.node.LostItemsPage;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -91,10 +92,15 @@ final class ClusterCommand {
 
     @Command(
             name = "list-lost",
-            description = "Read every stored message, and list those without a copy. Exits with 1 if there are any.")
+            description =
+                    "Read every stored message, and list those without a copy and the ids that no node can account for."
+                            + " Exits with 1 if there are any.")
     int listLostMessages(@Mixin AdminOptions admin) throws IOException, InterruptedException {
+        record Losses(List<LostItemsPage.Item> items, List<LostIdRange> unknownRanges) {}
+        List<LostIdRange> ranges = new ArrayList<>();
         List<LostItemsPage.Item> items = new ArrayList<>();
         try (AdminClient client = admin.createClient()) {
+            ranges.addAll(List.of(client.sendRequest("GET", "/lost-ranges", Map.of(), LostIdRange[].class)));
             LostItemsPage.Cursor cursor = new LostItemsPage.Cursor(0, 1);
             while (cursor != null) {
                 LostItemsPage page = client.sendRequest(
@@ -103,17 +109,24 @@ final class ClusterCommand {
                         Map.of("partition", cursor.partitionId(), "sequence", cursor.sequence()),
                         LostItemsPage.class);
                 items.addAll(page.items());
+                ranges.addAll(page.unknownRanges());
                 if (page.next() == null || page.next().partitionId() != cursor.partitionId()) {
                     System.err.printf("Checked partition %d.%n", cursor.partitionId());
                 }
                 cursor = page.next();
             }
         }
-        admin.printResult(items, () -> {
+        admin.printResult(new Losses(items, ranges), () -> {
             items.forEach(item -> System.out.println(item.messageId() + "  " + item.key()));
             System.out.printf("%d messages have no copy left.%n", items.size());
+            if (!ranges.isEmpty()) {
+                System.out.println(
+                        "That list may be incomplete. If a sender holds one of these queue ids, the message has no copy,"
+                                + " and no surviving node knows all its recipients:");
+                ranges.forEach(range -> System.out.println(range.formatLine()));
+            }
         });
-        return items.isEmpty() ? 0 : 1;
+        return items.isEmpty() && ranges.isEmpty() ? 0 : 1;
     }
 
     @Command(name = "stop", description = "Stop all nodes. Their data stays.")

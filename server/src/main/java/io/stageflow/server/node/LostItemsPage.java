@@ -2,6 +2,7 @@ package io.stageflow.server.node;
 
 import com.sun.net.httpserver.HttpExchange;
 import io.stageflow.cluster.ClusterNode;
+import io.stageflow.cluster.keyed.LostItemFinder;
 import io.stageflow.cluster.keyed.proto.LostItemsResponse;
 import io.stageflow.server.admin.AdminServer;
 import io.stageflow.server.config.Settings;
@@ -13,7 +14,10 @@ import org.jspecify.annotations.Nullable;
  * The response of {@code GET /lost-items?partition=P&sequence=S}. {@code next} is null after the last page of the last
  * partition.
  */
-public record LostItemsPage(List<Item> items, @Nullable Cursor next) {
+public record LostItemsPage(
+        List<Item> items,
+        List<LostIdRange> unknownRanges,
+        @Nullable Cursor next) {
     /** A delivery whose body has no copy left. */
     public record Item(String key, String messageId) {}
 
@@ -33,9 +37,10 @@ public record LostItemsPage(List<Item> items, @Nullable Cursor next) {
         List<Item> items = response.getItemsList().stream()
                 .map(item -> new Item(item.getKey(), item.getMessageId()))
                 .toList();
+        List<LostIdRange> ranges = LostIdRange.listRanges(LostItemFinder.decodeGaps(response), partitionId);
         if (response.getNextSequence() != 0) {
-            return new LostItemsPage(items, new Cursor(partitionId, response.getNextSequence()));
+            return new LostItemsPage(items, ranges, new Cursor(partitionId, response.getNextSequence()));
         }
-        return new LostItemsPage(items, partitionId == lastPartitionId ? null : new Cursor(partitionId + 1, 1));
+        return new LostItemsPage(items, ranges, partitionId == lastPartitionId ? null : new Cursor(partitionId + 1, 1));
     }
 }

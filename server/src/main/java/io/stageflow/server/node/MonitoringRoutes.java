@@ -80,6 +80,11 @@ public final class MonitoringRoutes {
                 "GET",
                 "/lost-items",
                 exchange -> AdminServer.Response.createJson(200, LostItemsPage.readPage(exchange, node)));
+        server.addRoute(
+                "GET",
+                "/lost-ranges",
+                _ -> AdminServer.Response.createJson(
+                        200, LostIdRange.listRanges(node.listStreamGaps().join(), null)));
         server.addRoute("GET", "/queue", _ -> AdminServer.Response.createJson(200, collectQueue()));
         server.addRoute("GET", "/metrics", _ -> MetricSample.createPrometheusResponse(readSamples()));
         server.addPublicRoute("/ready", _ -> {

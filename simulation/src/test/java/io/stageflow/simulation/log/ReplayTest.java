@@ -3,10 +3,15 @@ package io.stageflow.simulation.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.cluster.ClusterNode;
+import io.stageflow.cluster.keyed.LostItemFinder;
 import io.stageflow.cluster.keyed.proto.LostItem;
 import io.stageflow.cluster.log.MessageId;
+import io.stageflow.cluster.log.StreamGaps;
+import io.stageflow.cluster.log.StreamId;
 import io.stageflow.cluster.membership.ClusterMap;
+import io.stageflow.cluster.membership.Copyset;
 import io.stageflow.core.graph.SourceSession;
+import io.stageflow.simulation.SimulatedDisk;
 import io.stageflow.simulation.SimulatedMachine;
 import io.stageflow.simulation.log.ReferenceStage.Element;
 import java.time.Duration;
@@ -76,6 +81,12 @@ class ReplayTest {
         assertThat(elements.subList(0, prefix.size())).isEqualTo(prefix);
         assertThat(cluster.queryKey("a").replayCount()).isPositive();
         assertThat(cluster.queryKey("a").lossGeneration()).isZero();
+        cluster.awaitReady();
+        assertThat(cluster.<List<StreamGaps>>runCall(ClusterNode::listStreamGaps))
+                .isEmpty();
+        assertThat(cluster.runCall(node -> node.listLostItems(cluster.initialMap.findPartitionId("a"), 1))
+                        .getGapsList())
+                .isEmpty();
     }
 
     @Test
@@ -109,7 +120,44 @@ class ReplayTest {
     }
 
     @Test
-    void sealingDeliversTheSuccessorsOfALostRecord() {
+    void sealingDeliversPastALostPairAfterItsWriterRestarted() {
+        LogCluster cluster = new LogCluster(1, 9);
+        ClusterMap map = cluster.initialMap;
+        List<Integer> memberIds = map.getGroupCopyset(ClusterMap.MAP_GROUP_ID).nodeIds();
+        String key = cluster.findKey(map.partitionCopysetIds().indexOf(map.mapCopysetId()));
+        List<Integer> copysetNodeIds = map.copysets().stream()
+                .map(Copyset::nodeIds)
+                .filter(nodeIds -> Collections.disjoint(nodeIds, memberIds))
+                .findFirst()
+                .orElseThrow();
+        int writerId = copysetNodeIds.getFirst();
+        List<Integer> lostIds = copysetNodeIds.subList(1, 3);
+        memberIds.forEach(nodeId -> cluster.machines.getMachine(nodeId).kill());
+        SourceSession<Integer> session =
+                cluster.machines.getNode(writerId).getSource().openSession();
+        // Full disks force the first request onto the pair that will be lost, and the second off it.
+        for (boolean usesLostPair : List.of(true, false)) {
+            cluster.machines
+                    .listMachines()
+                    .forEach(machine -> machine.getDisk()
+                            .setCapacityBytes(
+                                    lostIds.contains(machine.getNodeId()) == usesLostPair
+                                            ? SimulatedDisk.DEFAULT_CAPACITY_BYTES
+                                            : machine.getDisk().getUsedBytes() + (1 << 20)));
+            cluster.simulation.advanceTime(Duration.ofSeconds(3));
+            cluster.sendRequests(writerId, session, List.of(key), 1, 100);
+        }
+        copysetNodeIds.forEach(nodeId -> cluster.machines.getMachine(nodeId).kill());
+        memberIds.forEach(nodeId -> cluster.machines.getMachine(nodeId).start());
+        cluster.machines.getMachine(writerId).start();
+        cluster.clientNodeId = writerId;
+        lostIds.forEach(cluster::declareLost);
+
+        assertThat(cluster.awaitElements(key, 1)).extracting(Element::requestId).containsExactly(1);
+    }
+
+    @Test
+    void sealingDeliversTheSuccessorsOfALostRecordAndReportsTheGaps() {
         LogCluster cluster = new LogCluster(1, 9);
         ClusterMap map = cluster.initialMap;
         List<Integer> memberIds = map.getGroupCopyset(ClusterMap.MAP_GROUP_ID).nodeIds();
@@ -146,6 +194,17 @@ class ReplayTest {
         List<Element> elements = cluster.awaitElements(key, expectedIds.size());
         assertThat(elements.stream().map(Element::requestId).toList()).isEqualTo(expectedIds);
         cluster.assertReadable(elements);
+        cluster.waitUntil(() -> cluster.findFailure(ClusterNode::listStreamGaps).isEmpty());
+        StreamId streamId =
+                MessageId.fromReference(elements.getFirst().reference()).streamId();
+        StreamGaps gaps = cluster.runCall(ClusterNode::listStreamGaps).stream()
+                .filter(stream -> stream.streamId().equals(streamId))
+                .findFirst()
+                .orElseThrow();
+        assertThat(IntStream.range(0, 1000)
+                        .filter(requestId -> !gaps.sequences().contains(requestId + 1L)))
+                .isEqualTo(expectedIds);
+        assertThat(gaps.lastAppendEpochMillis()).isPositive();
     }
 
     @ParameterizedTest
@@ -223,6 +282,15 @@ class ReplayTest {
                                 .build())
                         .toList());
 
+        List<StreamGaps> gaps = LostItemFinder.decodeGaps(cluster.runCall(node -> node.listLostItems(partitionId, 1)));
+        for (Element element : applied) {
+            MessageId messageId = MessageId.fromReference(element.reference());
+            assertThat(gaps.stream()
+                            .anyMatch(stream -> stream.streamId().equals(messageId.streamId())
+                                    && stream.sequences().contains(messageId.sequence())))
+                    .as("messageId=%s is in a gap", messageId)
+                    .isEqualTo(!actualIds.contains(element.requestId()));
+        }
         int nextId = cluster.sendRequests(writerId, List.of(key), 1, 100).getFirst();
         assertThat(cluster.awaitElements(key, actualIds.size() + 1)
                         .get(actualIds.size())
