@@ -262,7 +262,8 @@ public final class PartitionReplay {
                     : replicateBatch(DeliveryBatch.newBuilder()
                             .addStreams(StreamDeliveries.newBuilder()
                                     .setStream(stream)
-                                    .addAllUnrelatedDeltas(window.unrelated().toDeltas()).addAllMissingDeltas(window.missing().toDeltas())));
+                                    .addAllUnrelatedDeltas(window.unrelated().toDeltas())
+                                    .addAllMissingDeltas(window.missing().toDeltas())));
         }
 
         private CompletableFuture<byte[]> replicateBatch(DeliveryBatch.Builder batch) {
