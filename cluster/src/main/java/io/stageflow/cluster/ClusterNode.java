@@ -96,7 +96,7 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
         membership.start(groups);
         deferredRunner.start();
         replay.start();
-        executor.start(deferredRunner);
+        executor.start(deferredRunner, membership);
         new ReleaseOutbox(environment, groups, log).start();
         administration.start();
     }

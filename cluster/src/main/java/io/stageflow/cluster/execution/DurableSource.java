@@ -7,6 +7,7 @@ import io.stageflow.cluster.io.MemoryShare;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.keyed.DeliveryRouter;
 import io.stageflow.cluster.keyed.PartitionClient;
+import io.stageflow.cluster.membership.Membership;
 import io.stageflow.core.control.AdmissionController;
 import io.stageflow.core.control.BatchController;
 import io.stageflow.core.graph.Admission;
@@ -36,6 +37,8 @@ final class DurableSource<I> implements Source<I> {
     /** A refusal marks the node as overloaded for this long. */
     private static final long OVERLOAD_NANOS = 100_000_000;
 
+private static final long STARVED_OVERLOAD_NANOS = 2_000_000_000L;
+
     /**
      * The mean time that a request lingers in the batches of a saturated node. A smaller window would not shorten it.
      */
@@ -49,6 +52,9 @@ final class DurableSource<I> implements Source<I> {
     private final boolean isPartitionRefusalEnabled;
     private final Map<OverloadReason, LongAdder> refusalCounts = new EnumMap<>(OverloadReason.class);
     private volatile @Nullable OverloadReason closedReason = OverloadReason.NOT_READY;
+
+/** Even the smallest window would take most of a CPU-starved node, so under overload it admits nothing. */
+private volatile boolean isSheddingAll;
 
     DurableSource(ExecutionContext<I> context) {
         this.context = context;
@@ -72,7 +78,7 @@ final class DurableSource<I> implements Source<I> {
         }
     }
 
-    void start(DeferredRunner deferredRunner) {
+    void start(DeferredRunner deferredRunner, Membership membership) {
         context.environment().getEventLoop().scheduleRepeatedly(AdmissionController.UPDATE_INTERVAL, () -> {
             window.setLingerNanos(BATCH_LINGER_NANOS);
             window.setDeliveryLingerNanos(context.router().getExtraLingerNanos());
@@ -84,7 +90,9 @@ final class DurableSource<I> implements Source<I> {
                     .updateBehindPartitions(
                             Math.max(MIN_PARTITION_QUEUE_LIMIT, MAX_PARTITION_WINDOW_COUNT * window.getSize()));
 
-            double load = BatchController.computeLoad(window.getLoad(), deferredRunner.getBacklogAgeNanos());
+            boolean isStarved = membership.isCpuStarved(context.environment().getNodeId());
+isSheddingAll = isAdmissionControlEnabled && isStarved && window.getNanosSinceRefusal() < STARVED_OVERLOAD_NANOS;
+double load = isStarved ? 1 : BatchController.computeLoad(window.getLoad(), deferredRunner.getBacklogAgeNanos());
             context.log().setSourceLoad(load);
             context.router().setSourceLoad(load);
             context.router().setDeferredBacklogAge(deferredRunner.getNewOutputWaitNanos());
@@ -118,7 +126,7 @@ final class DurableSource<I> implements Source<I> {
     @Override
     public double getLoad() {
         // A full disk or an unavailable stage is reported per request, where the protocol can name the cause.
-        if (closedReason == OverloadReason.NOT_READY || memory.getLoad() >= 1) {
+        if (closedReason == OverloadReason.NOT_READY || isSheddingAll || memory.getLoad() >= 1) {
             return Double.POSITIVE_INFINITY;
         }
         return isAdmissionControlEnabled ? Math.max(window.getLoad(), memory.getLoad()) : 0;

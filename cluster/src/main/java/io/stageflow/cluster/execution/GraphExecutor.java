@@ -64,8 +64,7 @@ public final class GraphExecutor<I> {
     }
 
     /** Starts admission and takeover. */
-    public void start(DeferredRunner deferredRunner) {
-        source.start(deferredRunner);
+    public void start(DeferredRunner deferredRunner, Membership membership) { source.start(deferredRunner, membership);
         takeovers.start();
     }
 

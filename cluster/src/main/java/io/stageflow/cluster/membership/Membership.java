@@ -41,6 +41,14 @@ public interface Membership {
      */
     long getSilenceNanos(int nodeId);
 
+    /**
+     * Whether this node or a partner is slow and lacks the CPU for its work. It then gets only work that no other node can
+     * do, so that it still answers the Raft groups whose majority needs it.
+     */
+    boolean isCpuStarved(int nodeId);
+
+    void setLocalNodeCpuStarved(boolean isStarved);
+
     /** Whether a partner has missed three heartbeats. Suspicion affects routing only, never safety. */
     default boolean isSuspected(int nodeId) {
         return getSilenceNanos(nodeId) > 3 * HEARTBEAT_INTERVAL.toNanos();

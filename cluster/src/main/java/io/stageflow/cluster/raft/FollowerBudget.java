@@ -1,5 +1,6 @@
 package io.stageflow.cluster.raft;
 
+import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.raft.proto.SpeedReport;
 
 /**
@@ -24,7 +25,11 @@ final class FollowerBudget {
     private static final double MIN_SPEED_GROWTH_PER_TICK = 1.002;
     private static final double MAX_BATCH_NANOS = 100e6;
 
-    private double meanLoopDelayNanos;
+    /** Shedding work removes the delay, so only taking work again shows whether the node has recovered. */
+private static final long STARVATION_HOLD_NANOS = 5_000_000_000L;
+
+private long starvationNanosLeft;
+private double meanLoopDelayNanos;
     private long tickHandlingNanos;
     private double handlingNanos;
     private double handledBytes;
@@ -68,14 +73,18 @@ final class FollowerBudget {
         isCongested = isNodeSlow
                 && (meanLoopDelayNanos > CONGESTED_LOOP_DELAY_NANOS
                         || (isCongested && speed < RECOVERY_SPEEDUP * minSpeed));
-        bytesPerSecond = 1 + (long) (1e9 * EVENT_LOOP_SHARE * speed * groupWeight / groupCount);
+        starvationNanosLeft = meanLoopDelayNanos > CONGESTED_LOOP_DELAY_NANOS / 2 ? STARVATION_HOLD_NANOS : starvationNanosLeft - tickNanos;
+bytesPerSecond = 1 + (long) (1e9 * EVENT_LOOP_SHARE * speed * groupWeight / groupCount);
         maxBatchSizeBytes = 1 + (int) (MAX_BATCH_NANOS * speed);
         handledBytes *= DECAY_PER_TICK;
         handlingNanos *= DECAY_PER_TICK;
         tickHandlingNanos = 0;
     }
 
-    boolean isCongested() {
+    /** See {@link Membership#isCpuStarved}. */
+boolean isStarved() { return isCongested && starvationNanosLeft > 0; }
+
+boolean isCongested() {
         return isCongested;
     }
 

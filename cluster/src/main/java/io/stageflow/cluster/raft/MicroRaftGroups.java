@@ -289,7 +289,8 @@ public final class MicroRaftGroups implements RaftGroups {
         context.slowNodes.onTick(followerBudget.isCongested());
         followerBudget.onTick(nowNanos - lastTickNanos, context.slowNodes.isLocalNodeSlow(), replicas.size());
         lastTickNanos = nowNanos;
-        balancer.onTick();
+        context.membership.setLocalNodeCpuStarved(followerBudget.isStarved());
+balancer.onTick();
         if (replicas.values().removeIf(Replica::isRemoved)) {
             updateMap(context.membership.getMap());
         }
