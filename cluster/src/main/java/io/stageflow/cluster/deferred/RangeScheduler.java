@@ -5,12 +5,12 @@ import io.stageflow.cluster.io.Mechanism;
 import io.stageflow.cluster.log.RecordPush;
 import io.stageflow.cluster.proto.DeferredTarget;
 import io.stageflow.cluster.proto.HolderOutcome;
-import io.stageflow.cluster.proto.ProcessRangeRequest.Urgency;
 import io.stageflow.cluster.proto.ProcessRangeRequest;
+import io.stageflow.cluster.proto.ProcessRangeRequest.Urgency;
 import io.stageflow.cluster.proto.ProcessRangeResponse;
 import io.stageflow.cluster.rpc.Packet;
-import io.stageflow.core.util.SequenceSet.Range;
 import io.stageflow.core.util.SequenceSet;
+import io.stageflow.core.util.SequenceSet.Range;
 import io.stageflow.core.util.SequenceSets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -181,9 +181,12 @@ final class RangeScheduler {
                 .toList();
     }
 
-    private boolean isStarvedFollower(MemberView member) { return member.nodeId != context.environment().getNodeId() && context.membership().isCpuStarved(member.nodeId); }
+    private boolean isStarvedFollower(MemberView member) {
+        return member.nodeId != context.environment().getNodeId()
+                && context.membership().isCpuStarved(member.nodeId);
+    }
 
-private void pollMember(MemberView member) {
+    private void pollMember(MemberView member) {
         member.isPolling = true;
         Futures.handleResult(
                 context.environment(),
@@ -242,7 +245,8 @@ private void pollMember(MemberView member) {
 
     private void assignRepair() {
         // A member that is down probably returns with its copies, or else it is replaced.
-        boolean areAllLive = listLiveMembers().size() == members.size() && members.stream().noneMatch(this::isStarvedFollower);
+        boolean areAllLive =
+                listLiveMembers().size() == members.size() && members.stream().noneMatch(this::isStarvedFollower);
         Range range = findNextRange(removeNewest(findUncovered()));
         if (range == null && areAllLive) {
             range = findNextRange(removeNewest(findUnderReplicated()));
@@ -285,7 +289,7 @@ private void pollMember(MemberView member) {
                 SLOW_HOLDER_NANOS + 3 * Math.min(members.get(0).storeLatencyNanos, members.get(1).storeLatencyNanos);
         candidates.sort(Comparator.comparingDouble(member -> Math.max(member.storeLatencyNanos, slowNanos)));
         int copyCount = liveCount - candidates.size();
-candidates.removeIf(this::isStarvedFollower);
+        candidates.removeIf(this::isStarvedFollower);
         return candidates.subList(0, Math.clamp(2L - copyCount, 0, candidates.size()));
     }
 
@@ -311,7 +315,8 @@ candidates.removeIf(this::isStarvedFollower);
         // A holder that processes the range saves one transfer of the results.
         MemberView processor = listLiveMembers().stream()
                 .filter(member -> (followerPenaltyNanos > 0 ? !member.hasFailed : member.hasCredit())
-                        && !isStarvedFollower(member) && !assignment.processors.contains(member))
+                        && !isStarvedFollower(member)
+                        && !assignment.processors.contains(member))
                 .min(Comparator.comparingDouble(member -> (member.outstandingCount + 1)
                                 * (member.processLatencyNanos + 1)
                                 * (holders.contains(member) ? 1 : 2)

@@ -226,7 +226,9 @@ final class DistributedQueue<I, O> {
         }
         for (ConsumerEstimate partner : partnerEstimates.values()) {
             double completionNanos = partner.getCompletionNanos(nowNanos);
-            if (completionNanos >= bestNanos || membership.isSuspected(partner.nodeId) || membership.isCpuStarved(partner.nodeId)) {
+            if (completionNanos >= bestNanos
+                    || membership.isSuspected(partner.nodeId)
+                    || membership.isCpuStarved(partner.nodeId)) {
                 continue;
             }
             if (partner.hasCredit()) {

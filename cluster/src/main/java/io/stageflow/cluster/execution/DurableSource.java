@@ -37,7 +37,7 @@ final class DurableSource<I> implements Source<I> {
     /** A refusal marks the node as overloaded for this long. */
     private static final long OVERLOAD_NANOS = 100_000_000;
 
-private static final long STARVED_OVERLOAD_NANOS = 2_000_000_000L;
+    private static final long STARVED_OVERLOAD_NANOS = 5_000_000_000L;
 
     /**
      * The mean time that a request lingers in the batches of a saturated node. A smaller window would not shorten it.
@@ -53,8 +53,8 @@ private static final long STARVED_OVERLOAD_NANOS = 2_000_000_000L;
     private final Map<OverloadReason, LongAdder> refusalCounts = new EnumMap<>(OverloadReason.class);
     private volatile @Nullable OverloadReason closedReason = OverloadReason.NOT_READY;
 
-/** Even the smallest window would take most of a CPU-starved node, so under overload it admits nothing. */
-private volatile boolean isSheddingAll;
+    /** Even the smallest window would take most of a CPU-starved node, so under overload it admits nothing. */
+    private volatile boolean isSheddingAll;
 
     DurableSource(ExecutionContext<I> context) {
         this.context = context;
@@ -90,9 +90,10 @@ private volatile boolean isSheddingAll;
                     .updateBehindPartitions(
                             Math.max(MIN_PARTITION_QUEUE_LIMIT, MAX_PARTITION_WINDOW_COUNT * window.getSize()));
 
-            boolean isStarved = membership.isCpuStarved(context.environment().getNodeId());
-isSheddingAll = isAdmissionControlEnabled && isStarved && window.getNanosSinceRefusal() < STARVED_OVERLOAD_NANOS;
-double load = isStarved ? 1 : BatchController.computeLoad(window.getLoad(), deferredRunner.getBacklogAgeNanos());
+            isSheddingAll = isAdmissionControlEnabled
+                    && membership.isCpuStarved(context.environment().getNodeId())
+                    && window.getNanosSinceRefusal() < STARVED_OVERLOAD_NANOS;
+            double load = BatchController.computeLoad(window.getLoad(), deferredRunner.getBacklogAgeNanos());
             context.log().setSourceLoad(load);
             context.router().setSourceLoad(load);
             context.router().setDeferredBacklogAge(deferredRunner.getNewOutputWaitNanos());
@@ -117,6 +118,11 @@ double load = isStarved ? 1 : BatchController.computeLoad(window.getLoad(), defe
     @Override
     public void reportRefusal() {
         window.recordRefusal();
+    }
+
+    @Override
+    public boolean isCpuStarved() {
+        return isSheddingAll;
     }
 
     Stream<UndeliveredRequest> streamUndeliveredRequests() {

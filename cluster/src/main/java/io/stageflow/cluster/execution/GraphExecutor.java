@@ -64,7 +64,8 @@ public final class GraphExecutor<I> {
     }
 
     /** Starts admission and takeover. */
-    public void start(DeferredRunner deferredRunner, Membership membership) { source.start(deferredRunner, membership);
+    public void start(DeferredRunner deferredRunner, Membership membership) {
+        source.start(deferredRunner, membership);
         takeovers.start();
     }
 

@@ -181,6 +181,10 @@ final class LogMaintenance {
     }
 
     private void scrubFrom(byte[] startKey) {
+        if (context.membership().isCpuStarved(context.getNodeId())) {
+            context.schedule(FIRST_SCRUB_DELAY.toNanos(), () -> scrubFrom(startKey));
+            return;
+        }
         long startNanos = context.getNanoTime();
         Futures.handleResult(
                 context.environment(),

@@ -136,8 +136,10 @@ final class ReplicaSelector {
         if (context.membership().isSuspected(nodeId)) {
             return Double.POSITIVE_INFINITY;
         }
-        if (context.membership().isCpuStarved(nodeId) && nodeId != context.getNodeId()) { return Double.MAX_VALUE; }
-// A batch counts once it is full. Choosing anew for each read would split every batch, down to single reads.
+        if (context.membership().isCpuStarved(nodeId) && nodeId != context.getNodeId()) {
+            return Double.MAX_VALUE;
+        }
+        // A batch counts once it is full. Choosing anew for each read would split every batch, down to single reads.
         int partialBatchSize = pendingReads
                         .getOrDefault(new Destination(nodeId, priority), List.of())
                         .size()

@@ -42,8 +42,8 @@ public interface Membership {
     long getSilenceNanos(int nodeId);
 
     /**
-     * Whether this node or a partner is slow and lacks the CPU for its work. It then gets only work that no other node can
-     * do, so that it still answers the Raft groups whose majority needs it.
+     * Whether this node or a partner is slow and lacks the CPU for its work. It then gets only work that no other node
+     * can do, so that it still answers the Raft groups whose majority needs it.
      */
     boolean isCpuStarved(int nodeId);
 

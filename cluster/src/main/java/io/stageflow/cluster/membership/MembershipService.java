@@ -61,7 +61,7 @@ public final class MembershipService implements Membership {
     private final Set<Integer> lostNodeIds = new TreeSet<>();
 
     private final Set<Integer> starvedNodeIds = new HashSet<>();
-private ClusterMap committedMap;
+    private ClusterMap committedMap;
 
     /** {@code committedMap} with {@code lostNodeIds} applied. */
     private volatile ClusterMap map;
@@ -88,7 +88,10 @@ private ClusterMap committedMap;
                 "membership_map_epoch", "Epoch of the newest known cluster map", () -> (double) map.epoch());
         metrics.registerGauge("membership_suspected_partners", "Partners that have missed three heartbeats", () ->
                 (double) partnerIds.stream().filter(this::isSuspected).count());
-metrics.registerGauge("node_cpu_starved", "1 while this node sheds all work that another node can do", () -> isCpuStarved(environment.getNodeId()) ? 1 : 0);
+        metrics.registerGauge(
+                "node_cpu_starved",
+                "1 while this node sheds all work that another node can do",
+                () -> isCpuStarved(environment.getNodeId()) ? 1 : 0);
     }
 
     /** Returns the state machine of group {@link ClusterMap#MAP_GROUP_ID}. */
@@ -139,11 +142,23 @@ metrics.registerGauge("node_cpu_starved", "1 while this node sheds all work that
         return failureDetector.getSilenceNanos(nodeId);
     }
 
-@Override public boolean isCpuStarved(int nodeId) { return starvedNodeIds.contains(nodeId); }
+    @Override
+    public boolean isCpuStarved(int nodeId) {
+        return starvedNodeIds.contains(nodeId);
+    }
 
-@Override public void setLocalNodeCpuStarved(boolean isStarved) { setCpuStarved(environment.getNodeId(), isStarved); }
+    @Override
+    public void setLocalNodeCpuStarved(boolean isStarved) {
+        setCpuStarved(environment.getNodeId(), isStarved);
+    }
 
-private void setCpuStarved(int nodeId, boolean isStarved) { if (isStarved) { starvedNodeIds.add(nodeId); } else { starvedNodeIds.remove(nodeId); } }
+    private void setCpuStarved(int nodeId, boolean isStarved) {
+        if (isStarved) {
+            starvedNodeIds.add(nodeId);
+        } else {
+            starvedNodeIds.remove(nodeId);
+        }
+    }
 
     /**
      * Commits the result of {@code change} under the next epoch. If another change commits first, {@code change} is
@@ -203,7 +218,7 @@ private void setCpuStarved(int nodeId, boolean isStarved) { if (isStarved) { sta
         map.nodes().values().forEach(node -> environment.getTransport().setAddress(node.nodeId(), node.address()));
         partnerIds = map.listPartners(environment.getNodeId());
         failureDetector.setPartners(partnerIds);
-starvedNodeIds.removeIf(nodeId -> nodeId != environment.getNodeId() && !partnerIds.contains(nodeId));
+        starvedNodeIds.removeIf(nodeId -> nodeId != environment.getNodeId() && !partnerIds.contains(nodeId));
         List.copyOf(listeners).forEach(listener -> listener.accept(map));
     }
 
@@ -215,7 +230,10 @@ starvedNodeIds.removeIf(nodeId -> nodeId != environment.getNodeId() && !partnerI
     }
 
     private NodeHeartbeat.Builder createHeartbeat() {
-        return NodeHeartbeat.newBuilder().setMapEpoch(map.epoch()).addAllLostNodeIds(lostNodeIds).setIsCpuStarved(isCpuStarved(environment.getNodeId()));
+        return NodeHeartbeat.newBuilder()
+                .setMapEpoch(map.epoch())
+                .addAllLostNodeIds(lostNodeIds)
+                .setIsCpuStarved(isCpuStarved(environment.getNodeId()));
     }
 
     private void sendHeartbeats() {
@@ -264,7 +282,7 @@ starvedNodeIds.removeIf(nodeId -> nodeId != environment.getNodeId() && !partnerI
             return;
         }
         failureDetector.onHeartbeat(senderId);
-setCpuStarved(senderId, heartbeat.getIsCpuStarved() && partnerIds.contains(senderId));
+        setCpuStarved(senderId, heartbeat.getIsCpuStarved() && partnerIds.contains(senderId));
         // On an older map, a declaration could make a repaired pair look lost. It arrives with the fetched map instead.
         if (heartbeat.getMapEpoch() <= map.epoch()) {
             mergeKnowledge(MapRecord.getDefaultInstance(), heartbeat.getLostNodeIdsList());

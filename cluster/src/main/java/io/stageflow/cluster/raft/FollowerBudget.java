@@ -26,10 +26,10 @@ final class FollowerBudget {
     private static final double MAX_BATCH_NANOS = 100e6;
 
     /** Shedding work removes the delay, so only taking work again shows whether the node has recovered. */
-private static final long STARVATION_HOLD_NANOS = 5_000_000_000L;
+    private static final long STARVATION_HOLD_NANOS = 5_000_000_000L;
 
-private long starvationNanosLeft;
-private double meanLoopDelayNanos;
+    private long starvationNanosLeft;
+    private double meanLoopDelayNanos;
     private long tickHandlingNanos;
     private double handlingNanos;
     private double handledBytes;
@@ -73,8 +73,10 @@ private double meanLoopDelayNanos;
         isCongested = isNodeSlow
                 && (meanLoopDelayNanos > CONGESTED_LOOP_DELAY_NANOS
                         || (isCongested && speed < RECOVERY_SPEEDUP * minSpeed));
-        starvationNanosLeft = meanLoopDelayNanos > CONGESTED_LOOP_DELAY_NANOS / 2 ? STARVATION_HOLD_NANOS : starvationNanosLeft - tickNanos;
-bytesPerSecond = 1 + (long) (1e9 * EVENT_LOOP_SHARE * speed * groupWeight / groupCount);
+        starvationNanosLeft = meanLoopDelayNanos > CONGESTED_LOOP_DELAY_NANOS / 2
+                ? STARVATION_HOLD_NANOS
+                : starvationNanosLeft - tickNanos;
+        bytesPerSecond = 1 + (long) (1e9 * EVENT_LOOP_SHARE * speed * groupWeight / groupCount);
         maxBatchSizeBytes = 1 + (int) (MAX_BATCH_NANOS * speed);
         handledBytes *= DECAY_PER_TICK;
         handlingNanos *= DECAY_PER_TICK;
@@ -82,9 +84,11 @@ bytesPerSecond = 1 + (long) (1e9 * EVENT_LOOP_SHARE * speed * groupWeight / grou
     }
 
     /** See {@link Membership#isCpuStarved}. */
-boolean isStarved() { return isCongested && starvationNanosLeft > 0; }
+    boolean isStarved() {
+        return isCongested && starvationNanosLeft > 0;
+    }
 
-boolean isCongested() {
+    boolean isCongested() {
         return isCongested;
     }
 

@@ -290,7 +290,7 @@ public final class MicroRaftGroups implements RaftGroups {
         followerBudget.onTick(nowNanos - lastTickNanos, context.slowNodes.isLocalNodeSlow(), replicas.size());
         lastTickNanos = nowNanos;
         context.membership.setLocalNodeCpuStarved(followerBudget.isStarved());
-balancer.onTick();
+        balancer.onTick();
         if (replicas.values().removeIf(Replica::isRemoved)) {
             updateMap(context.membership.getMap());
         }

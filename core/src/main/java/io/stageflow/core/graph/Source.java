@@ -21,6 +21,11 @@ public interface Source<I> {
      */
     default void reportRefusal() {}
 
+    /** Whether other nodes need most of this node's CPU, so that a front end should spend little even on refusals. */
+    default boolean isCpuStarved() {
+        return false;
+    }
+
     /** Returns why new requests for {@code key} are refused now, or null if they are admitted. */
     @Nullable
     OverloadReason checkKey(String key);

@@ -10,6 +10,7 @@ import io.netty.channel.unix.Socket;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +41,7 @@ final class Acceptor implements EpollIoHandle {
     private final Socket socket;
     private final SocketHandler handler;
     private final SmtpMetrics metrics;
+    private final BooleanSupplier isCpuStarved;
     private final RefusalBudget budget = new RefusalBudget(System.nanoTime());
     private final byte[] peerAddressBytes = new byte[32];
     private final ByteBuffer peerAddress = ByteBuffer.wrap(peerAddressBytes);
@@ -51,7 +53,13 @@ final class Acceptor implements EpollIoHandle {
     private volatile long eventLoopDelayNanos;
     private volatile double overBudgetShare;
 
-    Acceptor(IoEventLoop eventLoop, Socket socket, SocketHandler handler, SmtpMetrics metrics) {
+    Acceptor(
+            IoEventLoop eventLoop,
+            Socket socket,
+            SocketHandler handler,
+            SmtpMetrics metrics,
+            BooleanSupplier isCpuStarved) {
+        this.isCpuStarved = isCpuStarved;
         this.eventLoop = eventLoop;
         this.socket = socket;
         this.handler = handler;
@@ -143,7 +151,7 @@ final class Acceptor implements EpollIoHandle {
         long startNanos = System.nanoTime();
         long refusalNanos = 0;
         int admittedCount = 0;
-        budget.refillCredit(startNanos);
+        budget.refillCredit(startNanos, isCpuStarved.getAsBoolean());
         while (budget.hasCredit() && admittedCount < MAX_ADMISSIONS_PER_BATCH) {
             int descriptor = socket.accept(peerAddressBytes);
             if (descriptor < 0) {

@@ -6,6 +6,7 @@ package io.stageflow.mail.smtp;
  */
 final class RefusalBudget {
     static final double MAX_TIME_SHARE = 0.5;
+    private static final double STARVED_TIME_SHARE = 0.05;
 
     private static final double MAX_CREDIT_NANOS = 25e6;
     /** Longer than a throttled scheduler period, which must be charged, and shorter than a pause of the process. */
@@ -18,9 +19,11 @@ final class RefusalBudget {
         refillNanos = nowNanos;
     }
 
-    void refillCredit(long nowNanos) {
+    void refillCredit(long nowNanos, boolean isCpuStarved) {
         creditNanos = Math.clamp(
-                creditNanos + MAX_TIME_SHARE * (double) (nowNanos - refillNanos), -MAX_DEBT_NANOS, MAX_CREDIT_NANOS);
+                creditNanos + (isCpuStarved ? STARVED_TIME_SHARE : MAX_TIME_SHARE) * (double) (nowNanos - refillNanos),
+                -MAX_DEBT_NANOS,
+                MAX_CREDIT_NANOS);
         refillNanos = nowNanos;
     }
 

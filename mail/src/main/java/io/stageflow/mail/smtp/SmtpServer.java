@@ -7,6 +7,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.EventExecutor;
 import io.stageflow.core.graph.GraphRuntime;
+import io.stageflow.core.graph.Source;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.proto.Envelope;
@@ -36,6 +37,7 @@ public final class SmtpServer implements AutoCloseable {
 
     private final EventLoopGroup eventLoops;
     private final SessionContext context;
+    private final Source<Envelope> source;
     private final SenderRegistry senders;
     private final SenderAdmission admission;
     private volatile List<Listener> listeners = List.of();
@@ -50,11 +52,12 @@ public final class SmtpServer implements AutoCloseable {
             Supplier<@Nullable SslContext> tlsContext,
             Metrics metrics) {
         this.eventLoops = eventLoops;
+        this.source = runtime.getSource();
         this.context = SessionContext.createContext(settings, runtime, directory, tlsContext, metrics);
         this.senders = new SenderRegistry(settings.trustedRelays(), InstantSource.system());
         this.admission = new SenderAdmission(
                 senders,
-                new LoadEstimator(runtime.getSource(), this::getEventLoopDelayNanos),
+                new LoadEstimator(source, this::getEventLoopDelayNanos),
                 settings.maxConnectionCount(),
                 System::nanoTime);
         this.localAddress = settings.listenAddress();
@@ -77,7 +80,7 @@ public final class SmtpServer implements AutoCloseable {
             IoEventLoop eventLoop = (IoEventLoop) executor;
             Socket socket = openSocket(openedListeners.isEmpty());
             ConnectionGroup connections = new ConnectionGroup(eventLoop, context.copyForEventLoop(), admission);
-            Acceptor acceptor = new Acceptor(eventLoop, socket, connections, context.metrics());
+            Acceptor acceptor = new Acceptor(eventLoop, socket, connections, context.metrics(), source::isCpuStarved);
             openedListeners.add(new Listener(eventLoop, acceptor, connections));
             listeners = List.copyOf(openedListeners);
             acceptor.startAccepting();

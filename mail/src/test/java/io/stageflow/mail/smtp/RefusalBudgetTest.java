@@ -13,7 +13,7 @@ class RefusalBudgetTest {
         long refusalNanos = 0;
         long otherWorkNanos = 0;
         while (otherWorkNanos < 10_000_000_000L) {
-            for (budget.refillCredit(refusalNanos + otherWorkNanos);
+            for (budget.refillCredit(refusalNanos + otherWorkNanos, /* isCpuStarved= */ false);
                     budget.hasCredit();
                     refusalNanos += nanosPerRefusal) {
                 budget.chargeTime(nanosPerRefusal);

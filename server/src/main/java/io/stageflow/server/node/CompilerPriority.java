@@ -21,9 +21,7 @@ public final class CompilerPriority {
     private static final int PRIO_PROCESS = 0;
     private static final int NICE_VALUE = 10;
 
-    /**
-     * {@code setpriority(2)}, which on Linux applies to one thread.
-     */
+    /** {@code setpriority(2)}, which on Linux applies to one thread. */
     public interface PrioritySetter {
         int setPriority(int which, int threadId, int niceValue);
     }
@@ -31,9 +29,14 @@ public final class CompilerPriority {
     @SuppressWarnings("restricted") // The launcher enables native access.
     private final PrioritySetter setter = MethodHandleProxies.asInterfaceInstance(
             PrioritySetter.class,
-            Linker.nativeLinker().downcallHandle(
-                    Linker.nativeLinker().defaultLookup().findOrThrow("setpriority"),
-                    FunctionDescriptor.of(ValueLayout.JAVA_INT, ValueLayout.JAVA_INT, ValueLayout.JAVA_INT, ValueLayout.JAVA_INT)));
+            Linker.nativeLinker()
+                    .downcallHandle(
+                            Linker.nativeLinker().defaultLookup().findOrThrow("setpriority"),
+                            FunctionDescriptor.of(
+                                    ValueLayout.JAVA_INT,
+                                    ValueLayout.JAVA_INT,
+                                    ValueLayout.JAVA_INT,
+                                    ValueLayout.JAVA_INT)));
 
     private boolean wasStarved;
 
@@ -44,7 +47,10 @@ public final class CompilerPriority {
             try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
                 for (Path thread : threads.toList()) {
                     if (Files.readString(thread.resolve("comm")).startsWith("C2 Compiler")) {
-                        setter.setPriority(PRIO_PROCESS, Integer.parseInt(thread.getFileName().toString()), NICE_VALUE);
+                        setter.setPriority(
+                                PRIO_PROCESS,
+                                Integer.parseInt(thread.getFileName().toString()),
+                                NICE_VALUE);
                     }
                 }
             } catch (IOException exception) {

@@ -1,5 +1,7 @@
 package io.stageflow.server.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -17,7 +19,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.slf4j.LoggerFactory;
 import org.slf4j.bridge.SLF4JBridgeHandler;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 /** Runs an {@link Application} as one node of a cluster. */
 public final class NodeProcess {
@@ -57,8 +58,13 @@ public final class NodeProcess {
             node.getDeliveryForwarder().setMinRelayNodeCount(nodeSettings.minRelayNodeCount());
             node.start();
             new ProcessMetrics(environment).registerMetrics(nodeSettings);
-CompilerPriority compilerPriority = new CompilerPriority();
-environment.getEventLoop().scheduleRepeatedly(Membership.HEARTBEAT_INTERVAL, () -> compilerPriority.updatePriority(node.getMembership().isCpuStarved(nodeSettings.nodeId())));
+            CompilerPriority compilerPriority = new CompilerPriority();
+            environment
+                    .getEventLoop()
+                    .scheduleRepeatedly(
+                            Membership.HEARTBEAT_INTERVAL,
+                            () -> compilerPriority.updatePriority(
+                                    node.getMembership().isCpuStarved(nodeSettings.nodeId())));
             return new Application.Services<>(
                     node,
                     createFrontEndLoops(environment),
