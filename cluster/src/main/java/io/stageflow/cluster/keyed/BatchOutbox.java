@@ -6,10 +6,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
-import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 
 /**
- * Collects batches by destination and flushes all destinations together, at most once per interval. Owned by the event
+ * Collects batches by destination and flushes all destinations together. Owned by the event
  * loop.
  */
 final class BatchOutbox {
@@ -17,14 +17,15 @@ final class BatchOutbox {
     private static final int MAX_REQUEST_SIZE_BYTES = 192 * 1024;
 
     private final EventLoop eventLoop;
-    private final LongSupplier intervalNanos;
+    private final LongUnaryOperator delayNanos;
     private final BiConsumer<Integer, List<PendingBatch>> sender;
     private Map<Integer, List<PendingBatch>> batchesByDestination = new LinkedHashMap<>();
     private long lastFlushNanos;
 
-    BatchOutbox(EventLoop eventLoop, LongSupplier intervalNanos, BiConsumer<Integer, List<PendingBatch>> sender) {
+    /** {@code delayNanos} maps the time since the last flush to the time until the next. */
+BatchOutbox(EventLoop eventLoop, LongUnaryOperator delayNanos, BiConsumer<Integer, List<PendingBatch>> sender) {
         this.eventLoop = eventLoop;
-        this.intervalNanos = intervalNanos;
+        this.delayNanos = delayNanos;
         this.sender = sender;
         this.lastFlushNanos = eventLoop.getNanoTime();
     }
@@ -32,7 +33,7 @@ final class BatchOutbox {
     void addBatch(int destinationId, PendingBatch batch) {
         if (batchesByDestination.isEmpty()) {
             eventLoop.schedule(
-                    Math.max(0, lastFlushNanos + intervalNanos.getAsLong() - eventLoop.getNanoTime()),
+                    delayNanos.applyAsLong(eventLoop.getNanoTime() - lastFlushNanos),
                     this::flushBatches);
         }
         batchesByDestination

@@ -39,17 +39,6 @@ public final class DeliveryForwarder {
     /** Below this size a relay saves no requests at equal latency; see {@code journal/delivery-relay.md}. */
     public static final int DEFAULT_MIN_RELAY_NODE_COUNT = 40;
 
-    /** The interval of a saturated node in a small cluster. */
-    private static final long MIN_INTERVAL_NANOS = Duration.ofMillis(60).toNanos();
-
-    /** At low load, every interval is shorter by this much. */
-    private static final long LOW_LOAD_REDUCTION_NANOS = Duration.ofMillis(45).toNanos();
-
-    private static final int SMALL_CLUSTER_NODE_COUNT = 5;
-    private static final long INTERVAL_NANOS_PER_PEER = Duration.ofMillis(16).toNanos();
-    private static final long MAX_HOP_INTERVAL_NANOS = Duration.ofMillis(280).toNanos();
-    private static final long MAX_MERGE_INTERVAL_NANOS = Duration.ofMillis(160).toNanos();
-
     private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(3);
     /**
      * A partition that commits more slowly than the timeout gets only duplicates, so each failure doubles the timeout.
@@ -73,9 +62,8 @@ public final class DeliveryForwarder {
     private final BitSet leaderlessPartitionIds = new BitSet();
 
     private final Map<Integer, Integer> timeoutFactorsByPartitionId = new HashMap<>();
-    private RelayGrid grid;
-    private int minRelayNodeCount = DEFAULT_MIN_RELAY_NODE_COUNT;
-    private double sourceLoad;
+private final DeliverySchedule schedule;
+ private RelayGrid grid;
     private long operationCount;
     private long retryCount;
 
@@ -87,13 +75,15 @@ public final class DeliveryForwarder {
         this.groups = groups;
         EventLoop eventLoop = environment.getEventLoop();
         grid = new RelayGrid(listGridNodes(membership.getMap()), environment.getNodeId(), environment.getRandom());
-        channel = new HopChannel(environment, rpc, groups);
+schedule = new DeliverySchedule(eventLoop, environment.isEnabled(Mechanism.DELIVERY_BATCHING));
+schedule.setNodeCount(grid.getNodeCount());
+ channel = new HopChannel(environment, rpc, groups);
         // The first step of a batch does not linger, because the router already has.
-        relayOutbox = new BatchOutbox(eventLoop, () -> 0, this::sendToRelay);
-        leaderOutbox = new BatchOutbox(eventLoop, () -> usesRelays() ? getFlushIntervalNanos() : 0, this::sendToLeader);
-        partitionOutbox = new BatchOutbox(eventLoop, () -> scaleInterval(getMaxMergeNanos()), this::replicateBatches);
-        channel.registerReceiver(HopChannel.TO_RELAY, this::getMaxRelayNanos, this::forwardToLeader);
-        channel.registerReceiver(HopChannel.TO_LEADER, this::getMaxMergeNanos, this::mergeIfLeader);
+        relayOutbox = new BatchOutbox(eventLoop, _ -> 0, this::sendToRelay);
+        leaderOutbox = new BatchOutbox(eventLoop, _ -> schedule.getRelayDelayNanos(), this::sendToLeader);
+        partitionOutbox = new BatchOutbox(eventLoop, schedule::getLeaderDelayNanos, this::replicateBatches);
+        channel.registerReceiver(HopChannel.TO_RELAY, schedule::getMaxRelayNanos, this::forwardToLeader);
+        channel.registerReceiver(HopChannel.TO_LEADER, schedule::getMaxLeaderNanos, this::mergeIfLeader);
         membership.addMapListener(this::updateGrid);
         eventLoop.scheduleRepeatedly(RELAY_PROBE_INTERVAL, this::probeAvoidedRelays);
         Metrics metrics = environment.getMetrics();
@@ -106,23 +96,15 @@ public final class DeliveryForwarder {
 
     /** Sets the number of active nodes from which this node sends through relays. */
     public void setMinRelayNodeCount(int minRelayNodeCount) {
-        this.minRelayNodeCount = minRelayNodeCount;
+        schedule.setMinRelayNodeCount(minRelayNodeCount);
     }
 
     void setSourceLoad(double sourceLoad) {
-        this.sourceLoad = sourceLoad;
+        schedule.setSourceLoad(sourceLoad);
         groups.setSourceLoad(environment.isEnabled(Mechanism.DELIVERY_BATCHING) ? sourceLoad : 0);
     }
 
-    /** Returns the interval at which a writer should send its batches. */
-    long getFlushIntervalNanos() {
-        return scaleInterval(getMaxHopNanos());
-    }
-
-    /** Returns how much longer than in the smallest cluster a delivery may linger. */
-    long getExtraLingerNanos() {
-        return getMaxHopNanos() + (usesRelays() ? getMaxRelayNanos() : getMaxMergeNanos()) - 2 * MIN_INTERVAL_NANOS;
-    }
+DeliverySchedule getSchedule() { return schedule; }
 
     /** Adds to {@code batch} those records of {@code bodyReferences} that are still in memory. */
     void attachRecords(RoutedBatch.Builder batch, List<ByteString> bodyReferences) {
@@ -139,7 +121,7 @@ public final class DeliveryForwarder {
     }
 
     void submitBatch(PendingBatch batch) {
-        if (usesRelays()) {
+        if (schedule.usesRelays()) {
             forwardToRelay(batch, RELAY_ATTEMPT_COUNT);
         } else {
             forwardToLeader(batch);
@@ -188,7 +170,7 @@ public final class DeliveryForwarder {
     }
 
     private void sendToRelay(int relayId, List<PendingBatch> batches) {
-        channel.sendBatches(relayId, HopChannel.TO_RELAY, batches, getMaxRelayNanos(), isHealthy -> {
+        channel.sendBatches(relayId, HopChannel.TO_RELAY, batches, schedule.getMaxRelayNanos(), isHealthy -> {
             if (!isHealthy) {
                 grid.avoidRelay(relayId);
             }
@@ -196,7 +178,7 @@ public final class DeliveryForwarder {
     }
 
     private void sendToLeader(int leaderId, List<PendingBatch> batches) {
-        channel.sendBatches(leaderId, HopChannel.TO_LEADER, batches, getMaxMergeNanos(), _ -> {});
+        channel.sendBatches(leaderId, HopChannel.TO_LEADER, batches, schedule.getMaxLeaderNanos(), _ -> {});
     }
 
     private void replicateBatches(int partitionId, List<PendingBatch> batches) {
@@ -249,7 +231,8 @@ public final class DeliveryForwarder {
     private void updateGrid(ClusterMap map) {
         int[] nodeIds = listGridNodes(map);
         if (!grid.hasNodes(nodeIds)) {
-            grid = new RelayGrid(nodeIds, environment.getNodeId(), environment.getRandom());
+schedule.setNodeCount(nodeIds.length);
+ grid = new RelayGrid(nodeIds, environment.getNodeId(), environment.getRandom());
         }
     }
 
@@ -261,30 +244,4 @@ public final class DeliveryForwarder {
         return nodeIds.length > 0 ? nodeIds : new int[] {environment.getNodeId()};
     }
 
-    private boolean usesRelays() {
-        return grid.getNodeCount() >= minRelayNodeCount;
-    }
-
-    /** Grows with the number of peers, which keeps a node's requests per second constant. */
-    private long getMaxHopNanos() {
-        int peerCount = usesRelays() ? 2 * grid.getColumnCount() : grid.getNodeCount();
-        return Math.clamp(
-                MIN_INTERVAL_NANOS + (peerCount - SMALL_CLUSTER_NODE_COUNT) * INTERVAL_NANOS_PER_PEER,
-                MIN_INTERVAL_NANOS,
-                MAX_HOP_INTERVAL_NANOS);
-    }
-
-    private long getMaxMergeNanos() {
-        return Math.min(getMaxHopNanos(), MAX_MERGE_INTERVAL_NANOS);
-    }
-
-    private long getMaxRelayNanos() {
-        return getMaxHopNanos() + getMaxMergeNanos();
-    }
-
-    private long scaleInterval(long maxNanos) {
-        return environment.isEnabled(Mechanism.DELIVERY_BATCHING)
-                ? BatchController.scaleInterval(maxNanos - LOW_LOAD_REDUCTION_NANOS, maxNanos, sourceLoad)
-                : 0;
-    }
 }

@@ -31,7 +31,7 @@ import java.util.stream.Collectors;
  * Sends delivery records to partitions until they are applied. Owned by the event loop.
  *
  * <p>A request costs many times more than a record in it. All queues therefore flush together, at most once per
- * interval of the {@link DeliveryForwarder}. An idle node flushes at once.
+ * interval of the {@link DeliverySchedule}.
  */
 public final class DeliveryRouter {
     /** The largest encoded item, and the largest total size of the keys of one request. Both fit in one operation. */
@@ -195,7 +195,7 @@ public final class DeliveryRouter {
 
     /** Returns how much longer than in the smallest cluster a delivery may wait to share requests. */
     public long getExtraLingerNanos() {
-        return forwarder.getExtraLingerNanos();
+        return forwarder.getSchedule().getExtraLingerNanos();
     }
 
     /**
@@ -217,9 +217,7 @@ public final class DeliveryRouter {
         }
         nonEmptyQueues.add(queue);
         if (flushableQueues.isEmpty()) {
-            long intervalNanos = forwarder.getFlushIntervalNanos();
-            eventLoop.schedule(
-                    Math.max(0, lastFlushNanos + intervalNanos - eventLoop.getNanoTime()), this::flushQueues);
+            eventLoop.schedule(forwarder.getSchedule().getWriterDelayNanos(eventLoop.getNanoTime() - lastFlushNanos), this::flushQueues);
         }
         flushableQueues.add(queue);
     }
