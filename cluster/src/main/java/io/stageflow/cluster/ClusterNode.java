@@ -83,6 +83,7 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
                 groups,
                 new LocalPartitionOutputs(groups),
                 log,
+                log.getRecordPush(),
                 log::isDiskExhausted,
                 executor::getOfferedLoad,
                 graph.deferredVertices());

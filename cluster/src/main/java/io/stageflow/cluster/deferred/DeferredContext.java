@@ -2,6 +2,7 @@ package io.stageflow.cluster.deferred;
 
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.keyed.PartitionOutputs;
+import io.stageflow.cluster.log.RecordPush;
 import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.proto.DeferredTarget;
 import io.stageflow.cluster.rpc.Rpc;
@@ -15,6 +16,7 @@ record DeferredContext(
         Rpc rpc,
         Membership membership,
         PartitionOutputs outputs,
+        RecordPush recordPush,
         BooleanSupplier isDiskExhausted,
         Graph.DeferredVertex vertex) {
     long getNanoTime() {

@@ -3,6 +3,7 @@ package io.stageflow.cluster.deferred;
 import io.stageflow.cluster.io.MemoryShare;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.keyed.PartitionOutputs;
+import io.stageflow.cluster.log.RecordPush;
 import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.proto.DeferredTarget;
 import io.stageflow.cluster.raft.RaftGroups;
@@ -33,12 +34,13 @@ public final class DeferredRunner {
             RaftGroups groups,
             PartitionOutputs outputs,
             BodyReader bodyReader,
+            RecordPush recordPush,
             BooleanSupplier isDiskExhausted,
             DoubleSupplier sourceLoad,
             List<Graph.DeferredVertex> vertices) {
         for (Graph.DeferredVertex vertex : vertices) {
             DeferredContext context =
-                    new DeferredContext(environment, rpc, membership, outputs, isDiskExhausted, vertex);
+                    new DeferredContext(environment, rpc, membership, outputs, recordPush, isDiskExhausted, vertex);
             long memoryBytes = MemoryShare.DEFERRED_STAGES.getBytes(environment) / vertices.size();
             drivers.put(vertex.name(), new StageDriver(context, groups, bodyReader, sourceLoad, memoryBytes));
         }

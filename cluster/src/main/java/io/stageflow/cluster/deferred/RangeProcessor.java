@@ -92,7 +92,8 @@ final class RangeProcessor {
         if (waitingJobs.size() >= MAX_WAITING_JOB_COUNT) {
             throw new UnavailableException("waitingJobCount=" + waitingJobs.size() + " is at its bound");
         }
-        Job job = new Job(request);
+        context.recordPush().addReceivedRecords(request.getPushedRecordsList());
+        Job job = new Job(request.toBuilder().clearPushedRecords().build());
         awaitReplica(job);
         return job.response;
     }

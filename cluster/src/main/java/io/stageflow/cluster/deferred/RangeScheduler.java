@@ -9,6 +9,8 @@ import io.stageflow.cluster.proto.ProcessRangeRequest;
 import io.stageflow.cluster.proto.ProcessRangeRequest.Urgency;
 import io.stageflow.cluster.proto.ProcessRangeResponse;
 import io.stageflow.cluster.rpc.Packet;
+import io.stageflow.core.graph.BodyReference;
+import io.stageflow.core.graph.KeyedOutput;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSet.Range;
 import io.stageflow.core.util.SequenceSets;
@@ -37,8 +39,8 @@ final class RangeScheduler {
     private static final long SLOW_HOLDER_NANOS = Duration.ofMillis(500).toNanos();
     private static final int MAX_COVERAGE_RANGE_COUNT = 256;
 
-    /** Only the leader has pushed records. Another member must read each body, at the expense of two nodes. */
-    private static final double UNPUSHED_PENALTY_NANOS = 15e9;
+    /** Only the leader has pushed records. Passing them on to another member costs CPU on both. */
+    private static final double UNPUSHED_PENALTY_NANOS = 5e9;
 
     /** A range in progress. */
     private static final class Assignment {
@@ -332,6 +334,11 @@ final class RangeScheduler {
                 .setEndSequence(assignment.range.end())
                 .setUrgency(assignment.urgency);
         holders.forEach(holder -> request.addHolderNodeIds(holder.nodeId));
+        if (followerPenaltyNanos > 0
+                && assignment.outstandingCount == 0
+                && processor.nodeId != context.environment().getNodeId()) {
+            request.addAllPushedRecords(context.recordPush().takeReceivedRecords(listBodies(assignment.range)));
+        }
         long startNanos = context.getNanoTime();
         assignment.processors.add(processor);
         assignment.lastStartNanos = startNanos;
@@ -355,6 +362,12 @@ final class RangeScheduler {
                     processor.recordProcessLatency(Math.max(context.getNanoTime() - startNanos, RETRY_DELAY_NANOS));
                 });
         return true;
+    }
+
+    private List<BodyReference> listBodies(Range range) {
+        return context.outputs().readOutputs(target.getPartitionId(), range.start(), range.end()).stream()
+                .map(KeyedOutput::body)
+                .toList();
     }
 
     private void finishAttempt(

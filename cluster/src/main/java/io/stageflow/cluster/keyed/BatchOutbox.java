@@ -8,10 +8,7 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.LongUnaryOperator;
 
-/**
- * Collects batches by destination and flushes all destinations together. Owned by the event
- * loop.
- */
+/** Collects batches by destination and flushes all destinations together. Owned by the event loop. */
 final class BatchOutbox {
     /** A larger batch is sent alone. Requests stay on the transport's connection for small frames. */
     private static final int MAX_REQUEST_SIZE_BYTES = 192 * 1024;
@@ -23,7 +20,7 @@ final class BatchOutbox {
     private long lastFlushNanos;
 
     /** {@code delayNanos} maps the time since the last flush to the time until the next. */
-BatchOutbox(EventLoop eventLoop, LongUnaryOperator delayNanos, BiConsumer<Integer, List<PendingBatch>> sender) {
+    BatchOutbox(EventLoop eventLoop, LongUnaryOperator delayNanos, BiConsumer<Integer, List<PendingBatch>> sender) {
         this.eventLoop = eventLoop;
         this.delayNanos = delayNanos;
         this.sender = sender;
@@ -32,9 +29,7 @@ BatchOutbox(EventLoop eventLoop, LongUnaryOperator delayNanos, BiConsumer<Intege
 
     void addBatch(int destinationId, PendingBatch batch) {
         if (batchesByDestination.isEmpty()) {
-            eventLoop.schedule(
-                    delayNanos.applyAsLong(eventLoop.getNanoTime() - lastFlushNanos),
-                    this::flushBatches);
+            eventLoop.schedule(delayNanos.applyAsLong(eventLoop.getNanoTime() - lastFlushNanos), this::flushBatches);
         }
         batchesByDestination
                 .computeIfAbsent(destinationId, _ -> new ArrayList<>())

@@ -1,7 +1,6 @@
 package io.stageflow.cluster.keyed;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.Mechanism;
 import io.stageflow.cluster.io.NodeEnvironment;
@@ -9,7 +8,6 @@ import io.stageflow.cluster.keyed.proto.BatchOutcome;
 import io.stageflow.cluster.keyed.proto.BatchOutcomes;
 import io.stageflow.cluster.keyed.proto.MergedBatches;
 import io.stageflow.cluster.keyed.proto.PartitionOperation;
-import io.stageflow.cluster.keyed.proto.PushedRecord;
 import io.stageflow.cluster.keyed.proto.RoutedBatch;
 import io.stageflow.cluster.log.RecordPush;
 import io.stageflow.cluster.membership.ClusterMap;
@@ -17,7 +15,6 @@ import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.membership.NodeInfo;
 import io.stageflow.cluster.raft.RaftGroups;
 import io.stageflow.cluster.rpc.Rpc;
-import io.stageflow.core.control.BatchController;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.scheduler.EventLoop;
 import java.time.Duration;
@@ -62,8 +59,8 @@ public final class DeliveryForwarder {
     private final BitSet leaderlessPartitionIds = new BitSet();
 
     private final Map<Integer, Integer> timeoutFactorsByPartitionId = new HashMap<>();
-private final DeliverySchedule schedule;
- private RelayGrid grid;
+    private final DeliverySchedule schedule;
+    private RelayGrid grid;
     private long operationCount;
     private long retryCount;
 
@@ -75,9 +72,9 @@ private final DeliverySchedule schedule;
         this.groups = groups;
         EventLoop eventLoop = environment.getEventLoop();
         grid = new RelayGrid(listGridNodes(membership.getMap()), environment.getNodeId(), environment.getRandom());
-schedule = new DeliverySchedule(eventLoop, environment.isEnabled(Mechanism.DELIVERY_BATCHING));
-schedule.setNodeCount(grid.getNodeCount());
- channel = new HopChannel(environment, rpc, groups);
+        schedule = new DeliverySchedule(eventLoop, environment.isEnabled(Mechanism.DELIVERY_BATCHING));
+        schedule.setNodeCount(grid.getNodeCount());
+        channel = new HopChannel(environment, rpc, groups);
         // The first step of a batch does not linger, because the router already has.
         relayOutbox = new BatchOutbox(eventLoop, _ -> 0, this::sendToRelay);
         leaderOutbox = new BatchOutbox(eventLoop, _ -> schedule.getRelayDelayNanos(), this::sendToLeader);
@@ -104,7 +101,9 @@ schedule.setNodeCount(grid.getNodeCount());
         groups.setSourceLoad(environment.isEnabled(Mechanism.DELIVERY_BATCHING) ? sourceLoad : 0);
     }
 
-DeliverySchedule getSchedule() { return schedule; }
+    DeliverySchedule getSchedule() {
+        return schedule;
+    }
 
     /** Adds to {@code batch} those records of {@code bodyReferences} that are still in memory. */
     void attachRecords(RoutedBatch.Builder batch, List<ByteString> bodyReferences) {
@@ -113,9 +112,7 @@ DeliverySchedule getSchedule() { return schedule; }
             byte[] record = recordPush.findAppendedRecord(reference);
             if (record != null && sizeBytes + record.length <= MAX_PUSHED_BYTES_PER_BATCH) {
                 sizeBytes += record.length;
-                batch.addPushedRecords(PushedRecord.newBuilder()
-                        .setBodyReference(reference)
-                        .setRecord(UnsafeByteOperations.unsafeWrap(record)));
+                batch.addPushedRecords(RecordPush.wrapRecord(reference, record));
             }
         }
     }
@@ -186,10 +183,7 @@ DeliverySchedule getSchedule() { return schedule; }
         for (PendingBatch batch : batches) {
             merged.addBatches(batch.batch().getBatch());
             if (groups.isLocalLeader(partitionId)) {
-                batch.batch()
-                        .getPushedRecordsList()
-                        .forEach(pushed -> recordPush.addReceivedRecord(
-                                pushed.getBodyReference(), pushed.getRecord().toByteArray()));
+                recordPush.addReceivedRecords(batch.batch().getPushedRecordsList());
             }
         }
         operationCount++;
@@ -231,8 +225,8 @@ DeliverySchedule getSchedule() { return schedule; }
     private void updateGrid(ClusterMap map) {
         int[] nodeIds = listGridNodes(map);
         if (!grid.hasNodes(nodeIds)) {
-schedule.setNodeCount(nodeIds.length);
- grid = new RelayGrid(nodeIds, environment.getNodeId(), environment.getRandom());
+            schedule.setNodeCount(nodeIds.length);
+            grid = new RelayGrid(nodeIds, environment.getNodeId(), environment.getRandom());
         }
     }
 
@@ -243,5 +237,4 @@ schedule.setNodeCount(nodeIds.length);
                 .toArray();
         return nodeIds.length > 0 ? nodeIds : new int[] {environment.getNodeId()};
     }
-
 }

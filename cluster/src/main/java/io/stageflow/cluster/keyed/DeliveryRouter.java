@@ -217,7 +217,9 @@ public final class DeliveryRouter {
         }
         nonEmptyQueues.add(queue);
         if (flushableQueues.isEmpty()) {
-            eventLoop.schedule(forwarder.getSchedule().getWriterDelayNanos(eventLoop.getNanoTime() - lastFlushNanos), this::flushQueues);
+            eventLoop.schedule(
+                    forwarder.getSchedule().getWriterDelayNanos(eventLoop.getNanoTime() - lastFlushNanos),
+                    this::flushQueues);
         }
         flushableQueues.add(queue);
     }

@@ -8,11 +8,11 @@ import java.util.concurrent.TimeUnit;
 /**
  * Decides when each step of a delivery flushes its batches. Owned by the event loop.
  *
- * <p>Without relays, each step flushes at most once per interval, which grows with the cluster and the load. With relays,
- * all nodes flush in rounds on the wall clock: writers at the start of a round, relays after a quarter of it, and
- * leaders after half. A delivery then waits for one round instead of one interval per step, and its outcome is back
- * before the next round. Relays and leaders flush late batches half a round later, so clock skew costs only latency
- * and requests.
+ * <p>Without relays, each step flushes at most once per interval, which grows with the cluster and the load. With
+ * relays, all nodes flush in rounds on the wall clock: writers at the start of a round, relays after a quarter of it,
+ * and leaders after half. A delivery then waits for one round instead of one interval per step, and its outcome is back
+ * before the next round. Relays and leaders flush late batches half a round later, so clock skew costs only latency and
+ * requests.
  */
 final class DeliverySchedule {
     /** The interval of a saturated node in a small cluster. */
@@ -27,6 +27,7 @@ final class DeliverySchedule {
 
     /** A round grows with the node count, and beyond this with its square root, as a node's peers do. */
     private static final long LONG_ROUND_MILLIS = 400;
+
     private static final long ROUND_INCREMENT_MILLIS = 8;
 
     private final Clock clock;
@@ -60,61 +61,63 @@ final class DeliverySchedule {
      * Returns the time until a writer's next flush. Here and below, {@code idleNanos} is the time since the last one.
      */
     long getWriterDelayNanos(long idleNanos) {
-        return usesRelays() ? getNanosUntilPhase(0, getRoundMillis()) : getRemainingNanos(getWriterIntervalNanos(), idleNanos);
+        return usesRelays()
+                ? getNanosUntilPhase(0, getRoundMillis())
+                : getRemainingNanos(getWriterIntervalNanos(), idleNanos);
     }
 
-    /**
-     * Returns the time until the next requests to leaders. Without relays, their batches have already lingered.
-     */
+    /** Returns the time until the next requests to leaders. Without relays, their batches have already lingered. */
     long getRelayDelayNanos() {
         return usesRelays() ? getNanosUntilPhase(getRoundMillis() / 4, getRoundMillis() / 2) : 0;
     }
 
-    /**
-     * Returns the time until a leader's next Raft operations.
-     */
+    /** Returns the time until a leader's next Raft operations. */
     long getLeaderDelayNanos(long idleNanos) {
-        return usesRelays() ? getNanosUntilPhase(0, getRoundMillis() / 2) : getRemainingNanos(getMaxLeaderNanos(), idleNanos);
+        return usesRelays()
+                ? getNanosUntilPhase(0, getRoundMillis() / 2)
+                : getRemainingNanos(getMaxLeaderNanos(), idleNanos);
     }
 
-    /**
-     * Returns how long a batch may linger at a leader.
-     */
+    /** Returns how long a batch may linger at a leader. */
     long getMaxLeaderNanos() {
         return usesRelays() ? getMaxRelayNanos() / 2 : Math.min(getWriterIntervalNanos(), MAX_LEADER_INTERVAL_NANOS);
     }
 
-    /**
-     * Returns how long a batch may linger at a relay and its leader together.
-     */
+    /** Returns how long a batch may linger at a relay and its leader together. */
     long getMaxRelayNanos() {
         return TimeUnit.MILLISECONDS.toNanos(getRoundMillis());
     }
 
-    /**
-     * Returns how much longer than in the smallest cluster a delivery may linger.
-     */
+    /** Returns how much longer than in the smallest cluster a delivery may linger. */
     long getExtraLingerNanos() {
-        return (usesRelays() ? 2 * getMaxRelayNanos() : getWriterIntervalNanos() + getMaxLeaderNanos()) - 2 * MIN_INTERVAL_NANOS;
+        return (usesRelays() ? 2 * getMaxRelayNanos() : getWriterIntervalNanos() + getMaxLeaderNanos())
+                - 2 * MIN_INTERVAL_NANOS;
     }
 
     private long getRoundMillis() {
-        return Math.min(ROUND_INCREMENT_MILLIS * nodeCount, LONG_ROUND_MILLIS + ROUND_INCREMENT_MILLIS * Math.round(Math.sqrt(nodeCount)));
+        return Math.min(
+                ROUND_INCREMENT_MILLIS * nodeCount,
+                LONG_ROUND_MILLIS + ROUND_INCREMENT_MILLIS * Math.round(Math.sqrt(nodeCount)));
     }
 
-    /**
-     * Grows with the number of peers, which keeps a node's requests per second constant.
-     */
+    /** Grows with the number of peers, which keeps a node's requests per second constant. */
     private long getWriterIntervalNanos() {
-        return Math.clamp(MIN_INTERVAL_NANOS + (nodeCount - SMALL_CLUSTER_NODE_COUNT) * INTERVAL_NANOS_PER_NODE, MIN_INTERVAL_NANOS, MAX_WRITER_INTERVAL_NANOS);
+        return Math.clamp(
+                MIN_INTERVAL_NANOS + (nodeCount - SMALL_CLUSTER_NODE_COUNT) * INTERVAL_NANOS_PER_NODE,
+                MIN_INTERVAL_NANOS,
+                MAX_WRITER_INTERVAL_NANOS);
     }
 
     private long getNanosUntilPhase(long phaseMillis, long periodMillis) {
-        return isBatchingEnabled ? TimeUnit.MILLISECONDS.toNanos(periodMillis - Math.floorMod(clock.getEpochMillis() - phaseMillis, periodMillis)) : 0;
+        return isBatchingEnabled
+                ? TimeUnit.MILLISECONDS.toNanos(
+                        periodMillis - Math.floorMod(clock.getEpochMillis() - phaseMillis, periodMillis))
+                : 0;
     }
 
     private long getRemainingNanos(long maxIntervalNanos, long idleNanos) {
-        long intervalNanos = BatchController.scaleInterval(maxIntervalNanos - LOW_LOAD_REDUCTION_NANOS, maxIntervalNanos, sourceLoad);
+        long intervalNanos = BatchController.scaleInterval(
+                maxIntervalNanos - LOW_LOAD_REDUCTION_NANOS, maxIntervalNanos, sourceLoad);
         return isBatchingEnabled ? Math.max(0, intervalNanos - idleNanos) : 0;
     }
 }

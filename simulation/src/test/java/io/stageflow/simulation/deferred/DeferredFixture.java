@@ -3,6 +3,7 @@ package io.stageflow.simulation.deferred;
 import io.stageflow.cluster.deferred.DeferredRunner;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.keyed.PartitionOutputs;
+import io.stageflow.cluster.log.RecordPush;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.MembershipService;
 import io.stageflow.cluster.raft.RaftGroups;
@@ -111,6 +112,7 @@ final class DeferredFixture {
                 replica,
                 replica,
                 replica,
+                new RecordPush(environment, membership),
                 () -> environment.getNodeId() == fullDiskNodeId,
                 () -> sourceLoad,
                 List.of(new Graph.DeferredVertex("export", replica)));

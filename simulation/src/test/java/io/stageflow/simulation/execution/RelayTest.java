@@ -1,5 +1,7 @@
 package io.stageflow.simulation.execution;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -7,7 +9,6 @@ import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class RelayTest {
     private static final int CLUSTER_SIZE = 16;
@@ -72,24 +73,27 @@ class RelayTest {
     }
 
     @Test
-void partitionCommitsOneOperationPerRound() {
-fixture.runLoad(RATE, 2);
+    void partitionCommitsOneOperationPerRound() {
+        fixture.runLoad(RATE, 2);
 
-// 2 s are 16 rounds of 128 ms.
-assertThat(sumMetric("delivery_requests", _ -> true)).isLessThanOrEqualTo(16.0 * fixture.map.getPartitionCount());
-}
+        // 2 s are 16 rounds of 128 ms.
+        assertThat(sumMetric("delivery_requests", _ -> true))
+                .isLessThanOrEqualTo(16.0 * fixture.map.getPartitionCount());
+    }
 
-@Test
-void clockSkewCausesNoRetry() {
-fixture.cluster.listMachines().forEach(machine -> machine.shiftWallClock(Duration.ofMillis(1037L * machine.getNodeId())));
+    @Test
+    void clockSkewCausesNoRetry() {
+        fixture.cluster
+                .listMachines()
+                .forEach(machine -> machine.shiftWallClock(Duration.ofMillis(1037L * machine.getNodeId())));
 
-LoadFixture.Period period = fixture.runLoad(RATE, 2);
+        LoadFixture.Period period = fixture.runLoad(RATE, 2);
 
-assertThat(sumMetric("delivery_hop_retries", _ -> true)).isZero();
-assertThat(Collections.max(period.deliveryMillis)).isLessThan(500);
-}
+        assertThat(sumMetric("delivery_hop_retries", _ -> true)).isZero();
+        assertThat(Collections.max(period.deliveryMillis)).isLessThan(500);
+    }
 
-private double sumMetric(String name, IntPredicate nodeFilter) {
+    private double sumMetric(String name, IntPredicate nodeFilter) {
         return fixture.cluster.listMachines().stream()
                 .filter(machine -> nodeFilter.test(machine.getNodeId()))
                 .flatMap(machine -> machine.getProcess().getMetrics().listMetrics().stream())
