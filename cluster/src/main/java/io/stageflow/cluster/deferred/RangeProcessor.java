@@ -41,6 +41,9 @@ final class RangeProcessor {
     /** Accepted work waits behind a task on a shared worker, so a task ends after this time. */
     private static final long TASK_NANOS = Duration.ofMillis(2).toNanos();
 
+    /** A task of low priority delays nothing, and its successor must wait for the event loop. */
+    private static final long LOW_PRIORITY_TASK_NANOS = Duration.ofMillis(100).toNanos();
+
     private static final Duration STORE_TIMEOUT = Duration.ofSeconds(5);
     private static final long REPLICA_POLL_NANOS = Duration.ofMillis(20).toNanos();
     private static final long REPLICA_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
@@ -237,7 +240,8 @@ final class RangeProcessor {
             } while (!readItems.isEmpty()
                     && mayBlock(readItems.element()) == isBlocking
                     && batch.getFillRatio() < 2
-                    && context.getNanoTime() - startNanos < TASK_NANOS);
+                    && context.getNanoTime() - startNanos
+                            < (priority == Priority.ACCEPTED ? TASK_NANOS : LOW_PRIORITY_TASK_NANOS));
             return context.getNanoTime() - startNanos;
         }
 

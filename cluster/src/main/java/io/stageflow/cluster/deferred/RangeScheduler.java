@@ -219,10 +219,10 @@ final class RangeScheduler {
     }
 
     private void assignRanges() {
-        if (!assignSequences(findExcessBacklog(), Urgency.CAPPED) || deferral.isOverloaded()) {
+        Urgency urgency = context.environment().isEnabled(Mechanism.DEFERRAL) ? Urgency.NORMAL : Urgency.CAPPED;
+        if (!assignSequences(findExcessBacklog(), urgency) || deferral.isOverloaded()) {
             return;
         }
-        Urgency urgency = context.environment().isEnabled(Mechanism.DEFERRAL) ? Urgency.NORMAL : Urgency.CAPPED;
         if (assignSequences(findRecentBacklog(), urgency)
                 && assignments.stream()
                         .noneMatch(assignment ->
