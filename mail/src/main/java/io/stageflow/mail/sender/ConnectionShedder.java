@@ -1,8 +1,9 @@
 package io.stageflow.mail.sender;
 
 /**
- * Selects the refused messages whose connections close. It tolerates 10 s of refusals and then halves the connections
- * about once a second, because a sender that was disconnected may not return for minutes. Not thread-safe.
+ * Selects the refused messages whose connections close. A sender that was disconnected may not return for minutes, so
+ * this class tolerates 10 s of refusals, or as many as the node admitted in the 10 s before them: a stall does not
+ * raise the offered rate, and a surge does. It then halves the connections about once a second. Not thread-safe.
  */
 final class ConnectionShedder {
     private static final double TOLERATED_REFUSALS_PER_ADMISSION = 0.25;
@@ -18,6 +19,14 @@ final class ConnectionShedder {
     private static final long MAX_GAP_NANOS = 1_000_000_000;
 
     private double excessRefusalCount;
+    /** The admissions of about the last {@link #MIN_OVERLOAD_NANOS}. */
+    private double recentAdmissionCount;
+
+    private long lastAdmissionNanos;
+
+    /** The further refusals after which the current overload counts as a surge. */
+    private double toleratedRefusalCount = Double.POSITIVE_INFINITY;
+
     private long overloadStartNanos;
     private long lastExcessNanos;
     private long nextDisconnectNanos;
@@ -28,7 +37,10 @@ final class ConnectionShedder {
         lastExcessNanos = nowNanos;
     }
 
-    void recordAdmission() {
+    void recordAdmission(long nowNanos) {
+        recentAdmissionCount = 1
+                + recentAdmissionCount * Math.max(0, 1 - (double) (nowNanos - lastAdmissionNanos) / MIN_OVERLOAD_NANOS);
+        lastAdmissionNanos = nowNanos;
         excessRefusalCount = Math.max(0, excessRefusalCount - TOLERATED_REFUSALS_PER_ADMISSION);
     }
 
@@ -41,9 +53,13 @@ final class ConnectionShedder {
         }
         if (nowNanos - lastExcessNanos > MAX_GAP_NANOS) {
             overloadStartNanos = nowNanos;
+            // A node that has just started has no earlier rate to compare with.
+            toleratedRefusalCount =
+                    recentAdmissionCount < connectionCount ? Double.POSITIVE_INFINITY : recentAdmissionCount;
         }
         lastExcessNanos = nowNanos;
-        if (nowNanos - overloadStartNanos < MIN_OVERLOAD_NANOS || nowNanos - nextDisconnectNanos < 0) {
+        boolean isTolerated = --toleratedRefusalCount > 0 && nowNanos - overloadStartNanos < MIN_OVERLOAD_NANOS;
+        if (isTolerated || nowNanos - nextDisconnectNanos < 0) {
             return false;
         }
         excessRefusalCount -= REFUSALS_PER_DISCONNECT;

@@ -7,9 +7,10 @@ import java.util.function.LongSupplier;
 /**
  * Adds the load that the source cannot see yet to {@link Source#getLoad}. Its caller synchronizes access.
  *
- * <p>A greeted client asks for admission some round trips later, so a step in the arrival rate would overshoot. Only
- * the excess of such clients over their moving average counts: a steady number of distant or idle clients adds no load,
- * which keeps admission work-conserving. The event loop's delay counts too, because TLS handshakes queue there.
+ * <p>A greeted client asks for admission some round trips later, and may then send further messages, so a step in the
+ * arrival rate would overshoot. Only the excess of such expected messages over their moving average counts: a steady
+ * number of distant or idle clients adds no load, which keeps admission work-conserving. The event loop's delay counts
+ * too, because TLS handshakes queue there.
  */
 public final class LoadEstimator {
     private static final double AVERAGE_TIME_CONSTANT_NANOS = 500e6;
@@ -26,8 +27,8 @@ public final class LoadEstimator {
 
     private final Source<?> source;
     private final LongSupplier eventLoopDelayNanos;
-    private int greetedCount;
-    private double meanGreetedCount;
+    private int expectedCount;
+    private double meanExpectedCount;
     private long updateNanos;
     private double meanLoad = SourceSession.MAX_LOAD;
     private long meanLoadUpdateNanos;
@@ -54,9 +55,9 @@ public final class LoadEstimator {
         // A few connections cannot be what delays the loop: the code is cold or the host is busy, and only a long delay
         // counts.
         double delayWeight = connectionCount < MIN_BUSY_CONNECTION_COUNT ? 0.05 : 1;
-        addGreetedClients(0, nowNanos);
+        addExpectedMessages(0, nowNanos);
         return source.getLoad()
-                + Math.max(0, greetedCount - meanGreetedCount) / source.getWindowSize()
+                + Math.max(0, expectedCount - meanExpectedCount) / source.getWindowSize()
                 + delayWeight * (double) eventLoopDelayNanos.getAsLong() / FULL_LOAD_DELAY_NANOS;
     }
 
@@ -77,11 +78,11 @@ public final class LoadEstimator {
         return threshold + Math.clamp(BURST_GAIN * (threshold - meanLoad), 0, Math.max(0, threshold));
     }
 
-    /** Changes the number of clients between the greeting and their first MAIL. */
-    void addGreetedClients(int count, long nowNanos) {
-        meanGreetedCount += (greetedCount - meanGreetedCount)
+    /** Changes the number of messages that the open connections are expected to send within the target delay. */
+    void addExpectedMessages(int count, long nowNanos) {
+        meanExpectedCount += (expectedCount - meanExpectedCount)
                 * Math.clamp((double) (nowNanos - updateNanos) / AVERAGE_TIME_CONSTANT_NANOS, 0, 1);
         updateNanos = nowNanos;
-        greetedCount += count;
+        expectedCount += count;
     }
 }

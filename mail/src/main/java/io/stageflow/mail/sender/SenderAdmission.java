@@ -36,14 +36,33 @@ public final class SenderAdmission {
         final LongAdder refusedConnections = new LongAdder();
         final LongAdder admittedMessages = new LongAdder();
         final LongAdder refusedMessages = new LongAdder();
+
+        /** The share of about the last window of messages that the load refused, without senders above their share. */
+        double refusedShare;
+
+        long lastRefusalNanos;
+
+        void recordMessage(boolean isRefused, int windowSize, long nowNanos) {
+            refusedShare += ((isRefused ? 1 : 0) - refusedShare) / windowSize;
+            lastRefusalNanos = isRefused ? nowNanos : lastRefusalNanos;
+        }
+
+        /**
+         * Whether the open connections offer more than the node admits, so that a further one would only add refusals.
+         */
+        boolean hasSurplus(long nowNanos) {
+            return refusedShare > MAX_REFUSED_SHARE && nowNanos - lastRefusalNanos < SURPLUS_NANOS;
+        }
     }
 
     private static final double OVER_SHARE_CONNECT_MARGIN = 0.12;
     private static final double OVER_SHARE_MESSAGE_MARGIN = 0.03;
     private static final int MIN_FAIR_SHARE = 2;
+    private static final double MAX_REFUSED_SHARE = 0.1;
+    private static final long SURPLUS_NANOS = 150_000_000;
 
     private static final double MIN_PREFERRED_SHARE = 0.4;
-    /** Unknown senders may exceed their threshold for this many connections per message of a higher class. */
+    /** Unknown senders may exceed their threshold for this many messages per message of a higher class. */
     private static final double UNKNOWN_SHARE = 0.1;
 
     private static final double MAX_UNKNOWN_CREDIT = 4;
@@ -119,12 +138,14 @@ public final class SenderAdmission {
         SenderClass senderClass = registry.classifySender(addressHigh, addressLow);
         boolean isOverShare = exceedsFairShare(senderClass, connectionCountsBySender.get(senderKey) + 1);
         double maxLoad = senderClass.connectLoad - (isOverShare ? OVER_SHARE_CONNECT_MARGIN : 0);
-        if (senderClass == SenderClass.UNKNOWN && !isOverShare && unknownCredit >= 1) {
+        boolean isGuaranteed = senderClass == SenderClass.UNKNOWN && !isOverShare && unknownCredit >= 1;
+        if (isGuaranteed) {
             maxLoad = UNKNOWN_SHARE_CONNECT_LOAD;
         }
         double currentLoad = load.estimateLoad(nowNanos, connectionCount);
         load.recordLoad(currentLoad, nowNanos);
-        boolean isOverloaded = currentLoad >= computeLoadLimit(senderClass, maxLoad);
+        boolean isOverloaded = currentLoad >= computeLoadLimit(senderClass, maxLoad)
+                || (!isGuaranteed && getCounts(senderClass).hasSurplus(nowNanos));
         if (isOverloaded && senderClass != SenderClass.BLOCKED) {
             load.reportRefusal();
         }
@@ -139,7 +160,7 @@ public final class SenderAdmission {
         getCounts(senderClass).admittedConnections.increment();
         connectionCount++;
         connectionCountsBySender.addTo(senderKey, 1);
-        load.addGreetedClients(1, nowNanos);
+        load.addExpectedMessages(1, nowNanos);
         return new Permit(addressHigh, addressLow);
     }
 
@@ -161,11 +182,13 @@ public final class SenderAdmission {
         return Math.min(SourceSession.MAX_LOAD, load.addBurstAllowance(threshold / ownShare));
     }
 
-    private void recordAdmittedMessage(SenderClass senderClass) {
-        shedder.recordAdmission();
+    private void recordAdmittedMessage(SenderClass senderClass, boolean isFirst, long nowNanos) {
+        shedder.recordAdmission(nowNanos);
         preferredShare += ((senderClass.isPreferred() ? 1 : 0) - preferredShare) / (2.0 * load.getWindowSize());
         if (senderClass.isPreferred()) {
             unknownCredit = Math.min(MAX_UNKNOWN_CREDIT, unknownCredit + UNKNOWN_SHARE);
+        } else if (senderClass == SenderClass.UNKNOWN && !isFirst) {
+            unknownCredit = Math.max(0, unknownCredit - 1);
         }
     }
 
@@ -202,13 +225,26 @@ public final class SenderAdmission {
                 load.recordLoad(load.estimateLoad(nowNanos, connectionCount), nowNanos);
                 Admission<I> admission = session.admitRequest(
                         declaredSizeBytes, computeLoadLimit(senderClass, getMaxMessageLoad(senderClass)));
-                endGreeting();
+                boolean isFirst = !hasRequestedMessage;
+                if (isFirst) {
+                    // A client that has started to send counts as two expected messages, and a greeted one as one.
+                    hasRequestedMessage = true;
+                    load.addExpectedMessages(1, nowNanos);
+                }
                 boolean isAdmitted = admission instanceof Admission.Admitted;
+                if (!isOverShare(senderClass)) {
+                    getCounts(senderClass)
+                            .recordMessage(
+                                    admission instanceof Admission.Refused(OverloadReason reason)
+                                            && reason == OverloadReason.WINDOW_FULL,
+                                    load.getWindowSize(),
+                                    nowNanos);
+                }
                 registry.countAttempt(senderKey, isAdmitted);
                 (isAdmitted ? getCounts(senderClass).admittedMessages : getCounts(senderClass).refusedMessages)
                         .increment();
                 if (isAdmitted) {
-                    recordAdmittedMessage(senderClass);
+                    recordAdmittedMessage(senderClass, isFirst, nowNanos);
                 } else if (admission instanceof Admission.Refused(OverloadReason reason)
                         && reason == OverloadReason.MEMORY_FULL) {
                     reportMemoryPressure();
@@ -230,7 +266,7 @@ public final class SenderAdmission {
         /** Must be called once, when the connection has closed. */
         public void releaseConnection() {
             synchronized (SenderAdmission.this) {
-                endGreeting();
+                load.addExpectedMessages(hasRequestedMessage ? -2 : -1, nanoClock.getAsLong());
                 connectionCount--;
                 if (connectionCountsBySender.addTo(senderKey, -1) == 1) {
                     connectionCountsBySender.remove(senderKey);
@@ -286,13 +322,6 @@ public final class SenderAdmission {
 
         private boolean isOverShare(SenderClass senderClass) {
             return exceedsFairShare(senderClass, connectionCountsBySender.get(senderKey));
-        }
-
-        private void endGreeting() {
-            if (!hasRequestedMessage) {
-                hasRequestedMessage = true;
-                load.addGreetedClients(-1, nanoClock.getAsLong());
-            }
         }
     }
 }

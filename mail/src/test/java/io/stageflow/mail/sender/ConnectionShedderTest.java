@@ -2,7 +2,6 @@ package io.stageflow.mail.sender;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ConnectionShedderTest {
@@ -28,9 +27,24 @@ class ConnectionShedderTest {
     @Test
     void toleratesOneRefusalPerFourAdmissions() {
         for (long nowNanos = 0; nowNanos < 30_000_000_000L; nowNanos += 10_000_000) {
-            IntStream.range(0, 4).forEach(_ -> shedder.recordAdmission());
+            for (int count = 0; count < 4; count++) {
+                shedder.recordAdmission(nowNanos);
+            }
             assertThat(shedder.recordRefusal(10, nowNanos)).isFalse();
         }
+    }
+
+    @Test
+    void closesConnectionsWithinASecondOfASurgeButNotInAStall() {
+        for (long nowNanos = 0; nowNanos < 30_000_000_000L; nowNanos += 200_000) {
+            if (nowNanos / 1_000_000_000 / 5 == 4) {
+                assertThat(shedder.recordRefusal(connectionCount, nowNanos)).isFalse();
+            } else {
+                shedder.recordAdmission(nowNanos);
+            }
+        }
+        refuseMessages(30, 31);
+        assertThat(connectionCount).isLessThan(750);
     }
 
     private void refuseMessages(int startSecond, int endSecond) {

@@ -137,6 +137,42 @@ class SenderAdmissionTest {
         assertThat(listAdmitted(0)).containsExactly(GOOD, RELAY);
     }
 
+    @Test
+    void refusesTheFirstMessageUnderSustainedLoadButNotInABurst() {
+        for (double load : new double[] {1.85, 2.5, 3.55}) {
+            holdLoad(0);
+            SenderAdmission.Permit duringBurst =
+                    openConnection(createUnknownAddress()).orElseThrow();
+            SenderAdmission.Permit duringOverload =
+                    openConnection(createUnknownAddress()).orElseThrow();
+            source.setLoad(load);
+            assertThat(sendMessage(duringBurst)).isTrue();
+            holdLoad(load);
+            assertThat(sendMessage(duringOverload)).isFalse();
+        }
+    }
+
+    @Test
+    void refusesConnectionsWhileThoseOfTheSameClassOfferASurplus() {
+        source.setWindowSize(100);
+        SenderAdmission.Permit good = openConnection(GOOD).orElseThrow();
+        source.setLoad(4);
+        IntStream.range(0, 20).forEach(_ -> assertThat(sendMessage(good)).isFalse());
+        assertThat(listAdmitted(1)).containsExactly(RELAY);
+        nowNanos += 200_000_000;
+        assertThat(listAdmitted(1)).containsExactly(GOOD, RELAY);
+    }
+
+    @Test
+    void countsFurtherMessagesAgainstTheShareOfUnknownSenders() {
+        SenderAdmission.Permit good = openConnection(GOOD).orElseThrow();
+        SenderAdmission.Permit unknown = openConnection(createUnknownAddress()).orElseThrow();
+        IntStream.range(0, 100)
+                .forEach(_ ->
+                        assertThat(sendMessage(good) && sendMessage(unknown)).isTrue());
+        assertThat(listAdmitted(1)).containsExactly(GOOD, RELAY);
+    }
+
     private void holdLoad(double load) {
         for (int step = 0; step < 100; step++) {
             nowNanos += 100_000_000;
