@@ -3,7 +3,6 @@ package io.stageflow.bench.client;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -24,12 +23,7 @@ public final class ImapClient implements Closeable {
     private boolean isAuthenticated;
 
     public void connect(InetSocketAddress target) throws IOException {
-        connect(target, LineSocket.DEFAULT_TIMEOUT);
-    }
-
-    /** {@code timeout} applies to connecting and to each read. */
-    public void connect(InetSocketAddress target, Duration timeout) throws IOException {
-        socket.connect(target, timeout);
+        socket.connect(target);
         String greeting = socket.readLine();
         if (!greeting.startsWith("* OK")) {
             throw new IOException("Unexpected greeting=" + greeting);

@@ -27,11 +27,11 @@ final class LineSocket implements Closeable {
     private InputStream input = InputStream.nullInputStream();
     private OutputStream output = OutputStream.nullOutputStream();
 
-    void connect(InetSocketAddress target, Duration timeout) throws IOException {
+    void connect(InetSocketAddress target) throws IOException {
         socket.setTcpNoDelay(true);
-        socket.setSoTimeout((int) timeout.toMillis());
+        socket.setSoTimeout((int) DEFAULT_TIMEOUT.toMillis());
 
-        socket.connect(target, (int) Math.min(timeout.toMillis(), CONNECT_TIMEOUT.toMillis()));
+        socket.connect(target, (int) CONNECT_TIMEOUT.toMillis());
         openStreams(socket);
     }
 

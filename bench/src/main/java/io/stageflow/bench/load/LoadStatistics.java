@@ -27,6 +27,7 @@ public final class LoadStatistics {
         /** Scheduled attempts whose turn on their connection came. */
         ATTEMPTED,
         ATTEMPTED_BYTES,
+        ATTEMPTED_SPAM,
         /** Attempts deferred by a reply, to the connection or to the transaction. */
         REFUSED,
         REFUSED_CONNECTIONS,

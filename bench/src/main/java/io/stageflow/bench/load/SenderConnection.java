@@ -118,6 +118,7 @@ final class SenderConnection {
                     .mix()
                     .estimateSizeBytes(contentNumber, plan.sender().isSpam());
             statistics.addCount(Counter.ATTEMPTED, 1);
+            statistics.addCount(Counter.ATTEMPTED_SPAM, plan.sender().isSpam() ? 1 : 0);
             statistics.addCount(Counter.ATTEMPTED_BYTES, sizeBytes);
             if (connectionFailure != null) {
                 finishMessage(connectionFailure, NO_MAILBOXES);

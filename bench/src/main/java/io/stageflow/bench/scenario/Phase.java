@@ -137,10 +137,13 @@ record Phase(String name, List<TimelinePoint> points, List<Interval> totals) {
             numbers.put("other_nodes_unanswered_per_second", total.getRate(Counter.OTHER_NODES_UNANSWERED));
         }
         if (totals.size() > 1) {
+            Interval ordinary = totals.getFirst();
+            double acceptedCount = (double) ordinary.getCount(Counter.ACCEPTED);
+            numbers.put("ordinary_attempts_accepted_share", acceptedCount / ordinary.getCount(Counter.OFFERED));
             numbers.put(
-                    "ordinary_attempts_accepted_share",
-                    (double) totals.getFirst().getCount(Counter.ACCEPTED)
-                            / totals.getFirst().getCount(Counter.OFFERED));
+                    "legitimate_attempts_accepted_share",
+                    (acceptedCount - ordinary.getCount(Counter.ACCEPTED_SPAM))
+                            / (ordinary.getCount(Counter.OFFERED) - ordinary.getCount(Counter.ATTEMPTED_SPAM)));
         }
         numbers.forEach((figure, value) -> report.addFigure(name + "." + figure, value));
         for (Latency latency : Latency.values()) {
