@@ -6,11 +6,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.CompressionType;
+import org.rocksdb.Env;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
@@ -101,6 +103,7 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
      */
     public static RocksDbStore open(Path directory, long memoryBytes) throws IOException {
         loadNativeLibrary();
+        startCompactionThread();
         if (Files.exists(directory.resolve(DAMAGE_MARKER))) {
             Path damagedDirectory = Path.of(directory + ".damaged-" + System.currentTimeMillis());
             LOGGER.error(
@@ -179,6 +182,17 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
         writeOptions.close();
         bloomFilter.close();
         blockCache.close();
+    }
+
+    /** A thread inherits the priority of its creator. At the normal one, a compaction halves goodput for seconds. */
+    @SuppressWarnings("ThreadPriorityCheck") // The priority affects latency only.
+    private static void startCompactionThread() {
+        try (var creator = Executors.newThreadPerTaskExecutor(Thread.ofPlatform()
+                .name("rocksdb-start")
+                .priority(Thread.MIN_PRIORITY + 1)
+                .factory())) {
+            creator.execute(() -> Env.getDefault().setBackgroundThreads(1));
+        }
     }
 
     /** A damaged CURRENT file names a manifest that does not exist. */
