@@ -1,5 +1,7 @@
 package io.stageflow.server.mail;
 
+import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
+import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -64,6 +66,10 @@ public final class MailApplication implements Application<Envelope> {
                         // OPENSSL would add a finalizer to each connection. A replaced context is not released, because
                         // a handshake may be starting with it.
                         .sslProvider(SslProvider.OPENSSL_REFCNT)
+                        // Netty's default compresses the certificate again in each handshake.
+                        .option(
+                                OpenSslContextOption.CERTIFICATE_COMPRESSION_ALGORITHMS,
+                                OpenSslCertificateCompressionConfig.newBuilder().build())
                         .build());
         tlsContext = () -> reloadableContext.map(Supplier::get).orElse(null);
     }
