@@ -5,6 +5,7 @@ import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.core.control.AdmissionController;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.scheduler.Clock;
+import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -19,6 +20,9 @@ import java.util.concurrent.atomic.AtomicIntegerArray;
  * once only its partitions remain, so that a slow partition does not hold the window either.
  */
 final class AdmissionWindow {
+    /** Includes about 100 ms that a request lingers in the batches of a saturated node. */
+    private static final Duration MIN_TARGET_DELAY = Duration.ofMillis(300);
+
     private static final int KEY_BUCKET_COUNT = 4096;
 
     /** One key may use this share of the window while the node is busy. */
@@ -91,6 +95,7 @@ final class AdmissionWindow {
 
     // Read by any thread.
     private final AtomicIntegerArray slotCountsByKeyHash = new AtomicIntegerArray(KEY_BUCKET_COUNT);
+    private final AtomicIntegerArray admissionCountsByKeyHash = new AtomicIntegerArray(KEY_BUCKET_COUNT);
     private volatile AtomicInteger currentReservations = new AtomicInteger();
     private volatile AtomicInteger previousReservations = new AtomicInteger();
     private volatile int slotCount;
@@ -108,7 +113,7 @@ final class AdmissionWindow {
     AdmissionWindow(NodeEnvironment environment) {
         this.clock = environment.getEventLoop();
         this.isEvictionEnabled = environment.isEnabled(Mechanism.PARTITION_REFUSAL);
-        this.controller = new AdmissionController(clock.getNanoTime());
+        this.controller = new AdmissionController(clock.getNanoTime(), MIN_TARGET_DELAY);
         this.size = controller.getWindowSize();
         this.lastRefusalNanos = clock.getNanoTime() - CONTENTION_NANOS;
         Metrics metrics = environment.getMetrics();
@@ -131,9 +136,21 @@ final class AdmissionWindow {
         return (double) (slotCount + getReservationCount()) / size;
     }
 
-    /** Thread-safe. */
-    boolean isKeyFlooded(String key) {
-        int keySlotCount = slotCountsByKeyHash.get(findBucket(key));
+    /**
+     * Returns false if {@code key} is flooded. A request takes its slot only after its body, so the admissions of the
+     * current interval have the same limit as the slots. Thread-safe.
+     */
+    boolean admitKey(String key) {
+        if (isKeyFlooded(key)) {
+            return false;
+        }
+        admissionCountsByKeyHash.incrementAndGet(findBucket(key));
+        return true;
+    }
+
+    private boolean isKeyFlooded(String key) {
+        int bucket = findBucket(key);
+        int keySlotCount = Math.max(slotCountsByKeyHash.get(bucket), admissionCountsByKeyHash.get(bucket));
         double maxShare = isContended ? CONTENDED_MAX_KEY_SHARE : MAX_KEY_SHARE;
         return keySlotCount >= Math.max(AdmissionController.MIN_WINDOW_SIZE, maxShare * (isDelayed ? slotCount : size))
                 && (isDelayed || getLoad() >= (isContended ? CONTENDED_KEY_REFUSAL_LOAD : KEY_REFUSAL_LOAD));
@@ -153,10 +170,6 @@ final class AdmissionWindow {
         AtomicInteger reservations = currentReservations;
         reservations.incrementAndGet();
         return reservations;
-    }
-
-    void setLingerNanos(long lingerNanos) {
-        controller.setLingerNanos(lingerNanos);
     }
 
     /**
@@ -207,6 +220,9 @@ final class AdmissionWindow {
         double openShare = Math.clamp(2 - backlogPressure, 0, 1);
         size = Math.max(
                 AdmissionController.MIN_WINDOW_SIZE, (int) (controller.getWindowSize() * openShare * openShare));
+        for (int bucket = 0; bucket < KEY_BUCKET_COUNT; bucket++) {
+            admissionCountsByKeyHash.setPlain(bucket, 0);
+        }
         previousReservations = currentReservations;
         currentReservations = new AtomicInteger();
     }

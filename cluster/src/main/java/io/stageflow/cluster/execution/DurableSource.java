@@ -34,15 +34,10 @@ final class DurableSource<I> implements Source<I> {
 
     private static final int MIN_PARTITION_QUEUE_LIMIT = 512;
 
-    /** A refusal marks the node as overloaded for this long. */
-    private static final long OVERLOAD_NANOS = 100_000_000;
+    /** A refusal marks the node as overloaded for this long, so that deferred work does not cause the next one. */
+    private static final long OVERLOAD_NANOS = 2_000_000_000;
 
     private static final long STARVED_OVERLOAD_NANOS = 5_000_000_000L;
-
-    /**
-     * The mean time that a request lingers in the batches of a saturated node. A smaller window would not shorten it.
-     */
-    private static final long BATCH_LINGER_NANOS = 100_000_000;
 
     private final ExecutionContext<I> context;
     private final AdmissionWindow window;
@@ -80,7 +75,6 @@ final class DurableSource<I> implements Source<I> {
 
     void start(DeferredRunner deferredRunner, Membership membership) {
         context.environment().getEventLoop().scheduleRepeatedly(AdmissionController.UPDATE_INTERVAL, () -> {
-            window.setLingerNanos(BATCH_LINGER_NANOS);
             window.setDeliveryLingerNanos(context.router().getExtraLingerNanos());
             window.updateSize(
                     context.pipeline().getBlockingNanos(),
@@ -151,7 +145,7 @@ final class DurableSource<I> implements Source<I> {
         if (context.router().isPartitionBehind(key)) {
             return countRefusal(OverloadReason.PARTITION_BEHIND);
         }
-        return window.isKeyFlooded(key) ? countRefusal(OverloadReason.KEY_FLOODED) : null;
+        return window.admitKey(key) ? null : countRefusal(OverloadReason.KEY_FLOODED);
     }
 
     @Override

@@ -16,7 +16,6 @@ public final class AdmissionController {
     public static final int MIN_WINDOW_SIZE = 8;
 
     static final int INITIAL_WINDOW_SIZE = 256;
-    static final long MIN_TARGET_DELAY_NANOS = Duration.ofMillis(200).toNanos();
 
     /** A pause makes one group of requests late and lowers the measured rate. Only a standing queue lasts this long. */
     private static final long MIN_LATE_NANOS = Duration.ofMillis(250).toNanos();
@@ -59,9 +58,10 @@ public final class AdmissionController {
      */
     private long unqueuedBalance;
 
-    private long lingerNanos;
+    private final long minTargetDelayNanos;
 
-    public AdmissionController(long nowNanos) {
+    public AdmissionController(long nowNanos, Duration minTargetDelay) {
+        minTargetDelayNanos = minTargetDelay.toNanos();
         lastUpdateNanos = nowNanos;
         periodStartNanos = nowNanos;
     }
@@ -71,12 +71,7 @@ public final class AdmissionController {
     }
 
     public long getTargetDelayNanos() {
-        return Math.max(MIN_TARGET_DELAY_NANOS + lingerNanos, 3 * baseLatencyNanos);
-    }
-
-    /** Sets the time that requests wait on purpose to share batches, which is not queueing. */
-    public void setLingerNanos(long lingerNanos) {
-        this.lingerNanos = lingerNanos;
+        return Math.max(minTargetDelayNanos, 3 * baseLatencyNanos);
     }
 
     /**

@@ -26,7 +26,9 @@ public interface Source<I> {
         return false;
     }
 
-    /** Returns why new requests for {@code key} are refused now, or null if they are admitted. */
+    /**
+     * Returns why a new request for {@code key} is refused, or counts it against the share of the key and returns null.
+     */
     @Nullable
     OverloadReason checkKey(String key);
 

@@ -2,11 +2,14 @@ package io.stageflow.core.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import org.junit.jupiter.api.Test;
 
 class AdmissionControllerTest {
-    private final AdmissionController controller = new AdmissionController(0);
+    private static final Duration TARGET_DELAY = Duration.ofMillis(200);
+
+    private final AdmissionController controller = new AdmissionController(0, TARGET_DELAY);
     private final ArrayDeque<Long> admissionMillis = new ArrayDeque<>();
     private long nowMillis;
     private long maxLatencyMillis;
@@ -54,7 +57,7 @@ class AdmissionControllerTest {
             controller.recordCompletion(800_000_000, inFlightCount);
         }
         controller.updateWindow(10_000_000_000L, 0, 0, 0, 0);
-        assertThat(controller.getTargetDelayNanos()).isEqualTo(AdmissionController.MIN_TARGET_DELAY_NANOS);
+        assertThat(controller.getTargetDelayNanos()).isEqualTo(TARGET_DELAY.toNanos());
     }
 
     @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stageflow.cluster.io.Mechanism;
 import io.stageflow.core.graph.Admission;
 import io.stageflow.core.graph.OverloadReason;
+import io.stageflow.core.graph.Source;
 import io.stageflow.simulation.SimulatedProcess;
 import java.time.Duration;
 import java.util.List;
@@ -80,6 +81,17 @@ class OverloadTest {
         fixture.keys = () -> fixture.simulation.getRandom().nextInt(10) == 0 ? otherKeys.get() : "flooded";
         assertThat(fixture.runLoad(15 * NODE_CAPACITY, 6).getAdmittedShare(key -> !key.equals("flooded")))
                 .isGreaterThan(0.99);
+    }
+
+    @Test
+    void limitsAKeyBeforeItsBodiesArrive() {
+        LoadFixture fixture = createFixture(3);
+        fixture.runLoad(6 * NODE_CAPACITY, 1);
+        Source<Integer> source = fixture.cluster.getNode(0).getSource();
+        assertThat(IntStream.range(0, 1000)
+                        .filter(_ -> source.checkKey("flooded") == null)
+                        .count())
+                .isBetween(8L, source.getWindowSize() / 4L);
     }
 
     @Test
