@@ -120,16 +120,8 @@ public final class ScaleRunner {
                 (double) cluster.listMachines().stream()
                         .mapToLong(machine -> machine.getDisk().getSyncCount())
                         .sum(),
-                sumMetric("delivery_requests"),
-                sumMetric("delivery_hop_requests"),
-                sumMetric("source_delivered_requests"));
-    }
-
-    private double sumMetric(String name) {
-        return cluster.machines.listRunningNodes().stream()
-                .flatMap(client -> client.environment.getMetrics().listMetrics().stream())
-                .filter(metric -> metric.name().equals(name))
-                .mapToDouble(metric -> metric.supplier().getAsDouble())
-                .sum();
+                cluster.readMetric("delivery_requests").sum(),
+                cluster.readMetric("delivery_hop_requests").sum(),
+                cluster.readMetric("source_delivered_requests").sum());
     }
 }

@@ -24,6 +24,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
 
 /** The machines of a scenario, each running a production {@link ClusterNode} with a {@link ListGraph}. */
@@ -68,9 +69,13 @@ final class ScenarioCluster {
 
     /** Adds and starts the machine with the next node id. */
     void addMachine(ClusterMap initialMap) {
+        addMachine(initialMap, 1 + random.nextInt(2));
+    }
+
+    void addMachine(ClusterMap initialMap, int coreCount) {
         SimulatedMachine<Client> machine = machines.addMachine();
         initialMaps.put(machine.getNodeId(), initialMap);
-        machine.setCoreCount(1 + random.nextInt(2));
+        machine.setCoreCount(coreCount);
         if (hasSmallMemory) {
             machine.setMemoryBudgetBytes(SMALL_MEMORY_BUDGET_BYTES);
         }
@@ -164,6 +169,14 @@ final class ScenarioCluster {
             }
         }
         return epochs.size() > 1 ? List.of("mapEpochs=" + epochs) : gaps;
+    }
+
+    /** Returns the values of the metric {@code name} on all running nodes. */
+    DoubleStream readMetric(String name) {
+        return machines.listRunningNodes().stream()
+                .flatMap(client -> client.environment.getMetrics().listMetrics().stream())
+                .filter(metric -> metric.name().equals(name))
+                .mapToDouble(metric -> metric.supplier().getAsDouble());
     }
 
     void traceEvent(String description) {
