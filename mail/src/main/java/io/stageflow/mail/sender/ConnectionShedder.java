@@ -1,5 +1,7 @@
 package io.stageflow.mail.sender;
 
+import java.time.Duration;
+
 /**
  * Selects the refused messages whose connections close. A sender that was disconnected may not return for minutes, so
  * this class tolerates 10 s of refusals, or as many as the node admitted in the 10 s before them: a stall does not
@@ -19,10 +21,7 @@ final class ConnectionShedder {
     private static final long MAX_GAP_NANOS = 1_000_000_000;
 
     private double excessRefusalCount;
-    /** The admissions of about the last {@link #MIN_OVERLOAD_NANOS}. */
-    private double recentAdmissionCount;
-
-    private long lastAdmissionNanos;
+    private final RateEstimate admissions;
 
     /** The further refusals after which the current overload counts as a surge. */
     private double toleratedRefusalCount = Double.POSITIVE_INFINITY;
@@ -32,15 +31,14 @@ final class ConnectionShedder {
     private long nextDisconnectNanos;
 
     ConnectionShedder(long nowNanos) {
+        admissions = new RateEstimate(Duration.ofNanos(MIN_OVERLOAD_NANOS), nowNanos);
         nextDisconnectNanos = nowNanos;
         overloadStartNanos = nowNanos;
         lastExcessNanos = nowNanos;
     }
 
     void recordAdmission(long nowNanos) {
-        recentAdmissionCount = 1
-                + recentAdmissionCount * Math.max(0, 1 - (double) (nowNanos - lastAdmissionNanos) / MIN_OVERLOAD_NANOS);
-        lastAdmissionNanos = nowNanos;
+        admissions.recordEvent(nowNanos);
         excessRefusalCount = Math.max(0, excessRefusalCount - TOLERATED_REFUSALS_PER_ADMISSION);
     }
 
@@ -53,6 +51,7 @@ final class ConnectionShedder {
         }
         if (nowNanos - lastExcessNanos > MAX_GAP_NANOS) {
             overloadStartNanos = nowNanos;
+            double recentAdmissionCount = admissions.getRecentCount(nowNanos);
             // A node that has just started has no earlier rate to compare with.
             toleratedRefusalCount =
                     recentAdmissionCount < connectionCount ? Double.POSITIVE_INFINITY : recentAdmissionCount;

@@ -6,6 +6,7 @@ import io.stageflow.core.graph.SourceSession;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.mail.net.IpRange;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
@@ -61,7 +62,10 @@ public final class SenderAdmission {
     private static final double MAX_REFUSED_SHARE = 0.1;
     private static final long SURPLUS_NANOS = 150_000_000;
 
-    private static final double MIN_PREFERRED_SHARE = 0.4;
+    /**
+     * While good and trusted senders have less than this share of the admissions, only the lower classes are refused.
+     */
+    private static final double MAX_PROTECTED_SHARE = 0.8;
     /** Unknown senders may exceed their threshold for this many messages per message of a higher class. */
     private static final double UNKNOWN_SHARE = 0.1;
 
@@ -89,8 +93,9 @@ public final class SenderAdmission {
     private double unknownCredit;
     private final ConnectionShedder shedder;
 
-    /** The share of good and trusted senders in the messages of about the last two windows. */
-    private double preferredShare = 1;
+    private final RateEstimate sustainedRate;
+    private final RateEstimate sustainedPreferredRate;
+    private final RateEstimate currentPreferredRate;
 
     private long memoryPressureEndNanos;
 
@@ -100,6 +105,9 @@ public final class SenderAdmission {
         this.load = load;
         this.maxConnectionCount = maxConnectionCount;
         this.nanoClock = nanoClock;
+        this.sustainedRate = new RateEstimate(Duration.ofSeconds(10), nanoClock.getAsLong());
+        this.sustainedPreferredRate = new RateEstimate(Duration.ofSeconds(10), nanoClock.getAsLong());
+        this.currentPreferredRate = new RateEstimate(Duration.ofMillis(300), nanoClock.getAsLong());
         this.shedder = new ConnectionShedder(nanoClock.getAsLong());
         this.memoryPressureEndNanos = nanoClock.getAsLong();
         for (SenderClass senderClass : SenderClass.values()) {
@@ -144,7 +152,7 @@ public final class SenderAdmission {
         }
         double currentLoad = load.estimateLoad(nowNanos, connectionCount);
         load.recordLoad(currentLoad, nowNanos);
-        boolean isOverloaded = currentLoad >= computeLoadLimit(senderClass, maxLoad)
+        boolean isOverloaded = currentLoad >= computeLoadLimit(senderClass, maxLoad, nowNanos)
                 || (!isGuaranteed && getCounts(senderClass).hasSurplus(nowNanos));
         if (isOverloaded && senderClass != SenderClass.BLOCKED) {
             load.reportRefusal();
@@ -175,17 +183,27 @@ public final class SenderAdmission {
                         > Math.max(MIN_FAIR_SHARE, Math.ceilDiv(connectionCount, connectionCountsBySender.size() + 1));
     }
 
-    /** The load of lower classes does not count against a preferred one, because refusing those classes removes it. */
-    private double computeLoadLimit(SenderClass senderClass, double threshold) {
-        double ownShare =
-                senderClass.isPreferred() ? Math.clamp(preferredShare + UNKNOWN_SHARE, MIN_PREFERRED_SHARE, 1) : 1;
-        return Math.min(SourceSession.MAX_LOAD, load.addBurstAllowance(threshold / ownShare));
+    /**
+     * While the preferred classes send less than the node has been admitting, refusing the lower classes removes the
+     * load.
+     */
+    private double computeLoadLimit(SenderClass senderClass, double threshold, long nowNanos) {
+        if (senderClass.isPreferred()) {
+            double admittedRate = sustainedRate.getEventsPerSecond(nowNanos);
+            if (sustainedPreferredRate.getEventsPerSecond(nowNanos) < MAX_PROTECTED_SHARE * admittedRate
+                    && currentPreferredRate.getEventsPerSecond(nowNanos) < admittedRate) {
+                return SourceSession.MAX_LOAD;
+            }
+        }
+        return Math.min(SourceSession.MAX_LOAD, load.addBurstAllowance(threshold));
     }
 
     private void recordAdmittedMessage(SenderClass senderClass, boolean isFirst, long nowNanos) {
         shedder.recordAdmission(nowNanos);
-        preferredShare += ((senderClass.isPreferred() ? 1 : 0) - preferredShare) / (2.0 * load.getWindowSize());
+        sustainedRate.recordEvent(nowNanos);
         if (senderClass.isPreferred()) {
+            sustainedPreferredRate.recordEvent(nowNanos);
+            currentPreferredRate.recordEvent(nowNanos);
             unknownCredit = Math.min(MAX_UNKNOWN_CREDIT, unknownCredit + UNKNOWN_SHARE);
         } else if (senderClass == SenderClass.UNKNOWN && !isFirst) {
             unknownCredit = Math.max(0, unknownCredit - 1);
@@ -224,7 +242,7 @@ public final class SenderAdmission {
                 long nowNanos = nanoClock.getAsLong();
                 load.recordLoad(load.estimateLoad(nowNanos, connectionCount), nowNanos);
                 Admission<I> admission = session.admitRequest(
-                        declaredSizeBytes, computeLoadLimit(senderClass, getMaxMessageLoad(senderClass)));
+                        declaredSizeBytes, computeLoadLimit(senderClass, getMaxMessageLoad(senderClass), nowNanos));
                 boolean isFirst = !hasRequestedMessage;
                 if (isFirst) {
                     // A client that has started to send counts as two expected messages, and a greeted one as one.

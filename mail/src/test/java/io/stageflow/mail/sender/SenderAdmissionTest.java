@@ -173,6 +173,20 @@ class SenderAdmissionTest {
         assertThat(listAdmitted(1)).containsExactly(GOOD, RELAY);
     }
 
+    @Test
+    void admitsGoodSendersThroughAStallInAStormButNotInTheirOwnSurge() {
+        source.setWindowSize(100);
+        SenderAdmission.Permit good = openConnection(GOOD).orElseThrow();
+        SenderAdmission.Permit spam = openConnection(SPAM).orElseThrow();
+        for (; nowNanos < 22_000_000_000L; nowNanos += 2_000_000) {
+            source.setLoad(nowNanos < 20_000_000_000L ? 0.65 : 3);
+            sendMessage(spam);
+            assertThat(sendMessage(good)).isTrue();
+        }
+        assertThat(IntStream.range(0, 1000).filter(_ -> sendMessage(good)).count())
+                .isLessThan(150);
+    }
+
     private void holdLoad(double load) {
         for (int step = 0; step < 100; step++) {
             nowNanos += 100_000_000;
