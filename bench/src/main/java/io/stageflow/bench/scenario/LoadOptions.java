@@ -69,6 +69,12 @@ public final class LoadOptions {
     int cycleCount = 1;
 
     @Option(
+            names = "--recovery",
+            paramLabel = "D",
+            description = "In `surge`: how long half of peak follows the last step.")
+    Duration recoveryDuration = Duration.ofSeconds(10);
+
+    @Option(
             names = "--entry-share",
             paramLabel = "SHARE",
             description = "Send only to this share of the nodes, after measuring the peak on all.")

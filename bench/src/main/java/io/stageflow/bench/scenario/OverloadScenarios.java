@@ -47,7 +47,7 @@ final class OverloadScenarios {
                 generator.setRate(peak / 2);
                 run.observePhase(
                                 "after_" + cycle,
-                                cycle < run.options.cycleCount ? duration : NORMAL_DURATION,
+                                cycle < run.options.cycleCount ? duration : run.options.recoveryDuration,
                                 generator)
                         .reportTo(run);
             }

@@ -3,16 +3,16 @@ package io.stageflow.cluster.deferred;
 /**
  * Decides which outputs of one stage the partitions that this node leads may process. Owned by the event loop.
  *
- * <p>The backlog runs at low priority, and not at all under overload. Once it reaches its cap, later outputs run at the
- * priority of accepted work, until half of the backlog is gone. The stage then runs exactly as fast as outputs arrive,
- * on bodies that are still cached. An error in the cap changes where the backlog stops growing, but cannot make it
- * shrink at the expense of intake.
+ * <p>The backlog runs at low priority, and not at all under overload. Once it reaches its cap, later outputs run under
+ * overload too, until half of the backlog is gone, and those that wait raise the pressure, which narrows the admission
+ * window. The stage then runs exactly as fast as outputs arrive, on bodies that are still cached. An error in the cap
+ * changes where the backlog stops growing, but cannot make it shrink at the expense of intake.
  */
 final class DeferralController {
     /** The cap is the smaller of this much worker time and {@link #MAX_INTAKE_NANOS} of intake. */
-    private static final double MAX_WORK_NANOS = 60e9;
+    private static final double MAX_WORK_NANOS = 120e9;
 
-    private static final double MAX_INTAKE_NANOS = 90e9;
+    private static final double MAX_INTAKE_NANOS = 140e9;
 
     /** The worker time beyond the cap at which the pressure is 2. */
     private static final double MAX_EXCESS_WORK_NANOS = 10e9;

@@ -17,7 +17,7 @@ class DeferralControllerTest {
         long cappedCount = deferredCount;
         runOverload(200, 5_000_000, true);
         runOverload(200, 50_000, true);
-        assertThat(deferredCount).isEqualTo(cappedCount).isBetween(85_000L, 90_000L);
+        assertThat(deferredCount).isEqualTo(cappedCount).isBetween(135_000L, 140_000L);
         assertThat(controller.getPressure()).isEqualTo(1);
     }
 

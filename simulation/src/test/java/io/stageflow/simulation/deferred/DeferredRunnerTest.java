@@ -93,7 +93,7 @@ class DeferredRunnerTest {
             assertThat(fixture.cluster.getNode(0).getBacklogPressure()).isBetween(0.95, 1.05);
         }
         fixture.sourceLoad = 0;
-        fixture.awaitTwoCopies(Duration.ofSeconds(20));
+        fixture.awaitTwoCopies(Duration.ofSeconds(30));
     }
 
     @Test
