@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -111,6 +112,15 @@ final class LoadFixture {
         }
         period.goodput = (double) period.deliveryMillis.size() / seconds;
         return period;
+    }
+
+    double sumMetric(String name, IntPredicate nodeFilter) {
+        return cluster.listMachines().stream()
+                .filter(machine -> nodeFilter.test(machine.getNodeId()))
+                .flatMap(machine -> machine.getProcess().getMetrics().listMetrics().stream())
+                .filter(metric -> metric.name().equals(name))
+                .mapToDouble(metric -> metric.supplier().getAsDouble())
+                .sum();
     }
 
     private void submitRequest(Source<Integer> source, String key, int requestId) {

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Admission and routing by speed, in virtual time. */
@@ -51,6 +52,38 @@ class OverloadTest {
         LoadFixture.Period period = fixture.runLoad(6.5 * NODE_CAPACITY, 4);
         assertThat(period.goodput).isGreaterThan(0.97 * 5.1 * NODE_CAPACITY);
         assertThat(computePercentile(period.deliveryMillis, 0.99)).isLessThan(1000);
+    }
+
+    @Test
+    void cpuStarvedNodesGetOnlyRaftWorkUntilTheyRecover() {
+        LoadFixture fixture = createFixture(6);
+        List<Integer> slowNodeIds = fixture.map.getGroupCopyset(0).nodeIds().subList(0, 2);
+        Runnable runStalledSecond = () -> {
+            for (int nodeId : slowNodeIds) {
+                var machine = fixture.cluster.getMachine(nodeId);
+                machine.getNode().getSource().reportRefusal();
+                for (int startMillis = 0; startMillis < 1000; startMillis += 250) {
+                    fixture.simulation.schedule(Duration.ofMillis(startMillis), machine::pause);
+                    fixture.simulation.schedule(Duration.ofMillis(startMillis + 225L), machine::resume);
+                }
+            }
+            fixture.runLoad(2 * NODE_CAPACITY, 1);
+        };
+        Supplier<List<Double>> readWorkCounts = () -> Stream.of("source_accepted_requests", "stage_processed_items")
+                .map(name -> fixture.sumMetric(name, slowNodeIds::contains))
+                .toList();
+        IntStream.range(0, 8).forEach(_ -> runStalledSecond.run());
+        List<Double> workCounts = readWorkCounts.get();
+
+        for (int second = 0; second < 8; second++) {
+            runStalledSecond.run();
+            assertThat(fixture.undeliveredAcknowledgmentNanos.values())
+                    .allMatch(nanos -> fixture.simulation.getNanoTime() - nanos < 1e9);
+        }
+        assertThat(readWorkCounts.get()).isEqualTo(workCounts);
+
+        fixture.runLoad(2 * NODE_CAPACITY, 6);
+        assertThat(fixture.sumMetric("node_cpu_starved", _ -> true)).isZero();
     }
 
     @Test

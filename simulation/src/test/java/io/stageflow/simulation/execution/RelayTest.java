@@ -36,7 +36,7 @@ class RelayTest {
     @Test
     void pausedRelayCostsOneTimeoutAndIsUsedAgainAfterItResumes() {
         fixture.runLoad(RATE, 1);
-        assertThat(sumMetric("delivery_hop_retries", _ -> true)).isZero();
+        assertThat(fixture.sumMetric("delivery_hop_retries", _ -> true)).isZero();
 
         fixture.cluster.getMachine(FAULTY_NODE_ID).pause();
         assertThat(Collections.max(fixture.runLoad(RATE, 2).deliveryMillis)).isBetween(500L, 1000L);
@@ -47,9 +47,9 @@ class RelayTest {
         fixture.cluster.getMachine(FAULTY_NODE_ID).resume();
         fixture.simulation.advanceTime(Duration.ofSeconds(25));
         assertThat(fixture.undeliveredAcknowledgmentNanos).isEmpty();
-        double requestCount = sumMetric("delivery_hop_requests", nodeId -> nodeId == FAULTY_NODE_ID);
+        double requestCount = fixture.sumMetric("delivery_hop_requests", nodeId -> nodeId == FAULTY_NODE_ID);
         fixture.runLoad(RATE, 1);
-        assertThat(sumMetric("delivery_hop_requests", nodeId -> nodeId == FAULTY_NODE_ID))
+        assertThat(fixture.sumMetric("delivery_hop_requests", nodeId -> nodeId == FAULTY_NODE_ID))
                 .isGreaterThan(requestCount + 10);
     }
 
@@ -77,7 +77,7 @@ class RelayTest {
         fixture.runLoad(RATE, 2);
 
         // 2 s are 16 rounds of 128 ms.
-        assertThat(sumMetric("delivery_requests", _ -> true))
+        assertThat(fixture.sumMetric("delivery_requests", _ -> true))
                 .isLessThanOrEqualTo(16.0 * fixture.map.getPartitionCount());
     }
 
@@ -89,16 +89,8 @@ class RelayTest {
 
         LoadFixture.Period period = fixture.runLoad(RATE, 2);
 
-        assertThat(sumMetric("delivery_hop_retries", _ -> true)).isZero();
+        assertThat(fixture.sumMetric("delivery_hop_retries", _ -> true)).isZero();
         assertThat(Collections.max(period.deliveryMillis)).isLessThan(500);
     }
 
-    private double sumMetric(String name, IntPredicate nodeFilter) {
-        return fixture.cluster.listMachines().stream()
-                .filter(machine -> nodeFilter.test(machine.getNodeId()))
-                .flatMap(machine -> machine.getProcess().getMetrics().listMetrics().stream())
-                .filter(metric -> metric.name().equals(name))
-                .mapToDouble(metric -> metric.supplier().getAsDouble())
-                .sum();
-    }
 }
