@@ -8,11 +8,11 @@ import java.util.concurrent.TimeUnit;
 /**
  * Decides when each step of a delivery flushes its batches. Owned by the event loop.
  *
- * <p>Without relays, each step flushes at most once per interval, which grows with the cluster and the load. With
- * relays, all nodes flush in rounds on the wall clock: writers at the start of a round, relays after a quarter of it,
- * and leaders after half. A delivery then waits for one round instead of one interval per step, and its outcome is back
- * before the next round. Relays and leaders flush late batches half a round later, so clock skew costs only latency and
- * requests.
+ * <p>In a small cluster, each step flushes at most once per interval, which grows with the cluster and the load. In a
+ * larger one, all nodes flush in rounds on the wall clock: writers at the start of a round, and each further step a
+ * quarter of a round later. A delivery then waits for one round instead of one interval per step, and its outcome is
+ * back before the next round. Relays and leaders flush late batches half a round later, so clock skew costs only
+ * latency and requests.
  */
 final class DeliverySchedule {
     /** The interval of a saturated node in a small cluster. */
@@ -23,7 +23,7 @@ final class DeliverySchedule {
     private static final int SMALL_CLUSTER_NODE_COUNT = 5;
     private static final long INTERVAL_NANOS_PER_NODE = Duration.ofMillis(16).toNanos();
     private static final long MAX_WRITER_INTERVAL_NANOS = Duration.ofMillis(280).toNanos();
-    private static final long MAX_LEADER_INTERVAL_NANOS = Duration.ofMillis(160).toNanos();
+    private static final int MIN_ROUNDS_NODE_COUNT = 12;
 
     /** A round grows with the node count, and beyond this with its square root, as a node's peers do. */
     private static final long LONG_ROUND_MILLIS = 400;
@@ -61,7 +61,7 @@ final class DeliverySchedule {
      * Returns the time until a writer's next flush. Here and below, {@code idleNanos} is the time since the last one.
      */
     long getWriterDelayNanos(long idleNanos) {
-        return usesRelays()
+        return usesRounds()
                 ? getNanosUntilPhase(0, getRoundMillis())
                 : getRemainingNanos(getWriterIntervalNanos(), idleNanos);
     }
@@ -73,14 +73,14 @@ final class DeliverySchedule {
 
     /** Returns the time until a leader's next Raft operations. */
     long getLeaderDelayNanos(long idleNanos) {
-        return usesRelays()
-                ? getNanosUntilPhase(0, getRoundMillis() / 2)
+        return usesRounds()
+                ? getNanosUntilPhase(usesRelays() ? 0 : getRoundMillis() / 4, getRoundMillis() / 2)
                 : getRemainingNanos(getMaxLeaderNanos(), idleNanos);
     }
 
     /** Returns how long a batch may linger at a leader. */
     long getMaxLeaderNanos() {
-        return usesRelays() ? getMaxRelayNanos() / 2 : Math.min(getWriterIntervalNanos(), MAX_LEADER_INTERVAL_NANOS);
+        return usesRounds() ? getMaxRelayNanos() / 2 : getWriterIntervalNanos();
     }
 
     /** Returns how long a batch may linger at a relay and its leader together. */
@@ -94,7 +94,14 @@ final class DeliverySchedule {
                 - 2 * MIN_INTERVAL_NANOS;
     }
 
+    private boolean usesRounds() {
+        return usesRelays() || nodeCount >= MIN_ROUNDS_NODE_COUNT;
+    }
+
     private long getRoundMillis() {
+        if (!usesRelays()) {
+            return TimeUnit.NANOSECONDS.toMillis(getWriterIntervalNanos());
+        }
         return Math.min(
                 ROUND_INCREMENT_MILLIS * nodeCount,
                 LONG_ROUND_MILLIS + ROUND_INCREMENT_MILLIS * Math.round(Math.sqrt(nodeCount)));

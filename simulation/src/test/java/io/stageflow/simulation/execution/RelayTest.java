@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
-import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -92,5 +91,4 @@ class RelayTest {
         assertThat(fixture.sumMetric("delivery_hop_retries", _ -> true)).isZero();
         assertThat(Collections.max(period.deliveryMillis)).isLessThan(500);
     }
-
 }
