@@ -29,7 +29,7 @@ final class IndexUpdate {
 
     void addEntry(SegmentEntry entry, long position) {
         if (entry.hasBatch()) {
-            IndexedBatch earlier = getBatch(entry.getBatch());
+            IndexedBatch earlier = index.registerBatch(entry.getBatch()) ? null : getBatch(entry.getBatch());
             BatchHeader header = earlier == null
                     ? entry.getBatch()
                     : Releases.addReleases(entry.getBatch(), earlier.getHeader().getReleasesMap());

@@ -11,7 +11,9 @@ import io.stageflow.core.graph.BodyReference;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,9 +29,14 @@ final class LogIndex {
 
     private static final byte[] LIVE_BYTES_PREFIX = {RecordLocation.INDEX_PREFIX, 3};
 
+    private static final int MAX_LAST_SEQUENCE_COUNT = 1024;
+
     private final KeyValueStore store;
 
     private final RecentBatches recentBatches;
+
+    /** By stream and pair, a sequence after which no batch ends. Owned by the write thread. */
+    private final Map<RecordLocation, Long> lastSequences = new HashMap<>();
 
     LogIndex(KeyValueStore store, long cacheSizeBytes) {
         this.recentBatches = new RecentBatches(cacheSizeBytes);
@@ -80,6 +87,9 @@ final class LogIndex {
         mutations.add(new Mutation(
                 POSITION_KEY, ByteBuffer.allocate(8).putLong(position).array()));
         store.write(mutations);
+        if (lastSequences.size() > MAX_LAST_SEQUENCE_COUNT) {
+            lastSequences.clear();
+        }
         for (Mutation mutation : mutations) {
             if (RecordLocation.isIndexKey(mutation.key())) {
                 recentBatches.applyMutation(mutation);
@@ -98,6 +108,22 @@ final class LogIndex {
     /** Returns the batches of one stream on one pair that end at or after {@code start}. */
     List<IndexedBatch> listBatchesFrom(RecordLocation start, int maxCount) {
         return listBatches(start.toIndexKey(), start.toStreamEndKey(), maxCount);
+    }
+
+    /**
+     * Takes every batch before it is added, and returns true if it certainly has no local copy, which saves reading the
+     * store.
+     */
+    boolean registerBatch(BatchHeader batch) {
+        RecordLocation last = RecordLocation.getLast(batch);
+        long sequence = last.messageId().sequence();
+        RecordLocation streamOnPair = last.addToSequence(-sequence);
+        Long lastSequence = lastSequences.get(streamOnPair);
+        boolean isNewest = lastSequence == null ? listBatchesFrom(last, 1).isEmpty() : sequence > lastSequence;
+        if (isNewest) {
+            lastSequences.put(streamOnPair, sequence);
+        }
+        return isNewest;
     }
 
     /** Returns the local copy of {@code batch}. */

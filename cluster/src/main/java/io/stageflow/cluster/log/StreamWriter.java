@@ -76,19 +76,15 @@ final class StreamWriter {
         appends.add(append);
         contents.add(content);
         batchSizeBytes += content.tail().length;
-        // An upload waits for its chunks, so they do not linger.
-        if (batchSizeBytes >= MAX_BATCH_SIZE_BYTES || content.tail().length == Body.CHUNK_SIZE_BYTES) {
+        long intervalNanos = BatchController.scaleInterval(BATCH_INTERVAL_NANOS, MAX_BATCH_INTERVAL_NANOS, sourceLoad);
+        // An upload waits for its chunks, so they linger on a saturated node only.
+        if (batchSizeBytes >= MAX_BATCH_SIZE_BYTES
+                || (content.tail().length == Body.CHUNK_SIZE_BYTES && intervalNanos < MAX_BATCH_INTERVAL_NANOS)) {
             flushTimer.cancel();
             flushBatch();
         } else if (appends.size() == 1) {
             flushTimer = context.schedule(
-                    Math.max(
-                            0,
-                            lastFlushNanos
-                                    + BatchController.scaleInterval(
-                                            BATCH_INTERVAL_NANOS, MAX_BATCH_INTERVAL_NANOS, sourceLoad)
-                                    - context.getNanoTime()),
-                    this::flushBatch);
+                    Math.max(0, lastFlushNanos + intervalNanos - context.getNanoTime()), this::flushBatch);
         }
         return append;
     }
