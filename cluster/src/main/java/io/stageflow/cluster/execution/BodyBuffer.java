@@ -20,7 +20,6 @@ final class BodyBuffer {
     /** A body whose chunks are durable. Its receiver subtracts the size of {@code tail} from the {@link BodyMemory}. */
     record CompleteBody(List<BodyReference> chunks, byte[] tail) {}
 
-    private static final int INITIAL_CAPACITY_BYTES = 4096;
     private static final CompletableFuture<Void> READY = CompletableFuture.completedFuture(null);
 
     private final EventLoop eventLoop;
@@ -51,10 +50,9 @@ final class BodyBuffer {
             }
             int copyLength = Math.min(bytes.remaining(), Body.CHUNK_SIZE_BYTES - length);
             if (length + copyLength > buffer.length) {
-                resizeBuffer(Math.clamp(
-                        Math.max(isWaiting ? 0 : 2L * buffer.length, length + copyLength),
-                        INITIAL_CAPACITY_BYTES,
-                        Body.CHUNK_SIZE_BYTES));
+                // A body that arrives in one write gets its exact size, and is never copied again.
+                resizeBuffer(
+                        Math.clamp(isWaiting ? 0 : 2L * buffer.length, length + copyLength, Body.CHUNK_SIZE_BYTES));
             }
             bytes.get(buffer, length, copyLength);
             length += copyLength;

@@ -18,6 +18,7 @@ final class ContentFields {
     private final Map<String, String> parameters = new HashMap<>();
     private String mediaType = "";
     private String transferEncoding = "";
+    private boolean hasExtendedParameter;
 
     void addField(HeaderField field) {
         switch (field.getName()) {
@@ -53,6 +54,7 @@ final class ContentFields {
                 new ByteArrayBuffer(value, true), new ParserCursor(0, value.length));
         for (NameValuePair parameter : body.getParams()) {
             if (parameter.getValue() != null) {
+                hasExtendedParameter |= parameter.getName().contains("*");
                 parameters.putIfAbsent(parameter.getName().toLowerCase(Locale.ROOT), parameter.getValue());
             }
         }
@@ -61,7 +63,7 @@ final class ContentFields {
 
     /** Returns a parameter, with the continuations and percent-encoding of RFC 2231 resolved. */
     private String decodeParameter(String name) {
-        if (parameters.keySet().stream().noneMatch(key -> key.contains("*"))) {
+        if (!hasExtendedParameter) {
             return parameters.getOrDefault(name, "");
         }
         StringBuilder value = new StringBuilder(parameters.getOrDefault(name + "*", ""));

@@ -49,7 +49,7 @@ public final class HeaderField {
 
     /** Whether the field has no 8-bit byte and no encoded word, so that decoding changes only its white space. */
     public boolean isPlainAscii() {
-        return InputWindow.isPlainAscii(bytes, nameStart, valueEnd);
+        return ByteSearch.isPlainAscii(bytes, nameStart, valueEnd);
     }
 
     public String decodeValue() {

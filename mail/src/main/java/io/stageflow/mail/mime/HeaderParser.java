@@ -35,7 +35,8 @@ final class HeaderParser {
                 input.skipLine();
             } else {
                 if (input.bytes[input.position] == '\r' || input.bytes[input.position] == '\n') {
-                    input.position = input.findLineEnd(input.position, Math.min(input.position + 2, maxEnd));
+                    input.position =
+                            ByteSearch.findLineEnd(input.bytes, input.position, Math.min(input.position + 2, maxEnd));
                 }
                 break;
             }
@@ -58,7 +59,7 @@ final class HeaderParser {
     private static int findFieldEnd(InputWindow input, int start, int maxEnd) {
         int end = start;
         do {
-            end = input.findLineEnd(end, maxEnd);
+            end = ByteSearch.findLineEnd(input.bytes, end, maxEnd);
         } while (end < maxEnd && isBlank(input.bytes[end]));
         return end;
     }

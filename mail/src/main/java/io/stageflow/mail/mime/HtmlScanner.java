@@ -114,17 +114,9 @@ final class HtmlScanner implements MimeHandler {
                 index++;
             } while (index < end && text[index] <= ' ');
             if (index < end && (text[index] == '"' || text[index] == '\'')) {
-                index = findCharacter(text, index + 1, end, text[index]);
+                index = HtmlTag.findCharacter(text, index + 1, end, text[index]);
             }
         }
-    }
-
-    private static int findCharacter(char[] text, int start, int end, char character) {
-        int index = start;
-        while (index < end && text[index] != character) {
-            index++;
-        }
-        return index;
     }
 
     private int scanTagStart(char character, int index) {
@@ -164,7 +156,7 @@ final class HtmlScanner implements MimeHandler {
     }
 
     private int scanQuotedValue(char[] text, int start, int end) {
-        int index = findCharacter(text, start, end, lastTagCharacter);
+        int index = HtmlTag.findCharacter(text, start, end, lastTagCharacter);
         appendMarkup(text, start, index);
         state = index < end ? State.TAG : State.QUOTED_VALUE;
         return index;

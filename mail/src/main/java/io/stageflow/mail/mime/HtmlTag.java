@@ -34,9 +34,8 @@ enum HtmlTag {
 
     /** Returns the value of the attribute {@code name}, or an empty string. */
     static String findAttribute(char[] markup, int length, String name) {
-        String tag = new String(markup, 0, length);
-        int equalsIndex = tag.indexOf('=');
-        while (equalsIndex > 0) {
+        int equalsIndex = findCharacter(markup, 0, length, '=');
+        while (equalsIndex < length) {
             int nameEnd = equalsIndex;
             while (nameEnd > 0 && markup[nameEnd - 1] <= ' ') {
                 nameEnd--;
@@ -46,20 +45,36 @@ enum HtmlTag {
                 start++;
             }
             boolean isQuoted = start < length && (markup[start] == '"' || markup[start] == '\'');
-            int end = isQuoted ? tag.indexOf(markup[start], start + 1) : start;
+            int end = isQuoted ? findCharacter(markup, start + 1, length, markup[start]) : start;
             while (!isQuoted && end < length && markup[end] > ' ') {
                 end++;
             }
-            end = end < 0 ? length : end;
+
             int nameStart = nameEnd - name.length();
-            if (nameStart > 0
-                    && markup[nameStart - 1] <= '\''
-                    && tag.regionMatches(true, nameStart, name, 0, name.length())) {
-                return tag.substring(isQuoted ? start + 1 : start, end).strip();
+            if (nameStart > 0 && markup[nameStart - 1] <= '\'' && matchesName(markup, nameStart, name)) {
+                int valueStart = isQuoted ? start + 1 : start;
+                return new String(markup, valueStart, end - valueStart).strip();
             }
-            equalsIndex = tag.indexOf('=', end);
+            equalsIndex = findCharacter(markup, end, length, '=');
         }
         return "";
+    }
+
+    static int findCharacter(char[] text, int start, int end, char character) {
+        int index = start;
+        while (index < end && text[index] != character) {
+            index++;
+        }
+        return index;
+    }
+
+    private static boolean matchesName(char[] markup, int start, String lowerCaseName) {
+        for (int index = 0; index < lowerCaseName.length(); index++) {
+            if ((markup[start + index] | 0x20) != lowerCaseName.charAt(index)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private static long packName(char[] markup, int offset, int end) {

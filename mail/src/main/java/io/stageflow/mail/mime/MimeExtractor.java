@@ -106,7 +106,9 @@ public final class MimeExtractor {
         partDecoder.startPart(part, handler);
         Delimiter delimiter = consumeDelimiter();
         while (delimiter == Delimiter.NONE && !handler.isFinished() && input.bufferBytes(1)) {
-            int end = openMultiparts.isEmpty() ? input.limit : input.findHyphenLine();
+            int end = openMultiparts.isEmpty()
+                    ? input.limit
+                    : ByteSearch.findLineStartingWith(input.bytes, input.position, input.limit, '-');
             partDecoder.decodeContent(input.bytes, input.position, end);
             input.position = end;
             if (input.bytes[end - 1] == '\n') {

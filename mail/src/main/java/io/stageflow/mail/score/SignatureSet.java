@@ -1,10 +1,8 @@
 package io.stageflow.mail.score;
 
+import io.stageflow.mail.mime.ByteSearch;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.io.IOException;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,8 +18,6 @@ import org.jspecify.annotations.Nullable;
  * one memory access.
  */
 public final class SignatureSet {
-    private static final VarHandle LONG_VIEW =
-            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final int MAX_STRIDE = 8;
     private static final int MAX_ANCHOR_OFFSET = 256;
 
@@ -51,7 +47,7 @@ public final class SignatureSet {
         long[] windows = new long[nextWindows.length];
         Arrays.setAll(
                 windows,
-                index -> readWindow(
+                index -> ByteSearch.readWord(
                         signatures[index / stride].pattern(), anchorOffsets[index / stride] + index % stride));
         int asciiCount =
                 (int) Arrays.stream(windows).filter(SignatureSet::isAscii).count();
@@ -86,7 +82,7 @@ public final class SignatureSet {
     @Nullable
     Signature findSignature(byte[] bytes, int start, int end) {
         for (int offset = start; offset <= end - Long.BYTES; offset += stride) {
-            long window = readWindow(bytes, offset);
+            long window = ByteSearch.readWord(bytes, offset);
             long hash = hashWindow(window);
             long[] filter = selectFilter(window);
             if ((computeFilterBits(hash) & ~filter[computeFilterIndex(filter, hash)]) == 0) {
@@ -100,7 +96,7 @@ public final class SignatureSet {
     }
 
     private @Nullable Signature verifyWindow(byte[] bytes, int start, int end, int offset) {
-        int key = Long.hashCode(hashWindow(readWindow(bytes, offset)));
+        int key = Long.hashCode(hashWindow(ByteSearch.readWord(bytes, offset)));
         for (int index = firstWindows.get(key); index >= 0; index = nextWindows[index]) {
             byte[] pattern = signatures[index / stride].pattern();
             int matchStart = offset - anchorOffsets[index / stride] - index % stride;
@@ -129,10 +125,6 @@ public final class SignatureSet {
             }
         }
         return bestOffset;
-    }
-
-    private static long readWindow(byte[] bytes, int offset) {
-        return (long) LONG_VIEW.get(bytes, offset);
     }
 
     private static boolean isAscii(long window) {

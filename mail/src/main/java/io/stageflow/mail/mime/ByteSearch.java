@@ -1,0 +1,74 @@
+package io.stageflow.mail.mime;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/** Searches in {@code bytes[start, end)} that compare eight bytes per step. */
+public final class ByteSearch {
+    private static final VarHandle LONG_VIEW =
+            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final long LOW_BITS = 0x0101010101010101L;
+    private static final long HIGH_BITS = LOW_BITS << 7;
+
+    private ByteSearch() {}
+
+    /** Returns the index of the first {@code firstByte} that follows an LF, or {@code end}. */
+    public static int findLineStartingWith(byte[] bytes, int start, int end, char firstByte) {
+        int index = start;
+        while (index < end - Long.BYTES && markPairs(bytes, index, '\n', firstByte) == 0) {
+            index += Long.BYTES;
+        }
+        while (index + 1 < end && (bytes[index] != '\n' || bytes[index + 1] != firstByte)) {
+            index++;
+        }
+        return Math.min(index + 1, end);
+    }
+
+    /** Returns the eight bytes at {@code index} as a little-endian number. */
+    public static long readWord(byte[] bytes, int index) {
+        return (long) LONG_VIEW.get(bytes, index);
+    }
+
+    /** Returns the index after the first LF, or {@code end}. */
+    static int findLineEnd(byte[] bytes, int start, int end) {
+        int index = start;
+        for (; index <= end - Long.BYTES; index += Long.BYTES) {
+            long matches = markZeroBytes(readWord(bytes, index) ^ (LOW_BITS * '\n'));
+            if (matches != 0) {
+                return index + Long.numberOfTrailingZeros(matches) / Byte.SIZE + 1;
+            }
+        }
+        while (index < end && bytes[index] != '\n') {
+            index++;
+        }
+        return Math.min(index + 1, end);
+    }
+
+    /** Whether there are at least 9 bytes, no 8-bit byte and no {@code =?}. */
+    static boolean isPlainAscii(byte[] bytes, int start, int end) {
+        int lastIndex = end - 1 - Long.BYTES;
+        if (lastIndex < start) {
+            return false;
+        }
+        long marks = bytes[end - 1] | markEncodings(bytes, lastIndex);
+        for (int index = start; index < lastIndex; index += Long.BYTES) {
+            marks |= markEncodings(bytes, index);
+        }
+        return (marks & HIGH_BITS) == 0;
+    }
+
+    private static long markEncodings(byte[] bytes, int index) {
+        return readWord(bytes, index) | markPairs(bytes, index, '=', '?');
+    }
+
+    private static long markPairs(byte[] bytes, int index, char first, char second) {
+        return markZeroBytes(
+                (readWord(bytes, index) ^ (LOW_BITS * first)) | (readWord(bytes, index + 1) ^ (LOW_BITS * second)));
+    }
+
+    /** Sets the high bit of the lowest zero byte of {@code word}. Higher bytes may be marked incorrectly. */
+    private static long markZeroBytes(long word) {
+        return (word - LOW_BITS) & ~word & HIGH_BITS;
+    }
+}
