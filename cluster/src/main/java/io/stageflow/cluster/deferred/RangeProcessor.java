@@ -50,7 +50,11 @@ final class RangeProcessor {
     /** A range ends early after this time, or when its batch is full; the scheduler assigns the remainder again. */
     private static final long MAX_JOB_NANOS = Duration.ofSeconds(5).toNanos();
 
-    private static final int MAX_READ_BATCH_SIZE = 64;
+    private static final int MAX_READ_BATCH_SIZE = 256;
+
+    /** A body that is read occupies its record, its decoded form and its part of the batch. */
+    private static final int MEMORY_BYTES_PER_BODY_BYTE = 4;
+
     private static final int MAX_WAITING_JOB_COUNT = 1024;
 
     private final DeferredContext context;
@@ -58,7 +62,7 @@ final class RangeProcessor {
     private final BatchedDeferredStage stage;
     private final BodyReader bodyReader;
     private final TaskExecutor blockingExecutor;
-    private final int readBatchSize;
+    private final long maxReadBatchBytes;
     private final PriorityTaskQueue<Job> waitingJobs = new PriorityTaskQueue<>();
     private int runningJobCount;
     private long processedCount;
@@ -71,8 +75,7 @@ final class RangeProcessor {
         this.bodyReader = bodyReader;
         String name = context.vertex().name();
         this.blockingExecutor = environment.createBlockingExecutor(name, context.getCreditCount());
-        this.readBatchSize =
-                Math.clamp(maxBodyBytes / context.getCreditCount() / Body.CHUNK_SIZE_BYTES, 1, MAX_READ_BATCH_SIZE);
+        this.maxReadBatchBytes = maxBodyBytes / context.getCreditCount();
         environment
                 .getMetrics()
                 .registerCounter(
@@ -191,7 +194,7 @@ final class RangeProcessor {
             if (readItems.isEmpty()) {
                 List<CompletableFuture<Item>> reads = outputs.stream()
                         .skip(addedCount)
-                        .limit(readBatchSize)
+                        .limit(selectReadBatchSize())
                         .map(this::readItem)
                         .toList();
                 return Futures.awaitAll(reads).thenCompose(_ -> {
@@ -206,6 +209,19 @@ final class RangeProcessor {
                         workerNanos += elapsedNanos;
                         return runNextStep(batch);
                     });
+        }
+
+        private int selectReadBatchSize() {
+            int count = 0;
+            long memoryBytes = 0;
+            while (count < Math.min(MAX_READ_BATCH_SIZE, outputs.size() - addedCount)
+                    && memoryBytes + Body.CHUNK_SIZE_BYTES <= maxReadBatchBytes) {
+                long sizeBytes = stage.findBodySizeBytes(outputs.get(addedCount + count++));
+                memoryBytes += sizeBytes == 0
+                        ? Body.CHUNK_SIZE_BYTES
+                        : Math.min(Body.CHUNK_SIZE_BYTES, MEMORY_BYTES_PER_BODY_BYTE * sizeBytes);
+            }
+            return Math.max(1, count);
         }
 
         private CompletableFuture<Item> readItem(KeyedOutput output) {

@@ -13,6 +13,13 @@ public interface BatchedDeferredStage {
         return 64;
     }
 
+    /**
+     * Returns the size of the body of {@code output}, or 0 if it is unknown. Small bodies are read in larger batches.
+     */
+    default long findBodySizeBytes(KeyedOutput output) {
+        return 0;
+    }
+
     /** Whether a batch may block on anything except its bodies. If not, it runs on the shared workers. */
     default boolean isBlocking() {
         return true;

@@ -1,9 +1,9 @@
 package io.stageflow.mail.mailbox;
 
-import com.google.protobuf.ByteString;
 import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.KeyedState;
 import io.stageflow.core.util.SequenceSet;
+import io.stageflow.mail.proto.Delivery;
 import io.stageflow.mail.proto.FolderChange;
 import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.mail.proto.MailboxReply;
@@ -87,7 +87,7 @@ final class FolderWriter extends FolderReader {
         return addMessage(append.getMessage().toBuilder()
                 .clearUid()
                 .setSequence(state.emitOutput(
-                        IndexOutputs.encodeStored(ByteString.EMPTY),
+                        IndexOutputs.encodeStored(Delivery.getDefaultInstance()),
                         MailboxStage.getBodyReference(append.getMessage())))
                 .setFlagMask(append.getFlags().getFlagMask())
                 .setKeywordMask(keywordMask)

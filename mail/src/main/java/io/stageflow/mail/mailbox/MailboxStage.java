@@ -44,7 +44,7 @@ public final class MailboxStage implements KeyedStage<Delivery> {
                 state,
                 delivery.getIsJunk() ? Folders.JUNK : Folders.INBOX,
                 StoredMessage.newBuilder()
-                        .setSequence(state.emitOutput(IndexOutputs.encodeStored(delivery.getHeaderPrefix()), body))
+                        .setSequence(state.emitOutput(IndexOutputs.encodeStored(delivery), body))
                         .setBodyReference(ByteString.copyFrom(body.encoded()))
                         .setHeaderPrefix(delivery.getHeaderPrefix())
                         .setSizeBytes(delivery.getHeaderPrefix().size() + delivery.getBodySizeBytes())

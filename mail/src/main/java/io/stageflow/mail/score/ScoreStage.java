@@ -35,42 +35,57 @@ public final class ScoreStage implements StatelessStage<Envelope, Delivery> {
         FeatureExtractor extractor = FEATURE_EXTRACTOR.get();
         FeatureSet features = extractor.startMessage();
         SignatureScanner scanner = new SignatureScanner(signatures.get());
-        MimeExtractor.extractMessage(body, new ScoringHandler(extractor, scanner));
+        ScoringHandler handler = new ScoringHandler(extractor, scanner);
+        MimeExtractor.extractMessage(body, handler);
         // Rounded down, so that the header shows the threshold only for spam.
         double score = Math.floor(model.get().computeScore(features) * 10) / 10;
         Signature signature = scanner.getMatch();
         boolean isJunk = signature != null || score >= SpamModel.SPAM_THRESHOLD;
         return createDelivery(
-                envelope,
-                isJunk,
-                (isJunk ? "Yes" : "No") + ", score=" + score
-                        + (signature == null ? "" : " signature=" + signature.name()));
+                        envelope,
+                        isJunk,
+                        (isJunk ? "Yes" : "No") + ", score=" + score
+                                + (signature == null ? "" : " signature=" + signature.name()))
+                .setFinalAttachmentNumber(handler.finalAttachmentNumber)
+                .build();
     }
 
     @Override
     public Delivery createFallback(Envelope envelope) {
-        return createDelivery(envelope, false, "Unknown, scoring failed");
+        return createDelivery(envelope, false, "Unknown, scoring failed").build();
     }
 
-    private static Delivery createDelivery(Envelope envelope, boolean isJunk, String status) {
+    private static Delivery.Builder createDelivery(Envelope envelope, boolean isJunk, String status) {
         return Delivery.newBuilder()
                 .setIsJunk(isJunk)
                 .setHeaderPrefix(ByteString.copyFromUtf8("X-Spam-Status: " + status + "\r\n"))
                 .setReceivedEpochMillis(envelope.getReceivedEpochMillis())
-                .setBodySizeBytes(envelope.getBodySizeBytes())
-                .build();
+                .setBodySizeBytes(envelope.getBodySizeBytes());
     }
 
-    private record ScoringHandler(FeatureExtractor extractor, SignatureScanner scanner) implements MimeHandler {
+    private static final class ScoringHandler implements MimeHandler {
+        private final FeatureExtractor extractor;
+        private final SignatureScanner scanner;
+        private int partCount;
+        private int finalAttachmentNumber;
+
+        ScoringHandler(FeatureExtractor extractor, SignatureScanner scanner) {
+            this.extractor = extractor;
+            this.scanner = scanner;
+        }
+
         @Override
         public void onHeader(HeaderField field) {
             extractor.onHeader(field);
+            finalAttachmentNumber = 0;
         }
 
         @Override
         public void startPart(MimePart part) {
             extractor.startPart(part);
             scanner.startPart();
+            partCount++;
+            finalAttachmentNumber = part.isText() ? 0 : partCount;
         }
 
         @Override

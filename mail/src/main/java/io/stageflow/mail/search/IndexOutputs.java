@@ -1,8 +1,8 @@
 package io.stageflow.mail.search;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.stageflow.core.graph.KeyedOutput;
+import io.stageflow.mail.proto.Delivery;
 import io.stageflow.mail.proto.IndexOutput;
 
 /** The values that the mailbox stage passes to {@code KeyedState.emitOutput} for the index stage. */
@@ -10,8 +10,13 @@ public final class IndexOutputs {
     private IndexOutputs() {}
 
     /** Encodes the output of a newly stored message. The output's sequence identifies the message in search results. */
-    public static byte[] encodeStored(ByteString headerPrefix) {
-        return IndexOutput.newBuilder().setHeaderPrefix(headerPrefix).build().toByteArray();
+    public static byte[] encodeStored(Delivery delivery) {
+        return IndexOutput.newBuilder()
+                .setHeaderPrefix(delivery.getHeaderPrefix())
+                .setBodySizeBytes(delivery.getBodySizeBytes())
+                .setFinalAttachmentNumber(delivery.getFinalAttachmentNumber())
+                .build()
+                .toByteArray();
     }
 
     /** Encodes the output that frees the index space of message {@code sequence}, once no folder refers to it. */

@@ -77,6 +77,11 @@ public final class IndexStage implements BatchedDeferredStage {
     }
 
     @Override
+    public long findBodySizeBytes(KeyedOutput output) {
+        return IndexOutputs.decodeOutput(output).getBodySizeBytes();
+    }
+
+    @Override
     public boolean isBlocking() {
         return false;
     }

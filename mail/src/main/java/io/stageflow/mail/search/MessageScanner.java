@@ -35,7 +35,7 @@ final class MessageScanner extends MessageTokenizer {
     /** Returns the indexes of the conditions that the message matches. */
     static BitSet scanMessage(List<CompiledCondition> conditions, byte[] headerPrefix, Body body) throws IOException {
         MessageScanner scanner = new MessageScanner(conditions);
-        scanner.tokenizeMessage(headerPrefix, body);
+        scanner.tokenizeMessage(headerPrefix, body, 0);
         return scanner.matches;
     }
 

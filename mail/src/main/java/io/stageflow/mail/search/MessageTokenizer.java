@@ -22,6 +22,8 @@ abstract class MessageTokenizer extends WordTokenizer implements MimeHandler {
     boolean isInBody;
 
     private char[] characters = new char[1024];
+    private int remainingPartCount;
+    private boolean isInFinalAttachment;
 
     /** Receives a decoded field of the message's own header. */
     abstract void onMessageField(String name, String value);
@@ -64,7 +66,13 @@ abstract class MessageTokenizer extends WordTokenizer implements MimeHandler {
     }
 
     @Override
+    public boolean isFinished() {
+        return isInFinalAttachment;
+    }
+
+    @Override
     public final void startPart(MimePart part) {
+        isInFinalAttachment = --remainingPartCount == 0 && !part.isText();
         isInBody = true;
         addWords(part.fileName());
         endSection();
@@ -92,9 +100,11 @@ abstract class MessageTokenizer extends WordTokenizer implements MimeHandler {
 
     /**
      * Tokenizes {@code headerPrefix}, which holds complete fields that do not describe the content, and then
-     * {@code body}.
+     * {@code body}. Unless {@code finalAttachmentNumber} is 0, the content of that part is not read.
      */
-    final void tokenizeMessage(byte[] headerPrefix, Body body) throws IOException {
+    final void tokenizeMessage(byte[] headerPrefix, Body body, int finalAttachmentNumber) throws IOException {
+        remainingPartCount = finalAttachmentNumber;
+        isInFinalAttachment = false;
         discardWord();
         MimeExtractor.extractMessage(Body.wrap(headerPrefix), new MimeHandler() {
             @Override

@@ -6,6 +6,7 @@ import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.DeferredStore;
 import io.stageflow.core.graph.KeyedOutput;
 import io.stageflow.mail.mime.HeaderField;
+import io.stageflow.mail.proto.IndexOutput;
 import io.stageflow.mail.proto.IndexedRange;
 import java.io.IOException;
 import java.util.Arrays;
@@ -67,7 +68,8 @@ final class RangeBuilder extends MessageTokenizer {
         previousBody = body;
         previousValue = output.value();
         plainFieldsLength = 0;
-        tokenizeMessage(IndexOutputs.decodeOutput(output).getHeaderPrefix().toByteArray(), body);
+        IndexOutput stored = IndexOutputs.decodeOutput(output);
+        tokenizeMessage(stored.getHeaderPrefix().toByteArray(), body, stored.getFinalAttachmentNumber());
         flushPlainFields();
         if (Math.max(headerWords.countDocumentTerms(), bodyWords.countDocumentTerms()) < MAX_WORD_COUNT) {
             endDocument(output);

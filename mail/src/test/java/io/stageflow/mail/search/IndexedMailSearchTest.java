@@ -57,6 +57,21 @@ class IndexedMailSearchTest {
     }
 
     @Test
+    void findsWordsAroundAttachments() throws IOException {
+        String start =
+                "Content-Type: multipart/mixed; boundary=b\n\n--b\nContent-Type: image/png; name=diagram.png\n\npixels\n";
+        fixture.addMessages(
+                start + "--b--\n",
+                start + "--b\n\nfooter\n--b--\n",
+                start + "--b--\nfooter",
+                start + "--b\nContent-Type: multipart/mixed; boundary=footer\n\n--b--\n");
+
+        fixture.assertMatches(new BodyText("diagram"), 1, 2, 3, 4);
+        fixture.assertMatches(new BodyText("pixels"));
+        fixture.assertMatches(new MessageText("footer"), 2, 3, 4);
+    }
+
+    @Test
     void foldsCaseDiacriticsAndCompatibilityForms() throws IOException {
         fixture.addMessages(
                 "\nCafé Straße ŁÓDŹ İstanbul",

@@ -10,7 +10,13 @@ import io.stageflow.core.graph.BodyReference;
 import io.stageflow.core.graph.KeyedOutput;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.testing.InMemoryDeferredStage;
+import io.stageflow.mail.proto.Delivery;
+import io.stageflow.mail.proto.Envelope;
+import io.stageflow.mail.score.ScoreStage;
+import io.stageflow.mail.score.SignatureSet;
+import io.stageflow.mail.score.SpamModel;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,6 +28,7 @@ import java.util.stream.Stream;
 /** One partition of mailboxes with a real index. Messages go straight to the outputs. */
 final class SearchFixture implements AutoCloseable {
     static final String MAILBOX = "user1";
+    private static final ScoreStage SCORE_STAGE = createScoreStage();
 
     final InMemoryDeferredStage index;
     final Map<String, UnavailableException> readFailuresByMessage = new HashMap<>();
@@ -50,8 +57,26 @@ final class SearchFixture implements AutoCloseable {
         return new KeyedOutput(
                 sequence,
                 mailbox,
-                IndexOutputs.encodeStored(ByteString.copyFromUtf8("X-Verdict: clean\r\n")),
+                IndexOutputs.encodeStored(scoreMessage(message)
+                        .setHeaderPrefix(ByteString.copyFromUtf8("X-Verdict: clean\r\n"))
+                        .build()),
                 new BodyReference(message));
+    }
+
+    private static ScoreStage createScoreStage() {
+        try {
+            return new ScoreStage(SpamModel.loadDefault(), SignatureSet.loadFiles(List.of()));
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+
+    private static Delivery.Builder scoreMessage(byte[] message) {
+        try {
+            return SCORE_STAGE.processItem(Envelope.getDefaultInstance(), Body.wrap(message)).toBuilder();
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
     }
 
     void addMessage(String mailbox, byte[] message) {
