@@ -1,8 +1,6 @@
 package io.stageflow.mail;
 
-import com.google.protobuf.ByteString;
 import io.stageflow.core.graph.BatchedDeferredStage;
-import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.Graph;
 import io.stageflow.core.graph.KeyedStage;
@@ -10,7 +8,6 @@ import io.stageflow.core.graph.StatelessStage;
 import io.stageflow.mail.proto.Delivery;
 import io.stageflow.mail.proto.Envelope;
 import io.stageflow.mail.score.UploadBypass;
-import java.nio.ByteBuffer;
 
 /** The mail graph. SMTP feeds its source; IMAP reads its keyed state and its index. */
 public final class MailGraph {
@@ -21,29 +18,13 @@ public final class MailGraph {
 
     private MailGraph() {}
 
-    /** Appends the carried terms and their length, which the router removes. */
-    private static byte[] encodeDelivery(Delivery delivery) {
-        if (!Body.CARRIES_TERMS) {
-            return delivery.toByteArray();
-        }
-        byte[] item = delivery.toBuilder().clearCarriedTerms().build().toByteArray();
-        ByteString terms = delivery.getCarriedTerms();
-        return ByteBuffer.allocate(item.length + terms.size() + Integer.BYTES)
-                .put(item)
-                .put(terms.asReadOnlyByteBuffer())
-                .putInt(terms.size())
-                .array();
-    }
-
     public static Graph<Envelope> createGraph(
             StatelessStage<Envelope, Delivery> scoreStage,
             KeyedStage<Delivery> mailboxStage,
             BatchedDeferredStage indexStage) {
         return Graph.fromSource(RECEIVE_STAGE, Codec.of(Envelope::toByteArray, Envelope::parseFrom))
                 .addStatelessStage(
-                        SCORE_STAGE,
-                        new UploadBypass(scoreStage),
-                        Codec.of(MailGraph::encodeDelivery, Delivery::parseFrom))
+                        SCORE_STAGE, new UploadBypass(scoreStage), Codec.of(Delivery::toByteArray, Delivery::parseFrom))
                 .addKeyedStage(MAILBOX_STAGE, mailboxStage)
                 .addDeferredStage(INDEX_STAGE, indexStage);
     }
