@@ -9,6 +9,7 @@ import io.stageflow.mail.mime.MimeHandler;
 import io.stageflow.mail.mime.MimePart;
 import io.stageflow.mail.proto.Delivery;
 import io.stageflow.mail.proto.Envelope;
+import io.stageflow.mail.search.CarriedTerms;
 import java.io.IOException;
 import java.util.function.Supplier;
 
@@ -47,6 +48,8 @@ public final class ScoreStage implements StatelessStage<Envelope, Delivery> {
                         (isJunk ? "Yes" : "No") + ", score=" + score
                                 + (signature == null ? "" : " signature=" + signature.name()))
                 .setFinalAttachmentNumber(handler.finalAttachmentNumber)
+                .setCarriedTerms(
+                        handler.terms instanceof CarriedTerms carried ? carried.finishMessage() : ByteString.EMPTY)
                 .build();
     }
 
@@ -66,6 +69,7 @@ public final class ScoreStage implements StatelessStage<Envelope, Delivery> {
     private static final class ScoringHandler implements MimeHandler {
         private final FeatureExtractor extractor;
         private final SignatureScanner scanner;
+        private final MimeHandler terms = Body.CARRIES_TERMS ? CarriedTerms.startMessage() : new MimeHandler() {};
         private int partCount;
         private int finalAttachmentNumber;
 
@@ -77,12 +81,14 @@ public final class ScoreStage implements StatelessStage<Envelope, Delivery> {
         @Override
         public void onHeader(HeaderField field) {
             extractor.onHeader(field);
+            terms.onHeader(field);
             finalAttachmentNumber = 0;
         }
 
         @Override
         public void startPart(MimePart part) {
             extractor.startPart(part);
+            terms.startPart(part);
             scanner.startPart();
             partCount++;
             finalAttachmentNumber = part.isText() ? 0 : partCount;
@@ -96,6 +102,7 @@ public final class ScoreStage implements StatelessStage<Envelope, Delivery> {
         @Override
         public void onText(char[] text, int offset, int length) {
             extractor.onText(text, offset, length);
+            terms.onText(text, offset, length);
         }
 
         @Override
@@ -106,6 +113,7 @@ public final class ScoreStage implements StatelessStage<Envelope, Delivery> {
         @Override
         public void endPart() {
             extractor.endPart();
+            terms.endPart();
         }
     }
 }

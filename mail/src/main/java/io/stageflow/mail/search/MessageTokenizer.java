@@ -112,6 +112,8 @@ abstract class MessageTokenizer extends WordTokenizer implements MimeHandler {
                 MessageTokenizer.this.onHeader(field);
             }
         });
-        MimeExtractor.extractMessage(body, this);
+        if (!Body.CARRIES_TERMS || !CarriedTerms.replayTerms(body.getBytesIfInMemory(), this, new int[256])) {
+            MimeExtractor.extractMessage(body, this);
+        }
     }
 }

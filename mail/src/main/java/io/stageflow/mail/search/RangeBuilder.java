@@ -129,9 +129,7 @@ final class RangeBuilder extends MessageTokenizer {
         field.copyRawBytes(plainFields, plainFieldsLength);
         plainFieldsLength += field.getRawLength();
         plainFields[plainFieldsLength++] = ' ';
-        if (field.isTopLevel()
-                && (COLUMN_INDEXES.containsKey(field.getName())
-                        || field.getName().equals(SentDays.SOURCE_NAME))) {
+        if (field.isTopLevel() && hasColumn(field.getName())) {
             addMessageField(field.getName(), field.decodeValue());
         }
     }
@@ -155,6 +153,10 @@ final class RangeBuilder extends MessageTokenizer {
     @Override
     void onWord(byte[] word, int offset, int length) {
         onWords(word, new int[] {offset, offset + length}, 1);
+    }
+
+    static boolean hasColumn(String name) {
+        return COLUMN_INDEXES.containsKey(name) || name.equals(SentDays.SOURCE_NAME);
     }
 
     private void flushPlainFields() {
