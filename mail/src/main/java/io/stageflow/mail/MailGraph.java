@@ -1,8 +1,6 @@
 package io.stageflow.mail;
 
-import com.google.protobuf.ByteString;
 import io.stageflow.core.graph.BatchedDeferredStage;
-import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.Graph;
 import io.stageflow.core.graph.KeyedStage;
@@ -20,25 +18,13 @@ public final class MailGraph {
 
     private MailGraph() {}
 
-    /** The carried terms are the last field and end with their length, so that the router can remove them. */
-    private static byte[] encodeDelivery(Delivery delivery) {
-        return Body.CARRIES_TERMS && delivery.getCarriedTerms().isEmpty()
-                ? delivery.toBuilder()
-                        .setCarriedTerms(ByteString.copyFrom(new byte[Integer.BYTES]))
-                        .build()
-                        .toByteArray()
-                : delivery.toByteArray();
-    }
-
     public static Graph<Envelope> createGraph(
             StatelessStage<Envelope, Delivery> scoreStage,
             KeyedStage<Delivery> mailboxStage,
             BatchedDeferredStage indexStage) {
         return Graph.fromSource(RECEIVE_STAGE, Codec.of(Envelope::toByteArray, Envelope::parseFrom))
                 .addStatelessStage(
-                        SCORE_STAGE,
-                        new UploadBypass(scoreStage),
-                        Codec.of(MailGraph::encodeDelivery, Delivery::parseFrom))
+                        SCORE_STAGE, new UploadBypass(scoreStage), Codec.of(Delivery::toByteArray, Delivery::parseFrom))
                 .addKeyedStage(MAILBOX_STAGE, mailboxStage)
                 .addDeferredStage(INDEX_STAGE, indexStage);
     }

@@ -12,15 +12,12 @@ import io.stageflow.cluster.log.RecordPush;
 import io.stageflow.cluster.log.StreamId;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.Membership;
-import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.BodyReference;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.scheduler.EventLoop;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -132,15 +129,6 @@ public final class DeliveryRouter {
      * it.
      */
     public void deliverItem(Route route, byte[] item, BodyReference body, Runnable onApplied) {
-        if (Body.CARRIES_TERMS) {
-            int end = item.length - Integer.BYTES;
-            int start = end - ByteBuffer.wrap(item).getInt(end);
-            if (start < end) {
-                forwarder.recordPush.addCarriedTerms(route.messageId, body, Arrays.copyOfRange(item, start, end));
-            }
-            item = Arrays.copyOf(
-                    item, start - com.google.protobuf.CodedOutputStream.computeUInt32Size(100, item.length - start));
-        }
         route.onApplied = onApplied;
         route.unappliedCount = route.entries.size();
         long dueNanos = eventLoop.getNanoTime() + getExtraLingerNanos();

@@ -2,13 +2,11 @@ package io.stageflow.cluster.log;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import io.stageflow.cluster.io.Compression;
 import io.stageflow.cluster.io.MemoryShare;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.keyed.proto.PushedRecord;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.Membership;
-import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.BodyReference;
 import io.stageflow.core.scheduler.Clock;
 import java.time.Duration;
@@ -30,7 +28,7 @@ public final class RecordPush {
     /** With an older backlog, pushed records are probably evicted before they are used. */
     public static final long MAX_BACKLOG_AGE_NANOS = Duration.ofSeconds(30).toNanos();
     /** In a smaller cluster, reads batch by themselves and many are local. */
-    private static final int MIN_NODE_COUNT = Integer.getInteger("stageflow.minPushNodeCount", 6);
+    private static final int MIN_NODE_COUNT = 6;
 
     /** A larger record is worth a request. */
     private static final int MAX_RECORD_SIZE_BYTES = 32 << 10;
@@ -100,20 +98,13 @@ public final class RecordPush {
     }
 
     public static boolean isEnabled(ClusterMap map) {
-        return Body.CARRIES_TERMS || map.nodes().size() >= MIN_NODE_COUNT;
+        return map.nodes().size() >= MIN_NODE_COUNT;
     }
 
     /** Returns a record that this node has just appended, or null. */
     public byte @Nullable [] findAppendedRecord(ByteString reference) {
         Entry entry = appendedRecords.records.get(reference);
         return entry == null ? null : entry.record();
-    }
-
-    public void addCarriedTerms(MessageId messageId, BodyReference body, byte[] terms) {
-        appendedRecords.addRecord(
-                ByteString.copyFrom(body.encoded()),
-                RecordCodec.encodeRecord(
-                        messageId, new RecordContent(0, List.of(), null, List.of(), terms), Compression.NONE));
     }
 
     public void addReceivedRecords(List<PushedRecord> records) {
@@ -144,7 +135,7 @@ public final class RecordPush {
     }
 
     void addAppendedRecords(RecordLocation first, List<byte[]> records) {
-        if (!Body.CARRIES_TERMS && isEnabled(membership.getMap())) {
+        if (isEnabled(membership.getMap())) {
             for (int index = 0; index < records.size(); index++) {
                 appendedRecords.addRecord(first.addToSequence(index).toByteString(), records.get(index));
             }

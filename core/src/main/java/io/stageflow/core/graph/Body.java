@@ -12,9 +12,6 @@ public interface Body {
     /** Size of every chunk except the last. */
     int CHUNK_SIZE_BYTES = 256 * 1024;
 
-    /** Only for the comparison in journal/index-trade-offs.md: it trusts any body that looks like carried terms. */
-    boolean CARRIES_TERMS = Boolean.getBoolean("stageflow.carryTerms");
-
     long getSizeBytes();
 
     /** Returns the whole body without a copy, or null if it is not in memory. */

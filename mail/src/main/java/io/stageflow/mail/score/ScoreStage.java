@@ -9,7 +9,6 @@ import io.stageflow.mail.mime.MimeHandler;
 import io.stageflow.mail.mime.MimePart;
 import io.stageflow.mail.proto.Delivery;
 import io.stageflow.mail.proto.Envelope;
-import io.stageflow.mail.search.CarriedTerms;
 import java.io.IOException;
 import java.util.function.Supplier;
 
@@ -48,8 +47,6 @@ public final class ScoreStage implements StatelessStage<Envelope, Delivery> {
                         (isJunk ? "Yes" : "No") + ", score=" + score
                                 + (signature == null ? "" : " signature=" + signature.name()))
                 .setFinalAttachmentNumber(handler.finalAttachmentNumber)
-                .setCarriedTerms(
-                        handler.terms instanceof CarriedTerms carried ? carried.finishMessage() : ByteString.EMPTY)
                 .build();
     }
 
@@ -69,7 +66,6 @@ public final class ScoreStage implements StatelessStage<Envelope, Delivery> {
     private static final class ScoringHandler implements MimeHandler {
         private final FeatureExtractor extractor;
         private final SignatureScanner scanner;
-        private final MimeHandler terms = Body.CARRIES_TERMS ? CarriedTerms.startMessage() : new MimeHandler() {};
         private int partCount;
         private int finalAttachmentNumber;
 
@@ -81,14 +77,12 @@ public final class ScoreStage implements StatelessStage<Envelope, Delivery> {
         @Override
         public void onHeader(HeaderField field) {
             extractor.onHeader(field);
-            terms.onHeader(field);
             finalAttachmentNumber = 0;
         }
 
         @Override
         public void startPart(MimePart part) {
             extractor.startPart(part);
-            terms.startPart(part);
             scanner.startPart();
             partCount++;
             finalAttachmentNumber = part.isText() ? 0 : partCount;
@@ -102,7 +96,6 @@ public final class ScoreStage implements StatelessStage<Envelope, Delivery> {
         @Override
         public void onText(char[] text, int offset, int length) {
             extractor.onText(text, offset, length);
-            terms.onText(text, offset, length);
         }
 
         @Override
@@ -113,7 +106,6 @@ public final class ScoreStage implements StatelessStage<Envelope, Delivery> {
         @Override
         public void endPart() {
             extractor.endPart();
-            terms.endPart();
         }
     }
 }

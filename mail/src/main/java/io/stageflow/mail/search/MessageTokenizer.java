@@ -112,8 +112,6 @@ abstract class MessageTokenizer extends WordTokenizer implements MimeHandler {
                 MessageTokenizer.this.onHeader(field);
             }
         });
-        if (!Body.CARRIES_TERMS || !CarriedTerms.replayTerms(body.getBytesIfInMemory(), this, new int[256])) {
-            MimeExtractor.extractMessage(body, this);
-        }
+        MimeExtractor.extractMessage(body, this);
     }
 }

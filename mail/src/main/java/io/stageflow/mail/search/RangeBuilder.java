@@ -129,7 +129,9 @@ final class RangeBuilder extends MessageTokenizer {
         field.copyRawBytes(plainFields, plainFieldsLength);
         plainFieldsLength += field.getRawLength();
         plainFields[plainFieldsLength++] = ' ';
-        if (field.isTopLevel() && hasColumn(field.getName())) {
+        if (field.isTopLevel()
+                && (COLUMN_INDEXES.containsKey(field.getName())
+                        || field.getName().equals(SentDays.SOURCE_NAME))) {
             addMessageField(field.getName(), field.decodeValue());
         }
     }
@@ -153,10 +155,6 @@ final class RangeBuilder extends MessageTokenizer {
     @Override
     void onWord(byte[] word, int offset, int length) {
         onWords(word, new int[] {offset, offset + length}, 1);
-    }
-
-    static boolean hasColumn(String name) {
-        return COLUMN_INDEXES.containsKey(name) || name.equals(SentDays.SOURCE_NAME);
     }
 
     private void flushPlainFields() {
