@@ -120,6 +120,9 @@ record Phase(String name, List<TimelinePoint> points, List<Interval> totals) {
         for (Counter counter : List.of(Counter.REFUSED, Counter.REFUSED_CONNECTIONS, Counter.UNANSWERED)) {
             numbers.put(counter.name().toLowerCase(Locale.ROOT) + "_per_second", total.getRate(counter));
         }
+        numbers.put(
+                "accepted_legitimate_per_second",
+                total.getRate(Counter.ACCEPTED) - total.getRate(Counter.ACCEPTED_SPAM));
         numbers.put("mean_offered_bytes", meanOfferedBytes);
         numbers.put("mean_accepted_bytes", meanAcceptedBytes);
         numbers.put(

@@ -6,7 +6,6 @@ import io.stageflow.core.graph.SourceSession;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.mail.net.IpRange;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
@@ -62,15 +61,8 @@ public final class SenderAdmission {
     private static final double MAX_REFUSED_SHARE = 0.1;
     private static final long SURPLUS_NANOS = 150_000_000;
 
-    /**
-     * While good and trusted senders have less than this share of the admissions, only the lower classes are refused.
-     */
-    private static final double MAX_PROTECTED_SHARE = 0.8;
-    /** Unknown senders may exceed their threshold for this many messages per message of a higher class. */
-    private static final double UNKNOWN_SHARE = 0.1;
-
-    private static final double MAX_UNKNOWN_CREDIT = 4;
-    private static final double UNKNOWN_SHARE_CONNECT_LOAD = 1.7;
+    /** The threshold for connections within the guaranteed share of the lower classes. */
+    private static final double GUARANTEED_CONNECT_LOAD = 1.7;
     /** From this share of the connection limit, slow connections close and senders are held to their fair share. */
     private static final double SCARCE_CONNECTION_SHARE = 0.5;
     /** The connections beyond this share of the limit are for good and trusted senders. */
@@ -90,24 +82,24 @@ public final class SenderAdmission {
     private final Long2IntOpenHashMap connectionCountsBySender = new Long2IntOpenHashMap();
     private final Map<SenderClass, ClassCounts> countsByClass = new EnumMap<>(SenderClass.class);
     private int connectionCount;
-    private double unknownCredit;
+
     private final ConnectionShedder shedder;
 
-    private final RateEstimate sustainedRate;
-    private final RateEstimate sustainedPreferredRate;
-    private final RateEstimate currentPreferredRate;
+    private final ClassShares shares;
 
     private long memoryPressureEndNanos;
 
     public SenderAdmission(
-            SenderRegistry registry, LoadEstimator load, int maxConnectionCount, LongSupplier nanoClock) {
+            SenderRegistry registry,
+            LoadEstimator load,
+            int maxConnectionCount,
+            boolean hasStrictPriority,
+            LongSupplier nanoClock) {
         this.registry = registry;
         this.load = load;
         this.maxConnectionCount = maxConnectionCount;
         this.nanoClock = nanoClock;
-        this.sustainedRate = new RateEstimate(Duration.ofSeconds(10), nanoClock.getAsLong());
-        this.sustainedPreferredRate = new RateEstimate(Duration.ofSeconds(10), nanoClock.getAsLong());
-        this.currentPreferredRate = new RateEstimate(Duration.ofMillis(300), nanoClock.getAsLong());
+        this.shares = new ClassShares(hasStrictPriority, nanoClock.getAsLong());
         this.shedder = new ConnectionShedder(nanoClock.getAsLong());
         this.memoryPressureEndNanos = nanoClock.getAsLong();
         for (SenderClass senderClass : SenderClass.values()) {
@@ -146,9 +138,9 @@ public final class SenderAdmission {
         SenderClass senderClass = registry.classifySender(addressHigh, addressLow);
         boolean isOverShare = exceedsFairShare(senderClass, connectionCountsBySender.get(senderKey) + 1);
         double maxLoad = senderClass.connectLoad - (isOverShare ? OVER_SHARE_CONNECT_MARGIN : 0);
-        boolean isGuaranteed = senderClass == SenderClass.UNKNOWN && !isOverShare && unknownCredit >= 1;
+        boolean isGuaranteed = !isOverShare && shares.isGuaranteed(senderClass);
         if (isGuaranteed) {
-            maxLoad = UNKNOWN_SHARE_CONNECT_LOAD;
+            maxLoad = GUARANTEED_CONNECT_LOAD;
         }
         double currentLoad = load.estimateLoad(nowNanos, connectionCount);
         load.recordLoad(currentLoad, nowNanos);
@@ -157,14 +149,14 @@ public final class SenderAdmission {
         if (isOverloaded && senderClass != SenderClass.BLOCKED) {
             load.reportRefusal();
         }
-        if (isOverloaded || connectionCount >= getConnectionLimit(senderClass, isOverShare, nowNanos)) {
+        boolean isRefused = isOverloaded || connectionCount >= getConnectionLimit(senderClass, isOverShare, nowNanos);
+        shares.recordConnection(senderClass, !isRefused, nowNanos);
+        if (isRefused) {
             registry.countAttempt(senderKey, false);
             getCounts(senderClass).refusedConnections.increment();
             return senderClass == SenderClass.BLOCKED ? Refusal.BLOCKED : Refusal.BUSY;
         }
-        if (senderClass == SenderClass.UNKNOWN) {
-            unknownCredit = Math.max(0, unknownCredit - 1);
-        }
+
         getCounts(senderClass).admittedConnections.increment();
         connectionCount++;
         connectionCountsBySender.addTo(senderKey, 1);
@@ -183,31 +175,11 @@ public final class SenderAdmission {
                         > Math.max(MIN_FAIR_SHARE, Math.ceilDiv(connectionCount, connectionCountsBySender.size() + 1));
     }
 
-    /**
-     * While the preferred classes send less than the node has been admitting, refusing the lower classes removes the
-     * load.
-     */
     private double computeLoadLimit(SenderClass senderClass, double threshold, long nowNanos) {
-        if (senderClass.isPreferred()) {
-            double admittedRate = sustainedRate.getEventsPerSecond(nowNanos);
-            if (sustainedPreferredRate.getEventsPerSecond(nowNanos) < MAX_PROTECTED_SHARE * admittedRate
-                    && currentPreferredRate.getEventsPerSecond(nowNanos) < admittedRate) {
-                return SourceSession.MAX_LOAD;
-            }
+        if (senderClass.isPreferred() && shares.hasCapacityForPreferred(nowNanos)) {
+            return SourceSession.MAX_LOAD;
         }
         return Math.min(SourceSession.MAX_LOAD, load.addBurstAllowance(threshold));
-    }
-
-    private void recordAdmittedMessage(SenderClass senderClass, boolean isFirst, long nowNanos) {
-        shedder.recordAdmission(nowNanos);
-        sustainedRate.recordEvent(nowNanos);
-        if (senderClass.isPreferred()) {
-            sustainedPreferredRate.recordEvent(nowNanos);
-            currentPreferredRate.recordEvent(nowNanos);
-            unknownCredit = Math.min(MAX_UNKNOWN_CREDIT, unknownCredit + UNKNOWN_SHARE);
-        } else if (senderClass == SenderClass.UNKNOWN && !isFirst) {
-            unknownCredit = Math.max(0, unknownCredit - 1);
-        }
     }
 
     private boolean hasMemoryPressure(long nowNanos) {
@@ -262,7 +234,8 @@ public final class SenderAdmission {
                 (isAdmitted ? getCounts(senderClass).admittedMessages : getCounts(senderClass).refusedMessages)
                         .increment();
                 if (isAdmitted) {
-                    recordAdmittedMessage(senderClass, isFirst, nowNanos);
+                    shedder.recordAdmission(nowNanos);
+                    shares.recordMessage(senderClass, isFirst, nowNanos);
                 } else if (admission instanceof Admission.Refused(OverloadReason reason)
                         && reason == OverloadReason.MEMORY_FULL) {
                     reportMemoryPressure();

@@ -59,6 +59,7 @@ public final class SmtpServer implements AutoCloseable {
                 senders,
                 new LoadEstimator(source, this::getEventLoopDelayNanos),
                 settings.maxConnectionCount(),
+                settings.hasStrictSenderPriority(),
                 System::nanoTime);
         this.localAddress = settings.listenAddress();
         senders.attachRuntime(runtime);

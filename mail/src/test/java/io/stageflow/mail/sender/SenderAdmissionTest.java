@@ -27,8 +27,8 @@ class SenderAdmissionTest {
             new SenderRegistry(List.of(IpRange.parseRange(RELAY)), InstantSource.fixed(Instant.EPOCH));
     private long nowNanos;
     private long eventLoopDelayNanos;
-    private final SenderAdmission admission =
-            new SenderAdmission(registry, new LoadEstimator(source, () -> eventLoopDelayNanos), 1000, () -> nowNanos);
+    private final SenderAdmission admission = new SenderAdmission(
+            registry, new LoadEstimator(source, () -> eventLoopDelayNanos), 1000, false, () -> nowNanos);
     private int unknownCount;
 
     SenderAdmissionTest() {

@@ -34,6 +34,7 @@ final class EmbeddedSession implements AutoCloseable {
                         new SenderRegistry(List.of(), InstantSource.system()),
                         new LoadEstimator(runtime.getSource(), () -> 0),
                         100,
+                        false,
                         () -> nowNanos)
                 .admitConnection(0, 1);
         SessionContext context = SessionContext.createContext(

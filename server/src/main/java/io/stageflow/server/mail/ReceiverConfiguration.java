@@ -44,6 +44,8 @@ record ReceiverConfiguration(SmtpSettings smtpSettings, Path rulesFile) {
                         hostname,
                         maxMessageSizeBytes,
                         maxConnectionCount,
+                        settings.find("smtp.strict_sender_priority", Settings::parseBoolean)
+                                .orElse(false),
                         settings.getList("smtp.trusted_relays", IpRange::parseRange),
                         settings.getList("load_balancers", IpRange::parseRange)));
         return new ReceiverConfiguration(
