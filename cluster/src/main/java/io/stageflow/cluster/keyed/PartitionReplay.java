@@ -23,11 +23,11 @@ import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.util.SequenceSet;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -42,7 +42,8 @@ import org.slf4j.LoggerFactory;
  * event loop.
  *
  * <p>The partition's state is a prefix of its history, so its applied sequences say exactly which records are missing.
- * A new leader starts again from them.
+ * A new leader starts again from them. After any other failure, such as a change of the map, the replay continues with
+ * the windows that had not ended.
  */
 public final class PartitionReplay {
     private static final Logger LOGGER = LoggerFactory.getLogger(PartitionReplay.class);
@@ -62,7 +63,7 @@ public final class PartitionReplay {
     private final LogInventory inventory;
     private final Function<RecordContent, CompletableFuture<byte[]>> itemFactory;
     private final Set<Integer> busyPartitionIds = new HashSet<>();
-    private final Map<Integer, Long> lastReplayIds = new HashMap<>();
+    private final Map<Integer, Replay> replays = new HashMap<>();
     private String lastFailure = "";
     private long replayedCount;
 
@@ -86,13 +87,15 @@ public final class PartitionReplay {
 
     public void start() {
         environment.getEventLoop().scheduleRepeatedly(POLL_INTERVAL, () -> {
+            replays.values().removeIf(Replay::isObsolete);
             for (int partitionId : listReplayingPartitions()) {
                 if (busyPartitionIds.add(partitionId)) {
-                    long replayId = getReplayId(partitionId);
-                    boolean isRetry = Objects.equals(lastReplayIds.put(partitionId, replayId), replayId);
+                    boolean isRetry = replays.containsKey(partitionId);
                     environment
                             .getEventLoop()
-                            .schedule(isRetry ? 0 : START_DELAY.toNanos(), new Pass(partitionId, replayId)::run);
+                            .schedule(
+                                    isRetry ? 0 : START_DELAY.toNanos(),
+                                    replays.computeIfAbsent(partitionId, Replay::new)::run);
                 }
             }
         });
@@ -117,22 +120,45 @@ public final class PartitionReplay {
         return state == null ? 0 : KeyedStateMachine.getReplayId(state);
     }
 
-    /** One attempt at a replay. */
-    private final class Pass {
+    private long countLostNodes() {
+        ClusterMap map = membership.getMap();
+        return map.removedNodeIds().size()
+                + map.nodes().keySet().stream().filter(map::isLost).count();
+    }
+
+    private final class Replay {
         private final int partitionId;
         private final long replayId;
 
-        Pass(int partitionId, long replayId) {
+        private final long lostNodeCount = countLostNodes();
+        private final List<LogInventory.StoredStream> remainingStreams = new ArrayList<>();
+        private boolean isListed;
+
+        Replay(int partitionId) {
             this.partitionId = partitionId;
-            this.replayId = replayId;
+            this.replayId = getReplayId(partitionId);
+        }
+
+        /** A further loss can change which gaps the replay may pass. */
+        boolean isObsolete() {
+            return getReplayId(partitionId) != replayId || countLostNodes() != lostNodeCount;
+        }
+
+        private CompletableFuture<Void> listStreamsOnce() {
+            return isListed
+                    ? CompletableFuture.completedFuture(null)
+                    : inventory.listStreams().thenAccept(streams -> {
+                        remainingStreams.addAll(streams);
+                        isListed = true;
+                    });
         }
 
         void run() {
             Futures.handleResult(
                     environment,
-                    inventory
-                            .listStreams()
-                            .thenCompose(this::replayStreams)
+                    listStreamsOnce()
+                            .thenCompose(_ -> inventory.locateStreams(remainingStreams))
+                            .thenCompose(_ -> replayStreams(List.copyOf(remainingStreams)))
                             .thenCompose(_ -> replicateOperation(PartitionOperation.newBuilder()
                                     .setReplayEnd(ReplayEnd.newBuilder()
                                             .setReplayId(replayId)
@@ -161,7 +187,7 @@ public final class PartitionReplay {
                                     .filter(stream ->
                                             stream.getStreamId().nodeId() % MAX_CONCURRENT_STREAM_COUNT == index)
                                     .toList(),
-                            this::replayStream))
+                            stream -> replayStream(stream).thenRun(() -> remainingStreams.remove(stream))))
                     .toList());
         }
 
@@ -196,7 +222,10 @@ public final class PartitionReplay {
                                                                         .flatMap(Optional::stream)
                                                                         .toList()))))
                                         .thenCompose(_ -> storeProgress(streamKey, window))
-                                        .thenApply(_ -> !window.isLast());
+                                        .thenApply(_ -> {
+                                            stream.completeWindow(window);
+                                            return !window.isLast();
+                                        });
                             }));
         }
 

@@ -22,7 +22,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Brings this node's two pairs of one copyset up to date. Owned by the event loop.
@@ -130,13 +130,13 @@ final class CopysetRepair {
 
     /**
      * Returns the nodes that together hold the other copy of a pair. While a slot moves, that includes its previous
-     * holder. The target does without that node, which may be down for good, by waiting until its peer is complete.
+     * holders. The target does without those nodes, which may be down for good, by waiting until its peer is complete.
      */
-    private IntStream listSources(int peerNodeId, int excludedSlot) {
+    private Stream<Integer> listSources(int peerNodeId, int excludedSlot) {
         boolean reliesOnPeer = getCopyset().isMoveTarget(context.getNodeId()) && !context.isLost(peerNodeId);
-        return IntStream.concat(
-                        IntStream.of(peerNodeId),
-                        reliesOnPeer ? IntStream.empty() : getCopyset().findMoveSource(excludedSlot).stream())
+        return Stream.concat(
+                        Stream.of(peerNodeId),
+                        reliesOnPeer ? Stream.<Integer>empty() : getCopyset().listPairSources(excludedSlot).stream())
                 .filter(nodeId -> !context.isLost(nodeId));
     }
 

@@ -35,9 +35,9 @@ public final class LogInventory {
     /** A stream with stored records, and a cursor over them. */
     public static final class StoredStream {
         private final StreamId streamId;
-        private final long mapEpoch;
-        private final List<Integer> silentNodeIds;
-        private final List<Integer> holderNodeIds = new ArrayList<>();
+        private long mapEpoch;
+        private List<Integer> silentNodeIds = List.of();
+        private List<Integer> holderNodeIds = List.of();
         private final SequenceSet finished = new SequenceSet();
 
         /** The finished sequences, and the listed ones whose predecessors are all finished or stored (I9). */
@@ -51,10 +51,13 @@ public final class LogInventory {
 
         private boolean hasLostPair;
 
-        private StoredStream(StreamId streamId, long mapEpoch, List<Integer> silentNodeIds) {
-            this.silentNodeIds = silentNodeIds;
-            this.mapEpoch = mapEpoch;
+        private StoredStream(StreamId streamId) {
             this.streamId = streamId;
+        }
+
+        /** Moves the cursor past {@code window}. */
+        public void completeWindow(Window window) {
+            nextSequence = window.endSequence();
         }
 
         /** Whether a checkpoint says that every partition has applied the record. */
@@ -64,7 +67,7 @@ public final class LogInventory {
 
         /** Returns the sequences of a window that may have been acknowledged, and are neither stored nor covered. */
         private SequenceSet findMissingSequences(
-                long startSequence, boolean isLastWindow, SequenceSet storedOrCovered) {
+                long startSequence, long windowEnd, boolean isLastWindow, SequenceSet storedOrCovered) {
             SequenceSet missing = finished.copy();
             if (hasLostPair) {
                 // Beyond the last known sequence, listGaps reports the stream.
@@ -73,10 +76,10 @@ public final class LogInventory {
                         : storedOrCovered.listRanges().getLast().end();
                 missing.addRange(
                         startSequence,
-                        !isLastWindow ? nextSequence : endSequence == Long.MAX_VALUE ? knownEnd : endSequence);
+                        !isLastWindow ? windowEnd : endSequence == Long.MAX_VALUE ? knownEnd : endSequence);
             }
             missing.removeRange(0, startSequence);
-            missing.removeRange(isLastWindow ? endSequence : nextSequence, Long.MAX_VALUE);
+            missing.removeRange(isLastWindow ? endSequence : windowEnd, Long.MAX_VALUE);
             storedOrCovered.listRanges().forEach(range -> missing.removeRange(range.start(), range.end()));
             return missing;
         }
@@ -90,7 +93,8 @@ public final class LogInventory {
      * The records with an input in a range of sequences, in sequence order, the sequences known to have no key in the
      * partition, and those that may have had one but have no copy left.
      */
-    public record Window(List<StoredRecord> records, SequenceSet unrelated, SequenceSet missing, boolean isLast) {}
+    public record Window(
+            List<StoredRecord> records, SequenceSet unrelated, SequenceSet missing, long endSequence, boolean isLast) {}
 
     private final LogContext context;
     private final ReplicaSelector selector;
@@ -104,7 +108,37 @@ public final class LogInventory {
 
     /** Lists the streams in ascending order. No append below a stream's {@code endSequence} is still in progress. */
     public CompletableFuture<List<StoredStream>> listStreams() {
-        long mapEpoch = context.getMap().epoch();
+        return listSilentNodes()
+                .thenCompose(silentNodeIds ->
+                        listStreamsWithout(silentNodeIds, context.getMap().epoch()));
+    }
+
+    /**
+     * Finds the nodes that store each stream. Precedes {@link #listNextRecords}, and is repeated after that has failed.
+     */
+    public CompletableFuture<Void> locateStreams(List<StoredStream> streams) {
+        return listSilentNodes().thenCompose(silentNodeIds -> {
+            long mapEpoch = context.getMap().epoch();
+            return requestInventories(silentNodeIds).thenAccept(inventories -> {
+                Map<StreamId, List<Integer>> holders = new TreeMap<>();
+                inventories.forEach((nodeId, inventory) -> {
+                    checkMapEpoch(mapEpoch, inventory.getMapEpoch());
+                    inventory
+                            .getStoredStreamsList()
+                            .forEach(state -> holders.computeIfAbsent(
+                                            new StreamId(state.getNodeId(), state.getEpoch()), _ -> new ArrayList<>())
+                                    .add(nodeId));
+                });
+                for (StoredStream stream : streams) {
+                    stream.mapEpoch = mapEpoch;
+                    stream.silentNodeIds = silentNodeIds;
+                    stream.holderNodeIds = holders.getOrDefault(stream.streamId, List.of());
+                }
+            });
+        });
+    }
+
+    private CompletableFuture<List<Integer>> listSilentNodes() {
         List<Integer> nodeIds = listDataNodeIds(List.of());
         return context.rpc()
                 .callAll(
@@ -115,7 +149,7 @@ public final class LogInventory {
                         responses -> nodeIds.stream()
                                 .allMatch(nodeId -> responses.containsKey(nodeId)
                                         || context.membership().isSuspected(nodeId)))
-                .thenCompose(responses -> listStreamsWithout(listDataNodeIds(responses.keySet()), mapEpoch));
+                .thenApply(responses -> listDataNodeIds(responses.keySet()));
     }
 
     private CompletableFuture<List<StoredStream>> listStreamsWithout(List<Integer> silentNodeIds, long mapEpoch) {
@@ -130,8 +164,7 @@ public final class LogInventory {
                                             inventory.getOtherStreamsList().stream())
                                     .forEach(state -> {
                                         StoredStream stream = streams.computeIfAbsent(
-                                                new StreamId(state.getNodeId(), state.getEpoch()),
-                                                streamId -> new StoredStream(streamId, mapEpoch, silentNodeIds));
+                                                new StreamId(state.getNodeId(), state.getEpoch()), StoredStream::new);
                                         stream.hasLostPair |= state.getHasLostPair();
                                         stream.finished.addAll(SequenceSet.fromDeltas(state.getCheckpointDeltasList()));
                                         stream.deliverable.addAll(stream.finished);
@@ -149,26 +182,8 @@ public final class LogInventory {
                                             stream.allowsGaps |= writer.getIsDurable();
                                         }
                                     }));
-                    return streams;
-                }))
-                .thenCompose(streams -> addHolders(streams, mapEpoch, silentNodeIds));
-    }
-
-    /** A settled record may be the first of its stream on a node, and have arrived after the first round. */
-    private CompletableFuture<List<StoredStream>> addHolders(
-            Map<StreamId, StoredStream> streams, long mapEpoch, List<Integer> silentNodeIds) {
-        return requestInventories(silentNodeIds).thenApply(inventories -> {
-            inventories.forEach((nodeId, inventory) -> {
-                checkMapEpoch(mapEpoch, inventory.getMapEpoch());
-                for (StreamState state : inventory.getStoredStreamsList()) {
-                    StoredStream stream = streams.get(new StreamId(state.getNodeId(), state.getEpoch()));
-                    if (stream != null && !stream.holderNodeIds.contains(nodeId)) {
-                        stream.holderNodeIds.add(nodeId);
-                    }
-                }
-            });
-            return List.copyOf(streams.values());
-        });
+                    return List.copyOf(streams.values());
+                }));
     }
 
     /**
@@ -229,11 +244,15 @@ public final class LogInventory {
                     listed.add(record);
                 }
             });
-            stream.nextSequence = endSequence;
+
             boolean isLast = endSequence == stream.endSequence
                     || responses.values().stream().noneMatch(WindowResponse::getHasLaterRecords);
             return new Window(
-                    listed, unrelated, stream.findMissingSequences(startSequence, isLast, storedOrCovered), isLast);
+                    listed,
+                    unrelated,
+                    stream.findMissingSequences(startSequence, endSequence, isLast, storedOrCovered),
+                    endSequence,
+                    isLast);
         });
     }
 
@@ -269,11 +288,12 @@ public final class LogInventory {
     }
 
     private boolean isReadableOn(int nodeId, RecordLocation location) {
-        List<Integer> nodeIds = location.listNodeIds(context.getMap());
-        Copyset.Move move =
-                context.getMap().copysets().get(location.copysetId()).move();
-        return nodeIds.contains(nodeId)
-                || (move != null && move.sourceNodeId() == nodeId && nodeIds.contains(move.targetNodeId()));
+        return location.listNodeIds(context.getMap()).contains(nodeId)
+                || context.getMap()
+                        .copysets()
+                        .get(location.copysetId())
+                        .listPairSources(location.excludedSlot())
+                        .contains(nodeId);
     }
 
     private void addBatch(Map<Long, StoredRecord> records, BatchHeader batch) {
@@ -303,11 +323,7 @@ public final class LogInventory {
     /** Returns the copysets of which one of {@code nodeIds} is a member or the source of a move. */
     private List<Copyset> listCopysetsOf(List<Integer> nodeIds) {
         return context.getMap().copysets().stream()
-                .filter(copyset -> {
-                    Copyset.Move move = copyset.move();
-                    return copyset.nodeIds().stream().anyMatch(nodeIds::contains)
-                            || (move != null && nodeIds.contains(move.sourceNodeId()));
-                })
+                .filter(copyset -> nodeIds.stream().anyMatch(copyset::holdsData))
                 .toList();
     }
 

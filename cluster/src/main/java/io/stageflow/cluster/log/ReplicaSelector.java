@@ -89,11 +89,8 @@ final class ReplicaSelector {
                     new UnavailableException("this node's map lacks copysetId=" + location.copysetId()));
         }
         Read read = new Read(location, priority, context.getMap().epoch(), location.listNodeIds(context.getMap()));
-        context.getMap()
-                .copysets()
-                .get(location.copysetId())
-                .findMoveSource(location.excludedSlot())
-                .ifPresent(read.untriedNodeIds::add);
+        read.untriedNodeIds.addAll(
+                context.getMap().copysets().get(location.copysetId()).listPairSources(location.excludedSlot()));
         tryNextCopy(read);
         return read.record;
     }

@@ -174,10 +174,11 @@ final class StreamScanner implements StreamRecovery {
     /** A slot that is still moving from a lost node counts as lost. */
     private long countLostSlots(int copysetId) {
         Copyset copyset = context.getMap().copysets().get(copysetId);
-        Copyset.Move move = copyset.move();
+
         return copyset.nodeIds().stream()
                 .filter(nodeId -> context.isLost(nodeId)
-                        || (move != null && move.targetNodeId() == nodeId && context.isLost(move.sourceNodeId())))
+                        || (copyset.isMoveTarget(nodeId)
+                                && copyset.listMoveSources().stream().anyMatch(context::isLost)))
                 .count();
     }
 

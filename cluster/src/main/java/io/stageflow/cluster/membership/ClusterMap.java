@@ -40,9 +40,7 @@ public record ClusterMap(
 
     /** Whether {@code nodeId} has a slot, or had one that is still being copied. */
     public boolean holdsData(int nodeId) {
-        return copysets.stream()
-                .anyMatch(copyset -> copyset.nodeIds().contains(nodeId)
-                        || (copyset.move() != null && copyset.move().sourceNodeId() == nodeId));
+        return copysets.stream().anyMatch(copyset -> copyset.holdsData(nodeId));
     }
 
     public ClusterMap withoutNode(int nodeId) {

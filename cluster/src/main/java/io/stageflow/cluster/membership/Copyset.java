@@ -1,7 +1,7 @@
 package io.stageflow.cluster.membership;
 
 import java.util.List;
-import java.util.OptionalInt;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,18 +11,34 @@ import org.jspecify.annotations.Nullable;
  */
 public record Copyset(
         int copysetId, List<Integer> nodeIds, @Nullable Move move) {
-    /** A slot that has passed from {@code sourceNodeId} to {@code targetNodeId}. */
-    public record Move(int sourceNodeId, int targetNodeId) {}
+    /**
+     * A slot that has passed to {@code targetNodeId}. The sources are its last complete holder and each replaced
+     * target.
+     */
+    public record Move(List<Integer> sourceNodeIds, int targetNodeId) {}
+
+    public List<Integer> listMoveSources() {
+        return move == null ? List.of() : move.sourceNodeIds();
+    }
+
+    /** Whether {@code nodeId} has a slot, or had one that is still being copied. */
+    public boolean holdsData(int nodeId) {
+        return nodeIds.contains(nodeId) || listMoveSources().contains(nodeId);
+    }
 
     public Copyset(int copysetId, List<Integer> nodeIds) {
         this(copysetId, nodeIds, null);
     }
 
-    /** Returns the previous holder of a slot that is moving, if the pair without {@code excludedSlot} has that slot. */
-    public OptionalInt findMoveSource(int excludedSlot) {
-        return move == null || nodeIds.get(excludedSlot) == move.targetNodeId() || nodeIds.contains(move.sourceNodeId())
-                ? OptionalInt.empty()
-                : OptionalInt.of(move.sourceNodeId());
+    /**
+     * Returns the previous holders of a slot that is moving, if the pair without {@code excludedSlot} has that slot.
+     */
+    public List<Integer> listPairSources(int excludedSlot) {
+        return move == null || isMoveTarget(nodeIds.get(excludedSlot))
+                ? List.of()
+                : move.sourceNodeIds().stream()
+                        .filter(nodeId -> !nodeIds.contains(nodeId))
+                        .toList();
     }
 
     public boolean isMoveTarget(int nodeId) {
@@ -30,8 +46,8 @@ public record Copyset(
     }
 
     /**
-     * Gives the slot of {@code memberId} to {@code targetNodeId}. If the slot is already moving, the move keeps its
-     * source.
+     * Gives the slot of {@code memberId} to {@code targetNodeId}. A replaced target already holds new bodies, so it
+     * becomes another source.
      */
     public Copyset replaceMember(int memberId, int targetNodeId) {
         if (move != null && move.targetNodeId() != memberId) {
@@ -43,6 +59,10 @@ public record Copyset(
                 nodeIds.stream()
                         .map(nodeId -> nodeId == memberId ? targetNodeId : nodeId)
                         .toList(),
-                new Move(move == null ? memberId : move.sourceNodeId(), targetNodeId));
+                new Move(
+                        Stream.concat(listMoveSources().stream(), Stream.of(memberId))
+                                .distinct()
+                                .toList(),
+                        targetNodeId));
     }
 }

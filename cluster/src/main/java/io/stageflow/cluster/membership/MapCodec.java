@@ -59,7 +59,7 @@ public final class MapCodec {
         CopysetRecord.Builder record = CopysetRecord.newBuilder().addAllNodeIds(copyset.nodeIds());
         if (copyset.move() != null) {
             record.getMoveBuilder()
-                    .setSourceNodeId(copyset.move().sourceNodeId())
+                    .addAllSourceNodeIds(copyset.move().sourceNodeIds())
                     .setTargetNodeId(copyset.move().targetNodeId());
         }
         return record.build();
@@ -71,7 +71,7 @@ public final class MapCodec {
                 List.copyOf(record.getNodeIdsList()),
                 record.hasMove()
                         ? new Copyset.Move(
-                                record.getMove().getSourceNodeId(),
+                                List.copyOf(record.getMove().getSourceNodeIdsList()),
                                 record.getMove().getTargetNodeId())
                         : null);
     }

@@ -193,12 +193,12 @@ final class MovePlanner {
     }
 
     /**
-     * Lost members are replaced first, because the remaining ones hold the only copy of some data. A target already
-     * holds new bodies, so it leaves before the end of its move only if it is lost.
+     * Lost members are replaced first, because the remaining ones hold the only copy of some data. A target that
+     * answers completes its move before it leaves.
      */
     private boolean canMove(Copyset copyset, int memberId) {
         boolean isNextSlot = copyset.move() != null
-                ? copyset.isMoveTarget(memberId) && map.isLost(memberId)
+                ? copyset.isMoveTarget(memberId) && (map.isLost(memberId) || !healthByNodeId.containsKey(memberId))
                 : map.isLost(memberId) || copyset.nodeIds().stream().noneMatch(map::isLost);
         return isNextSlot
                 && startedMoveCount < MAX_STARTED_MOVE_COUNT

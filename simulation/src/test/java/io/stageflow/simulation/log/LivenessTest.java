@@ -3,9 +3,12 @@ package io.stageflow.simulation.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.cluster.ClusterNode;
+import io.stageflow.cluster.membership.ClusterAdministration;
+import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.core.graph.BodyReclaimedException;
 import io.stageflow.core.graph.OverloadReason;
 import io.stageflow.core.graph.Upload;
+import io.stageflow.simulation.SimulatedCluster;
 import io.stageflow.simulation.SimulatedDisk;
 import io.stageflow.simulation.SimulatedMachine;
 import java.time.Duration;
@@ -13,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 class LivenessTest {
@@ -71,6 +75,38 @@ class LivenessTest {
         for (ReferenceStage.Element element : elements) {
             assertThat(cluster.findFailure(node -> LogCluster.readBody(node, element)))
                     .containsInstanceOf(BodyReclaimedException.class);
+        }
+    }
+
+    @Test
+    void replacesAMoveTargetThatStaysDown() {
+        LogCluster cluster = new LogCluster(1, 5);
+        Supplier<ClusterMap> map =
+                () -> cluster.machines.getNode(0).getMembership().getMap();
+        cluster.machines
+                .listRunningNodes()
+                .forEach(node -> node.getAdministration().setReplacementDelay(Duration.ofSeconds(5)));
+        cluster.sendRequests(0, List.of("a"), 30, 100);
+        cluster.runCall(node -> node.getAdministration().drainNode(4));
+        cluster.waitUntil(() -> !map.get().holdsData(4));
+        cluster.runCall(node -> node.getAdministration().joinNode(SimulatedCluster.createNodeInfo(4)));
+        cluster.sendRequests(4, List.of("a"), 30, 100);
+        cluster.machines.getMachine(4).cutPower();
+        assertThat(map.get().listCopysets(4)).isNotEmpty().allMatch(copyset -> copyset.isMoveTarget(4));
+
+        cluster.waitUntil(() -> !map.get().holdsData(4));
+
+        cluster.awaitReady();
+        List<ReferenceStage.Element> elements = cluster.awaitElements("a", 60);
+        for (int nodeId = 1; nodeId < 4; nodeId++) {
+            cluster.machines
+                    .listRunningNodes()
+                    .forEach(node -> node.getAdministration()
+                            .setReplacementDelay(ClusterAdministration.DEFAULT_REPLACEMENT_DELAY));
+            cluster.machines.getMachine(nodeId).kill();
+            cluster.assertReadable(elements);
+            cluster.machines.getMachine(nodeId).start();
+            cluster.awaitReady();
         }
     }
 

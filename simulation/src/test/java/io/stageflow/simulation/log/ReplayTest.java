@@ -10,7 +10,9 @@ import io.stageflow.cluster.log.StreamGaps;
 import io.stageflow.cluster.log.StreamId;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.Copyset;
+import io.stageflow.cluster.membership.NodeInfo;
 import io.stageflow.core.graph.SourceSession;
+import io.stageflow.simulation.SimulatedCluster;
 import io.stageflow.simulation.SimulatedDisk;
 import io.stageflow.simulation.SimulatedMachine;
 import io.stageflow.simulation.log.ReferenceStage.Element;
@@ -87,6 +89,36 @@ class ReplayTest {
         assertThat(cluster.runCall(node -> node.listLostItems(cluster.initialMap.findPartitionId("a"), 1))
                         .getGapsList())
                 .isEmpty();
+    }
+
+    @Test
+    void keepsItsProgressWhileTheMapChanges() {
+        LogCluster cluster = new LogCluster(1, 4);
+        int lostId = cluster.listMemberIds("a").getLast();
+        cluster.clientNodeId = cluster.listMemberIds("a").getFirst();
+        cluster.machines
+                .listMachines()
+                .forEach(machine -> cluster.sendRequests(machine.getNodeId(), List.of("a"), 5, 100));
+        cluster.machines.listMachines().forEach(SimulatedMachine::cutPower);
+        for (SimulatedMachine<ClusterNode<Integer>> machine : cluster.machines.listMachines()) {
+            cluster.machines.getNetwork().setNodeDelay(machine.getNodeId(), Duration.ofMillis(40));
+            if (machine.getNodeId() != lostId) {
+                machine.start();
+            }
+        }
+        cluster.declareLost(lostId);
+        NodeInfo info = SimulatedCluster.createNodeInfo(cluster.clientNodeId);
+        for (int index = 1; index <= 200; index++) {
+            NodeInfo reweighted =
+                    new NodeInfo(info.nodeId(), info.address(), info.failureDomain(), 1 + index * 1e-6, info.state());
+            cluster.simulation.schedule(
+                    Duration.ofMillis(700L * index),
+                    () -> cluster.startCall(
+                            info.nodeId(), node -> node.getAdministration().joinNode(reweighted)));
+        }
+
+        assertThat(cluster.awaitElements("a", 20)).hasSize(20);
+        assertThat(cluster.queryKey("a").replayCount()).isPositive();
     }
 
     @Test
