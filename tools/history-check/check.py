@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from history import Transaction, read_events
+from losses import LossChecker
 from safety import Finding, History
 
 MAX_TAKEOVER_SECONDS = 3.0
@@ -98,8 +99,23 @@ def check_running(history: History, interval: Interval) -> Iterator[Finding]:
         yield "stopped_node", f"{interval.name}: node={node}"
 
 
-def check_history(history: History, intervals: list[Interval]) -> tuple[list[Finding], list[IntervalStatistics]]:
-    findings = list(history.check_safety())
+def check_replies(history: History, intervals: list[Interval]) -> Iterator[Finding]:
+    """Only a node with a fault may leave a body without a reply."""
+    for transaction in history.transactions.values():
+        if transaction.outcome == "unanswered" and not transaction.is_append:
+            start = transaction.start or transaction.end
+            faults = (interval for interval in intervals if transaction.node in interval.nodes)
+            if not any(fault.start <= transaction.end and start <= fault.end for fault in faults):
+                yield "missing_reply", str(transaction)
+
+
+def check_history(
+    history: History, intervals: list[Interval], loss_report: str
+) -> tuple[list[Finding], list[IntervalStatistics]]:
+    losses = LossChecker(history, loss_report)
+    findings = [*history.check_safety(losses.listed_deliveries, bool(loss_report)), *losses.check_losses()]
+    if intervals:
+        findings += check_replies(history, intervals)
     times = [transaction.start or transaction.end for transaction in history.transactions.values()]
     whole_run = Interval("Whole run", min(times, default=0), max(times, default=0) + 0.001)
     rows = [IntervalStatistics(history, interval) for interval in [*intervals, whole_run]]
@@ -116,6 +132,8 @@ def print_counts(history: History) -> None:
     transactions = history.transactions.values()
     print("Transactions:", dict(Counter(transaction.outcome for transaction in transactions)))
     print("Of those, above 1 MB:", sum(transaction.size_bytes > 1_000_000 for transaction in transactions))
+    refusals = (transaction for transaction in transactions if transaction.outcome == "refused")
+    print("Refused after the body:", sum(transaction.start > 0 for transaction in refusals))
     print("IMAP operations:", dict(Counter(operation.kind for operation in history.operations)))
     errors = [failure.text for failure in history.failures if failure.source != "audit"]
     errors += [transaction.refusals[0] for transaction in transactions if transaction.refusals]
@@ -129,10 +147,9 @@ def main() -> None:
     parser.add_argument("--faults", type=Path, help="a JSON list of objects with the fields of Interval")
     parser.add_argument("--lost", type=Path, help="the output of `cluster list-lost`, after two losses in a copyset")
     options = parser.parse_args()
-    listed_losses = re.findall(r"^(\S+)  (\S+)$", options.lost.read_text(), re.MULTILINE) if options.lost else []
     intervals = [Interval(**fields) for fields in json.loads(options.faults.read_text())] if options.faults else []
-    history = History(read_events(options.history), listed_losses)
-    findings, rows = check_history(history, intervals)
+    history = History(read_events(options.history))
+    findings, rows = check_history(history, intervals, options.lost.read_text() if options.lost else "")
     print_counts(history)
     print(TABLE_HEADER, *(row.format_row() for row in rows), sep="\n")
     evidence_by_rule: dict[str, list[str]] = defaultdict(list)

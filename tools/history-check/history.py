@@ -32,6 +32,7 @@ class Transaction:
     end: float = 0.0
     is_append: bool = False
     queue_id: str = ""
+    is_spam: bool = False
 
 
 @dataclass

@@ -15,7 +15,7 @@ from random import Random
 
 from clients import Connection, ImapClient, Recorder, ReplyError, SmtpClient, open_connection
 from history import FOLDERS, MAX_UID, Failure, Transaction, format_event
-from messages import TOPICS, compute_digest, create_message, create_search_keys
+from messages import GTUBE, TOPICS, compute_digest, create_message, create_search_keys
 
 POLL_INTERVAL_SECONDS = 0.2
 POLL_TIMEOUT_SECONDS = 3.0
@@ -81,7 +81,9 @@ class Workload:
         key, topic = f"{connection_id}.{index}", self.random.choice(TOPICS)
         is_large = self.random.random() < LARGE_MESSAGE_PROBABILITY
         message = create_message(key, topic, self.random.randint(50_000, 6_000_000) if is_large else 0, self.random)
-        return Transaction(key, connection_id, index, node, compute_digest(message), topic, len(message)), message
+        transaction = Transaction(key, connection_id, index, node, compute_digest(message), topic, len(message))
+        transaction.is_spam = GTUBE.encode() in message
+        return transaction, message
 
     async def send_message(self, client: SmtpClient, node: int, connection_id: str, index: int) -> Transaction:
         transaction, message = self.create_transaction(node, connection_id, index)

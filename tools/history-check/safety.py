@@ -3,10 +3,10 @@
 import bisect
 import itertools
 import math
-from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator
+from collections import defaultdict
+from collections.abc import Iterator
 
-from history import FOLDERS, Event, Failure, Operation, Transaction
+from history import FOLDERS, MAX_UID, Event, Failure, Operation, Transaction
 
 Finding = tuple[str, str]
 READ_KINDS = ("list", "final", "fetch", "search", "insert")
@@ -49,6 +49,9 @@ class FolderHistory:
         self.flags = Transition([operation for operation in operations if operation.kind == "flag"])
         self.expunges = Transition([operation for operation in operations if operation.kind in ("expunge", "move")])
         self.deleted_uids = {operation.low_uid for operation in operations if operation.kind == "expunge"}
+        self.moved_uids = {operation.low_uid for operation in operations if operation.kind == "move"}
+        # Under a replaced UIDVALIDITY, the highest UID that is known to have survived.
+        self.last_retained_uid = MAX_UID
         self.selects = [operation for operation in operations if operation.kind == "select"]
         self.visible_times: dict[int, float] = {}
         self.keys: dict[int, str] = {}
@@ -69,6 +72,12 @@ class FolderHistory:
             key = previous.keys.get(uid)
             uids = [new_uid for new_uid, new_key in self.keys.items() if new_key == key]
             keep_earliest(self.flags.possible_times, uids if uid in self.keys else [uid, *uids], start_time)
+
+    def find_retained_keys(self, current: "FolderHistory") -> dict[int, str]:
+        """A replay keeps a prefix of the folder. It includes each UID up to which all keys that both know agree."""
+        common_uids = sorted(self.keys.keys() & current.keys.keys())
+        last_uid = max(itertools.takewhile(lambda uid: self.keys[uid] == current.keys[uid], common_uids), default=0)
+        return {uid: key for uid, key in current.keys.items() if uid <= last_uid and uid in self.visible_times}
 
     def check_reads(self, transactions: dict[str, Transaction], lost_uids: set[int]) -> Iterator[Finding]:
         """Checks linearizability: UIDs are assigned in ascending order, so a read covers every UID seen before it."""
@@ -121,9 +130,7 @@ class FolderHistory:
 
 
 class History:
-    def __init__(self, events: list[Event], listed_losses: Iterable[tuple[str, str]] = ()) -> None:
-        """`listed_losses` holds the queue id and mailbox of each message that the cluster reports without a copy."""
-        self.listed_losses = set(listed_losses)
+    def __init__(self, events: list[Event]) -> None:
         self.transactions = {event.key: event for event in events if isinstance(event, Transaction)}
         self.failures = [event for event in events if isinstance(event, Failure)]
         self.operations = [event for event in events if isinstance(event, Operation)]
@@ -139,10 +146,15 @@ class History:
         for operation in self.operations:
             if operation.kind == "insert":
                 self.inserts[operation.contents[0][0], operation.mailbox].append(operation)
+        self.reset_mailboxes: set[str] = set()
         for (mailbox, name, _), folder in self.folders.items():
-            if folder is not self.current_folders[mailbox, name]:
-                self.current_folders[mailbox, name].inherit_flags(folder)
-            for uid, key in folder.keys.items():
+            retained_keys: dict[int, str] = {}
+            if folder is not (current := self.current_folders[mailbox, name]):
+                self.reset_mailboxes.add(mailbox)
+                current.inherit_flags(folder)
+                retained_keys = folder.find_retained_keys(current)
+                folder.last_retained_uid = max(retained_keys, default=0)
+            for uid, key in (retained_keys | folder.keys).items():
                 earlier_time = self.visible_times.get((key, mailbox), math.inf)
                 self.visible_times[key, mailbox] = min(earlier_time, folder.visible_times[uid])
 
@@ -151,23 +163,16 @@ class History:
         inserts = self.inserts.get((transaction.key, mailbox), [])
         return max(inserts, key=lambda insert: insert.start) if len(inserts) > transaction.is_append else None
 
-    def is_excused(self, key: str, mailbox: str) -> bool:
-        """Whether the loss list can cover the message. An APPEND has no queue id, so any list can."""
-        if not self.listed_losses or (transaction := self.transactions.get(key)) is None:
-            return False
-        return transaction.is_append or (transaction.queue_id, mailbox) in self.listed_losses
-
-    def check_safety(self) -> Iterator[Finding]:
+    def check_safety(self, lost_deliveries: set[tuple[str, str]], has_lost_majority: bool) -> Iterator[Finding]:
+        """`lost_deliveries` holds the key and mailbox of each message that the cluster reports without a copy."""
         yield from self.check_completeness()
         for (mailbox, name, uid_validity), folder in self.folders.items():
-            lost_uids = {uid for uid, key in folder.keys.items() if self.is_excused(key, mailbox)} - folder.audited_uids
-            yield from folder.check_reads(self.transactions, lost_uids)
+            lost_uids = {uid for uid, key in folder.keys.items() if (key, mailbox) in lost_deliveries}
+            yield from folder.check_reads(self.transactions, lost_uids - folder.audited_uids)
             yield from folder.check_selects()
-            if folder is not self.current_folders[mailbox, name] and not self.listed_losses:
+            if folder is not self.current_folders[mailbox, name] and not has_lost_majority:
                 yield "changed_uid_validity", f"{mailbox} {name}: uid_validity={uid_validity} was replaced"
         yield from self.check_deliveries()
-        yield from self.check_losses()
-        yield from self.check_unreadable_messages()
 
     def check_completeness(self) -> Iterator[Finding]:
         accepted = [transaction for transaction in self.transactions.values() if transaction.outcome == "accepted"]
@@ -203,37 +208,8 @@ class History:
                     continue
                 if transaction.outcome in ("refused", "aborted") or mailbox not in transaction.mailboxes:
                     yield "delivered_refusal", f"{location}: {transaction}"
+                if transaction.is_spam and not transaction.is_append and name != "Junk":
+                    yield "wrong_folder", f"{location}: {transaction}"
                 if transaction.index < last_indexes.get(transaction.connection, 0):
                     yield "reordered", f"{location}: {transaction}"
                 last_indexes[transaction.connection] = transaction.index
-
-    def check_losses(self) -> Iterator[Finding]:
-        accounted: set[tuple[str | None, str]] = set()
-        read_back: set[tuple[str | None, str]] = set()
-        for (mailbox, name, _), folder in self.folders.items():
-            uids = set(folder.deleted_uids)
-            if folder is self.current_folders[mailbox, name]:
-                uids.update(folder.final_uids)
-                read_back.update((folder.keys.get(uid), mailbox) for uid in folder.audited_uids)
-            accounted.update((folder.keys.get(uid), mailbox) for uid in uids)
-        for transaction in self.transactions.values():
-            for mailbox in transaction.mailboxes:
-                if (transaction.queue_id, mailbox) in self.listed_losses:
-                    if (transaction.key, mailbox) in read_back:
-                        yield "wrong_loss_list", f"{mailbox}: listed but readable: {transaction}"
-                elif transaction.outcome == "accepted" and (transaction.key, mailbox) not in accounted:
-                    yield "lost", f"{mailbox}: {transaction}"
-
-    def check_unreadable_messages(self) -> Iterator[Finding]:
-        """Each UID that the final read-back could not fetch needs its own entry in the loss list."""
-        unmatched_losses = set(self.listed_losses)
-        unknown_counts: Counter[str] = Counter()
-        for (mailbox, name), folder in self.current_folders.items():
-            for uid in sorted(set(folder.final_uids).intersection(folder.keys) - folder.audited_uids):
-                if not self.is_excused(folder.keys[uid], mailbox):
-                    yield "lost", f"{mailbox} {name} uid={uid} key={folder.keys[uid]} is unreadable"
-            unknown_counts[mailbox] += len(set(folder.final_uids).difference(folder.keys, folder.audited_uids))
-            for key in self.transactions.keys() & set(folder.keys.values()):
-                unmatched_losses.discard((self.transactions[key].queue_id, mailbox))
-        for mailbox, excess_count in (unknown_counts - Counter(mailbox for _, mailbox in unmatched_losses)).items():
-            yield "wrong_loss_list", f"{mailbox}: {excess_count} UIDs were never readable and are not listed"

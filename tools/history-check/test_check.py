@@ -9,6 +9,9 @@ from history import MAX_UID, Event, Failure, Operation, Transaction
 from messages import compute_digest, create_message, identify_message
 from safety import History
 
+OPEN_RANGE = "unknown  0-7-30 to end  from node 0 for any partition; last known append at 2027-01-01T00:00:00Z"
+PARTITION_RANGE = "unknown  0-7-21 to 0-7-30  from node 0 for partition 4"
+
 
 class CheckerTest(unittest.TestCase):
     def setUp(self) -> None:
@@ -20,12 +23,14 @@ class CheckerTest(unittest.TestCase):
         self.final = replace(self.poll, kind="final", start=10, end=11)
         self.fetch = replace(self.poll, kind="fetch", start=12, end=13, contents=[("a", "A"), ("b", "B"), ("c", "C")])
         self.junk = replace(self.final, folder="Junk", uids=[])
-        self.listed_losses: list[tuple[str, str]] = []
+        self.loss_report = ""
+        for sequence, transaction in zip((10, 20, 30), self.transactions):
+            transaction.queue_id = f"0-7-{sequence}"
         self.events: list[Event] = [*self.transactions, self.poll, self.final, self.fetch, self.junk]
 
     def assert_rules(self, *expected_rules: str, failed_node: int = 0) -> None:
-        history = History(self.events, self.listed_losses)
-        findings, _ = check_history(history, [Interval("fault", 0, 20, [failed_node], True, True)])
+        intervals = [Interval("fault", 0, 20, [failed_node], True, True)]
+        findings, _ = check_history(History(self.events), intervals, self.loss_report)
         self.assertEqual({rule for rule, _ in findings}, set(expected_rules))
 
     def set_folder(self, keys: str) -> None:
@@ -47,6 +52,17 @@ class CheckerTest(unittest.TestCase):
         self.events.append(Operation("move", 1, "user", "INBOX", 1, 3, 3, 6, 7, is_confirmed))
         self.copy_last_message(is_confirmed, junk_uids)
 
+    def append_last_message(self) -> None:
+        self.transactions[2].is_append, self.transactions[2].queue_id = True, ""
+        self.events.append(Operation("insert", 0, "user", "INBOX", 1, 3, 3, 1, 1.1, True, [3], [], [("c", "C")]))
+
+    def make_last_message_unreadable(self) -> None:
+        self.fetch.uids, self.fetch.high_uid = [1, 2], 2
+
+    def change_uid_validity(self) -> None:
+        self.events.append(replace(self.fetch, start=2, end=3))
+        self.final.uid_validity = self.fetch.uid_validity = 2
+
     def test_accepts_correct_history(self) -> None:
         self.assert_rules()
 
@@ -65,14 +81,83 @@ class CheckerTest(unittest.TestCase):
         self.assert_rules("lost", "stale_read")
 
     def test_compares_unreadable_messages_with_loss_list(self) -> None:
-        self.transactions[2].queue_id = "id"
-        self.listed_losses.append(("id", "user"))
+        self.loss_report = "0-7-30  user"
         self.assert_rules("wrong_loss_list")
         self.events.append(replace(self.fetch, start=4, end=5))
-        self.fetch.uids, self.fetch.high_uid = [1, 2], 2
+        self.make_last_message_unreadable()
         self.assert_rules()
-        self.listed_losses.clear()
+        for self.loss_report in "", OPEN_RANGE:
+            self.assert_rules("lost")
+
+    def test_accepts_missing_message_only_inside_range(self) -> None:
+        self.loss_report = OPEN_RANGE
+        self.set_folder("ab")
+        self.assert_rules()
+        for self.loss_report in OPEN_RANGE.replace("-30", "-31"), OPEN_RANGE.replace("-7-", "-8-"):
+            self.assert_rules("lost")
+
+    def test_detects_range_with_readable_message(self) -> None:
+        for self.loss_report in OPEN_RANGE, PARTITION_RANGE:
+            self.assert_rules("wrong_loss_range")
+
+    def test_detects_range_over_surviving_delivery_record(self) -> None:
+        self.loss_report = OPEN_RANGE
+        self.remove_last_message()
+        self.assert_rules("lost", "stale_read")
+
+    def test_applies_partition_range_only_after_new_uid_validity(self) -> None:
+        self.loss_report = PARTITION_RANGE
+        self.set_folder("ab")
         self.assert_rules("lost")
+        self.change_uid_validity()
+        self.assert_rules()
+
+    def test_matches_listed_append_by_node_mailbox_and_time(self) -> None:
+        self.append_last_message()
+        self.make_last_message_unreadable()
+        self.transactions[2].start, self.transactions[2].end = 1.2, 1.3
+        self.loss_report = "0-7-21  user"
+        self.assert_rules()
+        for self.loss_report in "1-7-21  user", "0-7-21  other", "0-7-19  user":
+            self.assert_rules("lost", "wrong_loss_list")
+
+    def test_accepts_missing_append_only_after_retained_prefix(self) -> None:
+        self.loss_report = "0 messages have no copy left."
+        self.append_last_message()
+        self.events.append(replace(self.transactions[0], key="d", digest="D", index=3, outcome="unanswered"))
+        self.set_folder("abcd")
+        self.change_uid_validity()
+        self.final.uids = self.fetch.uids = [1, 2]
+        self.assert_rules()
+        self.final.uids = self.fetch.uids = [1, 2, 4]
+        self.fetch.contents = [("a", "A"), ("b", "B"), ("d", "D")]
+        self.assert_rules("lost")
+
+    def test_accepts_second_unreadable_uid_only_after_copy(self) -> None:
+        self.loss_report = "0-7-30  user"
+        self.change_uid_validity()
+        self.make_last_message_unreadable()
+        self.junk.uid_validity, self.junk.uids = 2, [1]
+        self.assert_rules("wrong_loss_list")
+        self.events.append(Operation("insert", 1, "user", "Junk", 1, 1, 1, 6, 7, True, [1], [], [("c", "C")]))
+        self.assert_rules()
+        self.events.append(Operation("move", 1, "user", "INBOX", 1, 3, 3, 6, 7, True))
+        self.assert_rules("wrong_loss_list")
+
+    def test_keeps_delivery_times_of_retained_prefix(self) -> None:
+        self.loss_report = "0 messages have no copy left."
+        self.final.uid_validity = self.fetch.uid_validity = 2
+        self.assert_rules("slow_takeover")
+        self.events.append(replace(self.poll, kind="fetch", low_uid=3, uids=[3], contents=[("c", "C")]))
+        self.assert_rules()
+
+    def test_detects_spam_in_inbox(self) -> None:
+        self.transactions[0].is_spam = True
+        self.assert_rules("wrong_folder")
+
+    def test_detects_missing_reply_on_node_without_fault(self) -> None:
+        self.transactions[2].outcome = "unanswered"
+        self.assert_rules("missing_reply", failed_node=1)
 
     def test_detects_unlisted_uid_that_was_never_readable(self) -> None:
         self.final.uids, self.fetch.high_uid = [1, 2, 3, 4], 3
