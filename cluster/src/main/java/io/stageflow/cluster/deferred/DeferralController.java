@@ -1,5 +1,7 @@
 package io.stageflow.cluster.deferred;
 
+import java.time.Duration;
+
 /**
  * Decides which outputs of one stage the partitions that this node leads may process. Owned by the event loop.
  *
@@ -17,7 +19,14 @@ final class DeferralController {
     /** The worker time beyond the cap at which the pressure is 2. */
     private static final double MAX_EXCESS_WORK_NANOS = 10e9;
 
-    /** An output waits up to a second for its range to fill, and then for the range to be processed. */
+    /**
+     * A short range waits this long for more outputs. Merging ranges of 32 messages costs three times as much per
+     * message as ranges of 512.
+     */
+    private static final long RANGE_LINGER_NANOS = Duration.ofSeconds(2).toNanos();
+    /** At the cap, older outputs have waited for minutes anyway. */
+    private static final long CAPPED_RANGE_LINGER_NANOS = Duration.ofSeconds(6).toNanos();
+    /** An output waits for its range to fill, and then for the range to be processed. */
     private static final double NORMAL_WAIT_NANOS = 2e9;
 
     private static final double MIN_CAP_COUNT = 1000;
@@ -67,6 +76,10 @@ final class DeferralController {
         }
         double lateCount = Math.max(0, (double) backlog.excessCount() - NORMAL_WAIT_NANOS * outputsPerNano);
         pressure = isAtCap() ? 1 + lateCount * getCostNanos() / MAX_EXCESS_WORK_NANOS : fillRatio;
+    }
+
+    long getRangeLingerNanos() {
+        return isAtCap() ? CAPPED_RANGE_LINGER_NANOS : RANGE_LINGER_NANOS;
     }
 
     boolean isOverloaded() {

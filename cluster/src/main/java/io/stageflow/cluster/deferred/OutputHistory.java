@@ -26,9 +26,16 @@ final class OutputHistory {
         return samples.isEmpty() ? 0 : samples.getFirst().lastSequence();
     }
 
-    /** Returns the last sequence as of the newest sample, which is up to a second old. */
-    long getNewestSequence() {
-        return samples.isEmpty() ? 0 : samples.getLast().lastSequence();
+    /**
+     * Returns the last sequence of the newest sample that has at least {@code ageNanos}, or else the oldest sequence.
+     */
+    long findSequenceAtAge(long nowNanos, long ageNanos) {
+        for (Sample sample : samples.reversed()) {
+            if (nowNanos - sample.timeNanos() >= ageNanos) {
+                return sample.lastSequence();
+            }
+        }
+        return getOldestSequence();
     }
 
     long getAgeNanos(long nowNanos, long sequence) {

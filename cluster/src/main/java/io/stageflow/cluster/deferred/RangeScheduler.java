@@ -234,8 +234,8 @@ final class RangeScheduler {
     /** Returns false if the members have no credit for all of {@code sequences}. */
     private boolean assignSequences(SequenceSet sequences, Urgency urgency) {
         for (Range range = findNextRange(sequences); range != null; range = findNextRange(sequences)) {
-            // A short range at the end of the sequence waits up to a second for more outputs.
-            if (range.start() > history.getNewestSequence() && range.start() + rangeLength > lastSequence + 1) {
+
+            if (range.start() > findLastDueSequence() && range.start() + rangeLength > lastSequence + 1) {
                 break;
             }
             if (!assignRange(range, urgency, selectHolders(range))) {
@@ -267,8 +267,13 @@ final class RangeScheduler {
         }
     }
 
+    /** Returns the last sequence that has waited long enough for its range to fill. */
+    private long findLastDueSequence() {
+        return history.findSequenceAtAge(context.getNanoTime(), deferral.getRangeLingerNanos());
+    }
+
     private SequenceSet removeNewest(SequenceSet sequences) {
-        sequences.removeRange(history.getNewestSequence() + 1, lastSequence + 1);
+        sequences.removeRange(findLastDueSequence() + 1, lastSequence + 1);
         return sequences;
     }
 

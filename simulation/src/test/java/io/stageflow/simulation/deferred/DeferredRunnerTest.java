@@ -18,7 +18,7 @@ class DeferredRunnerTest {
     @Test
     void processesEachOutputOnceWithinSeconds() {
         fixture.emitOutputs(500, 10);
-        fixture.awaitTwoCopies(Duration.ofSeconds(2));
+        fixture.awaitTwoCopies(Duration.ofSeconds(4));
         assertThat(Arrays.stream(fixture.processedCounts).sum()).isEqualTo(5000);
         assertThat(fixture.getLeaderMetric("deferred_backlog_items")).isZero();
     }
