@@ -68,6 +68,11 @@ public final class InMemoryRuntime<I> implements GraphRuntime<I> {
         };
     }
 
+    /** Replaces the body of the request at {@code requestIndex}, for example with one that is partly unreadable. */
+    public synchronized void replaceBody(int requestIndex, Body body) {
+        bodies.set(requestIndex, body);
+    }
+
     /** Fails later reads of the body of the request at {@code requestIndex} of {@link #listRequests}. */
     public void setReadFailure(int requestIndex, RuntimeException failure) {
         readFailures.put(requestIndex, failure);

@@ -131,6 +131,7 @@ final class FetchCommand {
             }
             for (BodySection section : sections) {
                 values.add(section.locateIn(content));
+                checkReadable(content, values.getLast());
             }
         } catch (CompletionException | UnavailableException failure) {
             if (folder.readMessages(List.of(content.message.getUid())).getMessagesCount() > 0) {
@@ -150,6 +151,15 @@ final class FetchCommand {
         }
         connection.writeLine(")");
         return true;
+    }
+
+    /** Reads the chunks of a large message in advance, because a response cannot report an error once it has begun. */
+    private static void checkReadable(MessageContent content, Value value) {
+        if (content.message.getSizeBytes() >= Body.CHUNK_SIZE_BYTES) {
+            for (long offset = value.start(); offset < value.end(); offset += READ_AHEAD_BYTES) {
+                content.readRange(offset, Math.min(value.end(), offset + READ_AHEAD_BYTES));
+            }
+        }
     }
 
     private void writeContent(MessageContent content, long start, long end) throws IOException {

@@ -11,15 +11,18 @@ import io.stageflow.mail.TestCertificate;
 import io.stageflow.mail.imap.ImapFixture.Client;
 import io.stageflow.mail.net.IpRange;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -317,6 +320,37 @@ class ImapServerTest {
         assertThat(client.tryCommand("FETCH 1:3 BODY.PEEK[]"))
                 .contains("* 1 FETCH", "* 3 FETCH", "tag NO [CORRUPTION]")
                 .doesNotContain("* 2 FETCH");
+    }
+
+    @Test
+    void fetchReturnsOtherMessagesWhenALaterChunkIsLost() throws IOException {
+        Stream.of("\n" + "a\n".repeat(Body.CHUNK_SIZE_BYTES), "\nb").forEach(fixture::deliverMessage);
+        fixture.runtime.replaceBody(0, new Body() {
+            @Override
+            public long getSizeBytes() {
+                return 3L * CHUNK_SIZE_BYTES;
+            }
+
+            @Override
+            public byte @Nullable [] getBytesIfInMemory() {
+                return null;
+            }
+
+            @Override
+            public CompletableFuture<byte[]> readRange(long offset, int length) {
+                return offset == 0
+                        ? CompletableFuture.completedFuture(new byte[length])
+                        : CompletableFuture.failedFuture(new BodyReclaimedException("no copy exists"));
+            }
+
+            @Override
+            public InputStream openStream() {
+                throw new UnsupportedOperationException();
+            }
+        });
+        assertThat(fixture.selectInbox().tryCommand("FETCH 1:2 BODY.PEEK[]"))
+                .contains("* 2 FETCH", "tag NO [CORRUPTION]")
+                .doesNotContain("* 1 FETCH");
     }
 
     private void awaitHeldCommit() throws InterruptedException {
