@@ -35,8 +35,11 @@ final class TakeoverCoordinator<I> {
     private static final long MIN_RETRY_DELAY_NANOS = Duration.ofMillis(250).toNanos();
     private static final long MAX_RETRY_DELAY_NANOS = Duration.ofSeconds(4).toNanos();
 
-    /** A writer gets this long to reach a partition before others deliver for it. */
-    private static final long STALLED_WRITER_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
+    /**
+     * A writer gets this long to reach a partition that a holder has reached. Otherwise the recovery of one partition
+     * would start a takeover of every writer that was waiting for it.
+     */
+    private static final Duration STALLED_WRITER_DELAY = Duration.ofSeconds(2);
 
     /** A writer that moves to a new stream gets this long to complete its appends, which a fence would fail. */
     private static final long FENCE_DELAY_NANOS = Duration.ofMillis(1500).toNanos();
@@ -133,8 +136,7 @@ final class TakeoverCoordinator<I> {
         if (!watch.isTriggered
                 || watch.isRunning
                 || nowNanos - watch.nextPassNanos < 0
-                || nowNanos - watch.triggeredNanos
-                        < computeRank(stream) * RANK_DELAY_NANOS + (isAbandoned ? 0 : STALLED_WRITER_DELAY_NANOS)) {
+                || nowNanos - watch.triggeredNanos < computeRank(stream) * RANK_DELAY_NANOS) {
             return;
         }
         watch.isRunning = true;
@@ -145,7 +147,13 @@ final class TakeoverCoordinator<I> {
             pass = takeOverStream(stream.streamId(), watch);
         } else {
             int partitionId = stalledPartitionIds.get(environment.getRandom().nextInt(stalledPartitionIds.size()));
-            pass = probePartition(partitionId).thenCompose(_ -> takeOverStream(stream.streamId(), watch));
+            pass = probePartition(partitionId)
+                    .thenCompose(_ -> awaitWriterDelay())
+                    .thenCompose(_ -> stalledPartitionIdsByWriter
+                                    .getOrDefault(writerNodeId, List.of())
+                                    .contains(partitionId)
+                            ? takeOverStream(stream.streamId(), watch)
+                            : CompletableFuture.completedFuture(0));
         }
         Futures.handleResult(environment, pass, _ -> scheduleNextPass(watch), _ -> scheduleNextPass(watch));
     }
@@ -162,6 +170,12 @@ final class TakeoverCoordinator<I> {
                         ? CompletableFuture.failedFuture(
                                 new UnavailableException("partitionId=" + partitionId + " is behind for this node too"))
                         : groups.replicate(partitionId, operation, PROBE_TIMEOUT));
+    }
+
+    private CompletableFuture<Void> awaitWriterDelay() {
+        CompletableFuture<Void> elapsed = new CompletableFuture<>();
+        environment.getEventLoop().schedule(STALLED_WRITER_DELAY.toNanos(), () -> elapsed.complete(null));
+        return elapsed;
     }
 
     private void scheduleNextPass(Watch watch) {
