@@ -64,18 +64,22 @@ final class ArrivalSchedule {
         this.endContentNumber = endContentNumber;
     }
 
-    /** Frees the slots of refused connections. They would otherwise absorb arrivals of the new rate for up to 100 s. */
+    /**
+     * A lower rate keeps open connections first. Refused ones end, because they would otherwise absorb arrivals of the
+     * new rate for up to 100 s.
+     */
     void setRate(double newMessagesPerSecond) {
         boolean isFirstRate = messagesPerSecond == 0;
         messagesPerSecond = newMessagesPerSecond;
-        resizeSlots((int) Math.max(1, messagesPerSecond * MESSAGE_GAP_SECONDS));
-        for (int slot = 0; slot < slots.size(); slot++) {
+        for (int slot = slots.size() - 1; slot >= 0; slot--) {
             SenderConnection connection = slots.get(slot);
-            if (connection != null && connection.hasFailed()) {
-                connection.endArrivals();
-                slots.set(slot, null);
+            if (connection == null || connection.hasFailed()) {
+                Optional.ofNullable(connection).ifPresent(SenderConnection::endArrivals);
+                slots.remove(slot);
             }
         }
+        resizeSlots((int) Math.max(1, messagesPerSecond * MESSAGE_GAP_SECONDS));
+
         arrivalNanos = isFirstRate ? System.nanoTime() : Math.min(arrivalNanos, System.nanoTime());
         if (isFirstRate) {
             var _ = loop.scheduleWithFixedDelay(this::checkTimeouts, 1, 1, TimeUnit.SECONDS);

@@ -34,6 +34,7 @@ final class ClassShares {
     private final RateEstimate messages;
     private final RateEstimate preferredMessages;
     private final RateEstimate currentPreferredMessages;
+    private final RateEstimate connections;
     private final RateEstimate preferredConnections;
     private final RateEstimate preferredAttempts;
     private final RateEstimate lowerAttempts;
@@ -45,6 +46,7 @@ final class ClassShares {
         messages = new RateEstimate(SUSTAINED_TIME_CONSTANT, nowNanos);
         preferredMessages = new RateEstimate(SUSTAINED_TIME_CONSTANT, nowNanos);
         currentPreferredMessages = new RateEstimate(CURRENT_TIME_CONSTANT, nowNanos);
+        connections = new RateEstimate(SUSTAINED_TIME_CONSTANT, nowNanos);
         preferredConnections = new RateEstimate(SUSTAINED_TIME_CONSTANT, nowNanos);
         preferredAttempts = new RateEstimate(SUSTAINED_TIME_CONSTANT, nowNanos);
         lowerAttempts = new RateEstimate(SUSTAINED_TIME_CONSTANT, nowNanos);
@@ -52,9 +54,13 @@ final class ClassShares {
 
     void recordConnection(SenderClass senderClass, boolean isAdmitted, long nowNanos) {
         (senderClass.isPreferred() ? preferredAttempts : lowerAttempts).recordEvent(nowNanos);
-        if (isAdmitted && senderClass.isPreferred()) {
+        if (!isAdmitted) {
+            return;
+        }
+        connections.recordEvent(nowNanos);
+        if (senderClass.isPreferred()) {
             preferredConnections.recordEvent(nowNanos);
-        } else if (isAdmitted) {
+        } else {
             addCredit(-1);
         }
     }
@@ -86,6 +92,10 @@ final class ClassShares {
         double admittedRate = messages.getEventsPerSecond(nowNanos);
         return estimatePreferredOfferedRate(nowNanos) < MAX_FITTING_SHARE * admittedRate
                 && currentPreferredMessages.getEventsPerSecond(nowNanos) < admittedRate;
+    }
+
+    double getMessagesPerConnection(long nowNanos) {
+        return messages.getRecentCount(nowNanos) / (connections.getRecentCount(nowNanos) + 1);
     }
 
     private double computeCreditPerMessage(long nowNanos) {

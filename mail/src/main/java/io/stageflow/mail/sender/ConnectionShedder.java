@@ -8,7 +8,7 @@ import java.time.Duration;
  * raise the offered rate, and a surge does. It then halves the connections about once a second. Not thread-safe.
  */
 final class ConnectionShedder {
-    private static final double TOLERATED_REFUSALS_PER_ADMISSION = 0.25;
+    private static final double TOLERATED_REFUSALS_PER_ADMISSION = 0.5;
     private static final int TOLERATED_REFUSALS_PER_CONNECTION = 4;
     private static final int REFUSALS_PER_DISCONNECT = 8;
     private static final long TIME_CONSTANT_NANOS = 1_500_000_000;

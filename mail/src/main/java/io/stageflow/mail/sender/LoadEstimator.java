@@ -8,7 +8,7 @@ import java.util.function.LongSupplier;
  * Adds the load that the source cannot see yet to {@link Source#getLoad}. Its caller synchronizes access.
  *
  * <p>A greeted client asks for admission some round trips later, and may then send further messages, so a step in the
- * arrival rate would overshoot. Only the excess of such expected messages over their moving average counts: a steady
+ * arrival rate would overshoot. Only the excess of the open connections over their moving average counts: a steady
  * number of distant or idle clients adds no load, which keeps admission work-conserving. The event loop's delay counts
  * too, because TLS handshakes queue there.
  */
@@ -16,6 +16,9 @@ public final class LoadEstimator {
     private static final double AVERAGE_TIME_CONSTANT_NANOS = 500e6;
     /** A message waits for the event loop about twice, so this delay is worth one admission window. */
     private static final double FULL_LOAD_DELAY_NANOS = 100e6;
+
+    /** A connection sends its next message after the acknowledgment, which takes about a third of the target delay. */
+    private static final double MAX_SLOTS_PER_CONNECTION = 3;
 
     private static final int MIN_BUSY_CONNECTION_COUNT = 16;
     private static final double MEAN_LOAD_TIME_CONSTANT_NANOS = 1e9;
@@ -27,8 +30,8 @@ public final class LoadEstimator {
 
     private final Source<?> source;
     private final LongSupplier eventLoopDelayNanos;
-    private int expectedCount;
-    private double meanExpectedCount;
+    private int connectionCount;
+    private double meanConnectionCount;
     private long updateNanos;
     private double meanLoad = SourceSession.MAX_LOAD;
     private long meanLoadUpdateNanos;
@@ -51,13 +54,15 @@ public final class LoadEstimator {
     }
 
     /** Returns the load that a client would meet if it were greeted now. */
-    double estimateLoad(long nowNanos, int connectionCount) {
+    double estimateLoad(long nowNanos, double messagesPerConnection) {
         // A few connections cannot be what delays the loop: the code is cold or the host is busy, and only a long delay
         // counts.
         double delayWeight = connectionCount < MIN_BUSY_CONNECTION_COUNT ? 0.05 : 1;
-        addExpectedMessages(0, nowNanos);
+        setConnectionCount(connectionCount, nowNanos);
         return source.getLoad()
-                + Math.max(0, expectedCount - meanExpectedCount) / source.getWindowSize()
+                + Math.clamp(messagesPerConnection, 1, MAX_SLOTS_PER_CONNECTION)
+                        * Math.max(0, connectionCount - meanConnectionCount)
+                        / source.getWindowSize()
                 + delayWeight * (double) eventLoopDelayNanos.getAsLong() / FULL_LOAD_DELAY_NANOS;
     }
 
@@ -78,11 +83,10 @@ public final class LoadEstimator {
         return threshold + Math.clamp(BURST_GAIN * (threshold - meanLoad), 0, Math.max(0, threshold));
     }
 
-    /** Changes the number of messages that the open connections are expected to send within the target delay. */
-    void addExpectedMessages(int count, long nowNanos) {
-        meanExpectedCount += (expectedCount - meanExpectedCount)
+    void setConnectionCount(int count, long nowNanos) {
+        meanConnectionCount += (connectionCount - meanConnectionCount)
                 * Math.clamp((double) (nowNanos - updateNanos) / AVERAGE_TIME_CONSTANT_NANOS, 0, 1);
         updateNanos = nowNanos;
-        expectedCount += count;
+        connectionCount = count;
     }
 }

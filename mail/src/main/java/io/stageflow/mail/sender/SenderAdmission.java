@@ -142,7 +142,7 @@ public final class SenderAdmission {
         if (isGuaranteed) {
             maxLoad = GUARANTEED_CONNECT_LOAD;
         }
-        double currentLoad = load.estimateLoad(nowNanos, connectionCount);
+        double currentLoad = load.estimateLoad(nowNanos, shares.getMessagesPerConnection(nowNanos));
         load.recordLoad(currentLoad, nowNanos);
         boolean isOverloaded = currentLoad >= computeLoadLimit(senderClass, maxLoad, nowNanos)
                 || (!isGuaranteed && getCounts(senderClass).hasSurplus(nowNanos));
@@ -158,9 +158,9 @@ public final class SenderAdmission {
         }
 
         getCounts(senderClass).admittedConnections.increment();
-        connectionCount++;
+
         connectionCountsBySender.addTo(senderKey, 1);
-        load.addExpectedMessages(1, nowNanos);
+        load.setConnectionCount(++connectionCount, nowNanos);
         return new Permit(addressHigh, addressLow);
     }
 
@@ -212,15 +212,11 @@ public final class SenderAdmission {
             synchronized (SenderAdmission.this) {
                 SenderClass senderClass = registry.classifySender(addressHigh, addressLow);
                 long nowNanos = nanoClock.getAsLong();
-                load.recordLoad(load.estimateLoad(nowNanos, connectionCount), nowNanos);
+                load.recordLoad(load.estimateLoad(nowNanos, shares.getMessagesPerConnection(nowNanos)), nowNanos);
                 Admission<I> admission = session.admitRequest(
                         declaredSizeBytes, computeLoadLimit(senderClass, getMaxMessageLoad(senderClass), nowNanos));
                 boolean isFirst = !hasRequestedMessage;
-                if (isFirst) {
-                    // A client that has started to send counts as two expected messages, and a greeted one as one.
-                    hasRequestedMessage = true;
-                    load.addExpectedMessages(1, nowNanos);
-                }
+                hasRequestedMessage = true;
                 boolean isAdmitted = admission instanceof Admission.Admitted;
                 if (!isOverShare(senderClass)) {
                     getCounts(senderClass)
@@ -257,8 +253,7 @@ public final class SenderAdmission {
         /** Must be called once, when the connection has closed. */
         public void releaseConnection() {
             synchronized (SenderAdmission.this) {
-                load.addExpectedMessages(hasRequestedMessage ? -2 : -1, nanoClock.getAsLong());
-                connectionCount--;
+                load.setConnectionCount(--connectionCount, nanoClock.getAsLong());
                 if (connectionCountsBySender.addTo(senderKey, -1) == 1) {
                     connectionCountsBySender.remove(senderKey);
                 }

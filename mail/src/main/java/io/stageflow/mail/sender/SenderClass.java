@@ -8,8 +8,9 @@ package io.stageflow.mail.sender;
  */
 public enum SenderClass {
     BLOCKED(0, 0),
-    SPAM(0.6, 0.7),
-    UNKNOWN(0.75, 0.95),
+    /** Batching alone, without any queue, causes a load of up to 0.6. */
+    SPAM(0.75, 0.8),
+    UNKNOWN(0.85, 0.97),
     GOOD(1.05, 1.3),
     /** A configured relay or an allowed range; exempt from reputation and fair shares. */
     TRUSTED(1.8, 2);

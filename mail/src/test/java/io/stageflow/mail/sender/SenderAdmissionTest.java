@@ -40,7 +40,7 @@ class SenderAdmissionTest {
     @Test
     void refusesSpamFirstAndNobodyWhileThereIsCapacity() {
         assertThat(listAdmitted(0.5)).containsExactly(SPAM, "10.0.0.1", GOOD, RELAY);
-        assertThat(listAdmitted(0.7)).containsExactly("10.0.0.1", GOOD, RELAY);
+        assertThat(listAdmitted(0.8)).containsExactly("10.0.0.1", GOOD, RELAY);
         assertThat(listAdmitted(1)).containsExactly(GOOD, RELAY);
         assertThat(listAdmitted(1.5)).containsExactly(RELAY);
         assertThat(listAdmitted(Double.POSITIVE_INFINITY)).isEmpty();
@@ -83,7 +83,7 @@ class SenderAdmissionTest {
         assertThat(sendMessage(heavy)).isTrue();
         assertThat(countAdmitted(50, () -> "10.9.0.1") + countAdmitted(50, () -> RELAY))
                 .isEqualTo(100);
-        source.setLoad(0.74);
+        source.setLoad(0.84);
         assertThat(openConnection("10.9.0.1")).isEmpty();
         assertThat(sendMessage(heavy)).isFalse();
         assertThat(sendMessage(openConnection("10.9.0.2").orElseThrow())).isTrue();
@@ -102,9 +102,9 @@ class SenderAdmissionTest {
     @Test
     void anticipatesABurstButNotIdleClients() {
         source.setWindowSize(100);
-        assertThat(countAdmitted(500, this::createUnknownAddress)).isEqualTo(75);
+        assertThat(countAdmitted(500, this::createUnknownAddress)).isEqualTo(85);
         nowNanos += 1_000_000_000L;
-        assertThat(countAdmitted(500, this::createUnknownAddress)).isEqualTo(75);
+        assertThat(countAdmitted(500, this::createUnknownAddress)).isEqualTo(85);
     }
 
     @Test
@@ -185,6 +185,14 @@ class SenderAdmissionTest {
         }
         assertThat(IntStream.range(0, 1000).filter(_ -> sendMessage(good)).count())
                 .isLessThan(150);
+    }
+
+    @Test
+    void expectsMoreLoadFromABurstOfLongConnections() {
+        source.setWindowSize(100);
+        SenderAdmission.Permit spam = openConnection(SPAM).orElseThrow();
+        IntStream.range(0, 1000).forEach(_ -> sendMessage(spam));
+        assertThat(countAdmitted(500, this::createUnknownAddress)).isEqualTo(28);
     }
 
     private void holdLoad(double load) {

@@ -101,7 +101,7 @@ class SmtpServerTest {
     @Test
     void refusesNewConnectionsBeforeOpenOnesAndRecovers() throws IOException {
         try (TestSmtpClient greeted = fixture.openSession()) {
-            fixture.source.setLoad(1.6);
+            fixture.source.setLoad(1.75);
             for (int index = 0; index < 20; index++) {
                 try (TestSmtpClient refused = fixture.connectFrom("127.0.0.2")) {
                     refused.expectCodes(421).expectEndOfStream();
