@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import org.apache.lucene.util.BitUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,22 +38,35 @@ final class NumberListWriter {
         this.connection = connection;
     }
 
-    void writeNumber(long number) throws IOException {
-        if (number < 1000) {
+    /** Writes the numbers in {@code [start, end)}. */
+    void writeRange(long start, long end) throws IOException {
+        long number = start;
+        for (; number < Math.min(end, 1000); number++) {
             buffer.put((" " + number).getBytes(UTF_8));
-            return;
         }
-        if (number - prefixStart >= 1000) {
-            byte[] text = (" " + number / 1000).getBytes(UTF_8);
-            prefixStart = number - number % 1000;
-            prefix = ByteBuffer.allocate(Long.BYTES).put(text).getLong(0);
-            prefixLength = text.length;
+        while (number < end) {
+            if (number - prefixStart >= 1000) {
+                startThousand(number / 1000);
+            }
+            byte[] bytes = buffer.array();
+            int position = buffer.position();
+            int endSuffix = (int) Math.min(end - prefixStart, 1000);
+            for (int suffix = (int) (number - prefixStart); suffix < endSuffix; suffix++) {
+                BitUtil.VH_BE_LONG.set(bytes, position, prefix);
+                BitUtil.VH_BE_INT.set(bytes, position + prefixLength, SUFFIXES[suffix]);
+                position += prefixLength + 3;
+            }
+            buffer.position(position);
+            number = prefixStart + endSuffix;
         }
-        int position = buffer.position();
-        buffer.putLong(position, prefix)
-                .putInt(position + prefixLength, SUFFIXES[(int) (number - prefixStart)])
-                .position(position + prefixLength + 3);
-        if (buffer.remaining() < 2 * Long.BYTES) {
+    }
+
+    private void startThousand(long thousand) throws IOException {
+        byte[] text = (" " + thousand).getBytes(UTF_8);
+        prefixStart = 1000 * thousand;
+        prefix = ByteBuffer.allocate(Long.BYTES).put(text).getLong(0);
+        prefixLength = text.length;
+        if (buffer.remaining() < 1000 * (prefixLength + 3) + Long.BYTES) {
             sendBuffer();
         }
     }

@@ -29,8 +29,7 @@ final class SearchCommand {
     private enum Cost {
         NOTHING,
         SUMMARIES,
-        INDEX,
-        RECORDS
+        INDEX
     }
 
     private record Key(Cost cost, UnaryOperator<SequenceSet> filter) {}
@@ -60,7 +59,7 @@ final class SearchCommand {
         }
         Key key = readConjunction('\n');
         SequenceSet matches = key.filter().apply(folder.view.copyUids());
-        if (key.cost() != Cost.NOTHING) {
+        if (key.cost() != Cost.NOTHING && !folder.unreportedExpunges.isEmpty()) {
             // Of an expunged message, only its numbers are still known.
             matches = SequenceSets.computeDifference(matches, folder.unreportedExpunges);
         }
@@ -73,9 +72,7 @@ final class SearchCommand {
         for (int index = 0; index < matches.getRangeCount(); index++) {
             SequenceSet.Range range = matches.getRange(index);
             long offset = usesUids ? 0 : folder.view.findNumber(range.start()) - range.start();
-            for (long uid = range.start(); uid < range.end(); uid++) {
-                numbers.writeNumber(uid + offset);
-            }
+            numbers.writeRange(range.start() + offset, range.end() + offset);
         }
         numbers.flushNumbers();
         connection.writeLine("");
@@ -123,7 +120,7 @@ final class SearchCommand {
             case "LARGER", "SMALLER" -> {
                 long sizeBytes = reader.readNumber();
                 yield new Key(
-                        Cost.RECORDS,
+                        Cost.SUMMARIES,
                         uids -> name.equals("LARGER")
                                 ? filters.filterBySize(uids, sizeBytes + 1, Long.MAX_VALUE)
                                 : filters.filterBySize(uids, 0, sizeBytes));

@@ -2,6 +2,7 @@ package io.stageflow.mail.mailbox;
 
 import com.google.protobuf.ByteString;
 import io.stageflow.core.graph.Codec;
+import io.stageflow.core.graph.KeyValueReader;
 import io.stageflow.core.graph.KeyedView;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
@@ -13,7 +14,11 @@ import io.stageflow.mail.proto.StateQuery;
 import io.stageflow.mail.proto.StoredMessage;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.ToLongFunction;
 
 /** Reads one folder during one call of the stage. */
 class FolderReader {
@@ -56,15 +61,21 @@ class FolderReader {
 
     final List<StoredMessage> readMessages(SequenceSet uids) {
         List<StoredMessage> messages = new ArrayList<>();
+        KeyValueReader.EntryVisitor visitor =
+                (entryKey, value) -> messages.add(Codec.decodeTrusted(StoredMessage::parseFrom, value).toBuilder()
+                        .setUid(MailboxLayout.getNumber(entryKey))
+                        .build());
         for (SequenceSet.Range range : uids.listRanges()) {
-            MailboxLayout.MESSAGE.scanEntries(
-                    reader,
-                    folderId,
-                    range.start(),
-                    range.end(),
-                    (entryKey, value) -> messages.add(Codec.decodeTrusted(StoredMessage::parseFrom, value).toBuilder()
-                            .setUid(MailboxLayout.getNumber(entryKey))
-                            .build()));
+            if (range.end() - range.start() > 1) {
+                MailboxLayout.MESSAGE.scanEntries(reader, folderId, range.start(), range.end(), visitor);
+                continue;
+            }
+            // A scan seeks in every level of the store, where a lookup stops at the first that has the key.
+            byte[] entryKey = MailboxLayout.MESSAGE.createKey(folderId, range.start());
+            byte[] value = reader.get(entryKey);
+            if (value != null) {
+                visitor.visitEntry(entryKey, value);
+            }
         }
         return messages;
     }
@@ -86,8 +97,8 @@ class FolderReader {
     }
 
     /** Adds ascending blocks, starting with the one that contains {@code startUid}. */
-    final void readSequenceBlocks(long startUid, MailboxReply.Builder reply) {
-        MailboxLayout.SEQUENCES.scanEntries(
+    final void readSequenceBlocks(MailboxLayout kind, long startUid, MailboxReply.Builder reply) {
+        kind.scanEntries(
                 reader,
                 folderId,
                 startUid,
@@ -97,24 +108,38 @@ class FolderReader {
                                 < MAX_BLOCKS_PER_REPLY);
         if (reply.getSequenceBlocksCount() < MAX_BLOCKS_PER_REPLY
                 && folder.getLastUid() % MailboxStage.BATCH_SIZE != 0) {
-            reply.addSequenceBlocks(buildLastSequenceBlock().toByteString());
+            reply.addSequenceBlocks(
+                    Objects.requireNonNull(buildLastBlocks().get(kind)).toByteString());
         }
     }
 
-    /** An expunged UID repeats the sequence of its predecessor. */
-    final SequenceBlock buildLastSequenceBlock() {
+    /** Returns the block of the last UID for each kind that has blocks. */
+    final Map<MailboxLayout, SequenceBlock> buildLastBlocks() {
         long firstUid = (folder.getLastUid() - 1) / MailboxStage.BATCH_SIZE * MailboxStage.BATCH_SIZE + 1;
+        List<StoredMessage> messages = readMessages(SequenceSets.createRange(firstUid, folder.getLastUid() + 1));
+        SequenceBlock.Builder sequences = buildBlock(firstUid, messages, StoredMessage::getSequence);
+        messages.forEach(message ->
+                extendBounds(sequences.getReceivedEpochDaysBuilder(), MailboxStage.getReceivedEpochDay(message)));
+        return new EnumMap<>(Map.of(
+                MailboxLayout.SEQUENCES,
+                sequences.build(),
+                MailboxLayout.SIZES,
+                buildBlock(firstUid, messages, StoredMessage::getSizeBytes).build()));
+    }
+
+    /** An expunged UID repeats the value of its predecessor. */
+    private SequenceBlock.Builder buildBlock(
+            long firstUid, List<StoredMessage> messages, ToLongFunction<StoredMessage> getValue) {
         SequenceBlock.Builder block = SequenceBlock.newBuilder()
                 .setFirstUid(firstUid)
                 .addAllSequenceDeltas(Collections.nCopies((int) (folder.getLastUid() - firstUid + 1), 0L));
-        long previousSequence = 0;
-        for (StoredMessage message : readMessages(SequenceSets.createRange(firstUid, folder.getLastUid() + 1))) {
-            block.setSequenceDeltas((int) (message.getUid() - firstUid), message.getSequence() - previousSequence);
-            previousSequence = message.getSequence();
-            extendBounds(block.getSizeBytesBuilder(), message.getSizeBytes());
-            extendBounds(block.getReceivedEpochDaysBuilder(), MailboxStage.getReceivedEpochDay(message));
+        long previousValue = 0;
+        for (StoredMessage message : messages) {
+            long value = getValue.applyAsLong(message);
+            block.setSequenceDeltas((int) (message.getUid() - firstUid), value - previousValue);
+            previousValue = value;
         }
-        return block.build();
+        return block;
     }
 
     private static void extendBounds(SequenceBlock.Bounds.Builder bounds, long value) {

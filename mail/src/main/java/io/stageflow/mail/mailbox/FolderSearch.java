@@ -14,12 +14,10 @@ import io.stageflow.mail.search.TextCondition;
 import java.io.IOException;
 import java.util.Iterator;
 import java.util.List;
-import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /** Evaluates single search keys on a set of UIDs, with as few reads of message records as possible. */
@@ -34,16 +32,10 @@ public record FolderSearch(
     }
 
     public SequenceSet filterBySize(SequenceSet uids, long startBytes, long endBytes) {
-        return filterByRange(uids, startBytes, endBytes, SequenceBlock::getSizeBytes, StoredMessage::getSizeBytes);
-    }
-
-    public SequenceSet filterByDay(SequenceSet uids, long startEpochDay, long endEpochDay) {
-        return filterByRange(
+        return filterByValue(
                 uids,
-                startEpochDay,
-                endEpochDay,
-                SequenceBlock::getReceivedEpochDays,
-                MailboxStage::getReceivedEpochDay);
+                client.readSizeBlocks(folderId, state.getLastUid()),
+                size -> size >= startBytes && size < endBytes);
     }
 
     /** Passes the sequence of each message whose body no longer exists to {@code onMissingBody}. */
@@ -51,7 +43,7 @@ public record FolderSearch(
         MailSearch.CandidateSource source = new MailSearch.CandidateSource() {
             @Override
             public Iterator<MailSearch.Candidate> listCandidates(SequenceSet sequences) {
-                return readMessages(filterBySequence(uids, sequences::contains))
+                return readMessages(filterByValue(uids, sequenceBlocks.get(), sequences::contains))
                         .map(MailboxStage::createSearchCandidate)
                         .iterator();
             }
@@ -63,21 +55,16 @@ public record FolderSearch(
         };
         SequenceBitmap hits = search.findMatches(client.mailbox(), List.of(condition), state.getLastSequence(), source)
                 .getFirst();
-        return hits.isEmpty() ? new SequenceSet() : filterBySequence(uids, hits::contains);
+        return hits.isEmpty() ? new SequenceSet() : filterByValue(uids, sequenceBlocks.get(), hits::contains);
     }
 
-    /** Reads the records of only those blocks that have values both inside and outside {@code [start, end)}. */
-    private SequenceSet filterByRange(
-            SequenceSet uids,
-            long start,
-            long end,
-            Function<SequenceBlock, SequenceBlock.Bounds> getBounds,
-            ToLongFunction<StoredMessage> getValue) {
+    /** Reads the records of only those blocks that have epoch days both inside and outside {@code [start, end)}. */
+    public SequenceSet filterByDay(SequenceSet uids, long start, long end) {
         SequenceSet excludedUids = new SequenceSet();
         SequenceSet undecidedUids = new SequenceSet();
         for (ByteString encodedBlock : sequenceBlocks.get()) {
             SequenceBlock block = MailboxClient.decodeBlock(encodedBlock);
-            SequenceBlock.Bounds bounds = getBounds.apply(block);
+            SequenceBlock.Bounds bounds = block.getReceivedEpochDays();
             long endUid = block.getFirstUid() + block.getSequenceDeltasCount();
             if (!bounds.hasMin() || bounds.getMax() < start || bounds.getMin() >= end) {
                 excludedUids.addRange(block.getFirstUid(), endUid);
@@ -87,7 +74,8 @@ public record FolderSearch(
         }
         SequenceSet mismatches = filterByRecord(
                 SequenceSets.computeIntersection(uids, undecidedUids),
-                message -> getValue.applyAsLong(message) < start || getValue.applyAsLong(message) >= end);
+                message -> MailboxStage.getReceivedEpochDay(message) < start
+                        || MailboxStage.getReceivedEpochDay(message) >= end);
         return SequenceSets.computeDifference(SequenceSets.computeDifference(uids, excludedUids), mismatches);
     }
 
@@ -102,11 +90,11 @@ public record FolderSearch(
                 .flatMap(batch -> client.readMessages(folderId, batch).getMessagesList().stream());
     }
 
-    /** Returns the {@code uids} whose output sequence satisfies {@code predicate}. */
-    private SequenceSet filterBySequence(SequenceSet uids, LongPredicate predicate) {
+    /** Returns the {@code uids} whose value in {@code blocks} satisfies {@code predicate}. */
+    private SequenceSet filterByValue(SequenceSet uids, List<ByteString> blocks, LongPredicate predicate) {
         SequenceSet matches = new SequenceSet();
         try {
-            for (ByteString block : sequenceBlocks.get()) {
+            for (ByteString block : blocks) {
                 addMatches(PackedSequenceBlock.parseFrom(block), predicate, matches);
             }
         } catch (IOException failure) {
@@ -119,16 +107,20 @@ public record FolderSearch(
             throws IOException {
         long sequence = 0;
         long uid = block.getFirstUid();
-        long runStart = uid;
-        for (CodedInputStream deltas = block.getSequenceDeltas().newCodedInput(); !deltas.isAtEnd(); uid++) {
-            sequence += deltas.readSInt64();
-            if (!predicate.test(sequence)) {
-                if (runStart < uid) {
-                    matches.addRange(runStart, uid);
-                }
-                runStart = uid + 1;
+        for (CodedInputStream deltas = block.getSequenceDeltas().newCodedInput();
+                !deltas.isAtEnd();
+                uid += Integer.SIZE) {
+            // Collecting bits first avoids a branch per message, which the processor could not predict.
+            long bits = 0;
+            for (int index = 0; index < Integer.SIZE && !deltas.isAtEnd(); index++) {
+                sequence += deltas.readSInt64();
+                bits |= (predicate.test(sequence) ? 1L : 0L) << index;
+            }
+            for (long bounds = bits ^ (bits << 1); bounds != 0; bounds &= bounds - 1) {
+                int start = Long.numberOfTrailingZeros(bounds);
+                bounds &= bounds - 1;
+                matches.addRange(uid + start, uid + Long.numberOfTrailingZeros(bounds));
             }
         }
-        matches.addRange(runStart, uid);
     }
 }

@@ -51,9 +51,7 @@ final class FolderWriter extends FolderReader {
         folder.setLastUid(uid).setLastSequence(Math.max(folder.getLastSequence(), message.getSequence()));
         putMessage(uid, message);
         if (uid % MailboxStage.BATCH_SIZE == 0) {
-            state.put(
-                    MailboxLayout.SEQUENCES.createKey(folderId, uid),
-                    buildLastSequenceBlock().toByteArray());
+            saveLastBlocks();
         }
         return uid;
     }
@@ -74,11 +72,15 @@ final class FolderWriter extends FolderReader {
         expungedUids.addRange(folder.getLastUid() + 1, uid + 1);
         if (folder.getLastUid() < blockEnd && blockEnd <= uid) {
             folder.setLastUid(blockEnd);
-            state.put(
-                    MailboxLayout.SEQUENCES.createKey(folderId, blockEnd),
-                    buildLastSequenceBlock().toByteArray());
+            saveLastBlocks();
         }
         folder.setLastUid(Math.max(folder.getLastUid(), uid));
+    }
+
+    private void saveLastBlocks() {
+        buildLastBlocks()
+                .forEach(
+                        (kind, block) -> state.put(kind.createKey(folderId, folder.getLastUid()), block.toByteArray()));
     }
 
     /** Stores a new message and returns its UID. */
@@ -166,7 +168,12 @@ final class FolderWriter extends FolderReader {
         if (folder.getMessageCount() > 0) {
             throw new MailboxException(MailboxReply.Status.FOLDER_NOT_EMPTY);
         }
-        deleteEntries(MailboxLayout.FOLDER, MailboxLayout.EXPUNGED, MailboxLayout.CHANGE, MailboxLayout.SEQUENCES);
+        deleteEntries(
+                MailboxLayout.FOLDER,
+                MailboxLayout.EXPUNGED,
+                MailboxLayout.CHANGE,
+                MailboxLayout.SEQUENCES,
+                MailboxLayout.SIZES);
     }
 
     private void deleteEntries(MailboxLayout... kinds) {

@@ -13,8 +13,10 @@ import io.stageflow.mail.proto.MailboxReply;
 import io.stageflow.mail.proto.SequenceBlock;
 import io.stageflow.mail.proto.StateQuery;
 import io.stageflow.mail.proto.UidRanges;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -132,13 +134,23 @@ public record MailboxClient(KeyedClient keyedClient, String mailbox, long uidVal
 
     /** Extends {@code blocks} to the output sequences of at least the messages up to {@code lastUid}. */
     public void extendSequenceBlocks(int folderId, List<ByteString> blocks, long lastUid) {
+        extendBlocks(blocks, lastUid, StateQuery.newBuilder().setFolderId(folderId)::setSequencesFromUid);
+    }
+
+    /** Returns the encoded blocks with the sizes of the messages up to {@code lastUid}. */
+    List<ByteString> readSizeBlocks(int folderId, long lastUid) {
+        List<ByteString> blocks = new ArrayList<>();
+        extendBlocks(blocks, lastUid, StateQuery.newBuilder().setFolderId(folderId)::setSizesFromUid);
+        return blocks;
+    }
+
+    private void extendBlocks(List<ByteString> blocks, long lastUid, LongFunction<StateQuery.Builder> createQuery) {
         // The last block may have been incomplete.
         long startUid = blocks.isEmpty() ? 1 : decodeBlock(blocks.removeLast()).getFirstUid();
         for (long uid = startUid;
                 uid <= lastUid;
                 uid = decodeBlock(blocks.getLast()).getFirstUid() + MailboxStage.BATCH_SIZE) {
-            MailboxReply reply =
-                    runQuery(StateQuery.newBuilder().setFolderId(folderId).setSequencesFromUid(uid));
+            MailboxReply reply = runQuery(createQuery.apply(uid));
             if (reply.getSequenceBlocksCount() == 0) {
                 break;
             }

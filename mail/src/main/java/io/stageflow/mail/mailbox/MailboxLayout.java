@@ -21,6 +21,8 @@ enum MailboxLayout {
     CHANGE('C'),
     /** A SequenceBlock, by its last UID. It lets a search map index hits to UIDs without reading every message. */
     SEQUENCES('S'),
+    /** A SequenceBlock with message sizes in place of sequences. */
+    SIZES('Z'),
     /** The number of additional copies of a message (4 bytes), by output sequence. */
     COPIES('R');
 

@@ -128,7 +128,9 @@ public final class MailboxStage implements KeyedStage<Delivery> {
             case MESSAGES ->
                 reply.addAllMessages(reader.readMessages(
                         SequenceSet.fromDeltas(query.getMessages().getDeltasList())));
-            case SEQUENCES_FROM_UID -> reader.readSequenceBlocks(query.getSequencesFromUid(), reply);
+            case SEQUENCES_FROM_UID ->
+                reader.readSequenceBlocks(MailboxLayout.SEQUENCES, query.getSequencesFromUid(), reply);
+            case SIZES_FROM_UID -> reader.readSequenceBlocks(MailboxLayout.SIZES, query.getSizesFromUid(), reply);
             case FLAG_BITMAPS -> reader.readFlagBitmaps(query.getFlagBitmaps(), reply);
 
             default -> throw new MailboxException(MailboxReply.Status.UNSUPPORTED);

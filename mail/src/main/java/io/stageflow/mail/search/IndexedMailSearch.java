@@ -22,8 +22,8 @@ import java.util.concurrent.CompletionException;
 
 /** Merges the members' hits, and scans the messages that they name as candidates or do not cover. */
 public final class IndexedMailSearch implements MailSearch {
-    /** Bodies in flight per search, each of at most {@link Body#CHUNK_SIZE_BYTES}. */
-    private static final int READ_AHEAD_COUNT = 16;
+    /** A search has up to two batches of bodies in flight, each body of at most {@link Body#CHUNK_SIZE_BYTES}. */
+    private static final int READ_BATCH_SIZE = 16;
 
     private record PendingScan(MailSearch.Candidate candidate, CompletableFuture<Body> body) {}
 
@@ -91,7 +91,9 @@ public final class IndexedMailSearch implements MailSearch {
                 .toList();
         ArrayDeque<PendingScan> pendingScans = new ArrayDeque<>();
         while (candidates.hasNext() || !pendingScans.isEmpty()) {
-            while (pendingScans.size() < READ_AHEAD_COUNT && candidates.hasNext()) {
+            // Reads that start together share a request.
+            int readCount = pendingScans.size() > READ_BATCH_SIZE ? 0 : READ_BATCH_SIZE;
+            for (; readCount > 0 && candidates.hasNext(); readCount--) {
                 MailSearch.Candidate candidate = candidates.next();
                 pendingScans.add(
                         new PendingScan(candidate, bodyReader.openBody(candidate.body(), Priority.INTERACTIVE)));

@@ -20,8 +20,10 @@ import org.jspecify.annotations.Nullable;
 final class MailboxQuery {
     private record Hits(CompiledCondition condition, SequenceBitmap matches, SequenceBitmap candidates) {}
 
-    /** Reading this far is cheaper than skipping to each block. */
-    private static final int READ_AHEAD_DOCUMENT_COUNT = 8192;
+    /** Postings are skipped in blocks of this many documents. */
+    private static final int BLOCK_LENGTH = 1024;
+
+    private static final int VALUE_BATCH_SIZE = 1024;
 
     private final Term mailboxTerm;
     private final List<Hits> hitsByCondition;
@@ -142,13 +144,13 @@ final class MailboxQuery {
         return remaining;
     }
 
-    /** Returns the indexes of the blocks of 64 documents that have one of {@code documents}. */
+    /** Returns the indexes of the blocks that have one of {@code documents}. */
     private static BitSet findOccupiedBlocks(FixedBitSet documents) {
         long[] words = documents.getBits();
         BitSet blocks = new BitSet(words.length);
         for (int index = 0; index < words.length; index++) {
             if (words[index] != 0) {
-                blocks.set(index);
+                blocks.set(index / (BLOCK_LENGTH / Long.SIZE));
             }
         }
         return blocks;
@@ -167,11 +169,11 @@ final class MailboxQuery {
             postings = terms.postings(postings, PostingsEnum.NONE);
             for (int block = blocks.nextSetBit(0);
                     block >= 0;
-                    block = blocks.nextSetBit(postings.docID() / Long.SIZE)) {
-                if (postings.docID() < Long.SIZE * block) {
-                    postings.advance(Long.SIZE * block);
+                    block = blocks.nextSetBit(postings.docID() / BLOCK_LENGTH)) {
+                if (postings.docID() < BLOCK_LENGTH * block) {
+                    postings.advance(BLOCK_LENGTH * block);
                 }
-                postings.intoBitSet(Long.SIZE * block + READ_AHEAD_DOCUMENT_COUNT, matches, 0);
+                postings.intoBitSet(BLOCK_LENGTH * blocks.nextClearBit(block), matches, 0);
             }
         }
     }
@@ -179,9 +181,12 @@ final class MailboxQuery {
     private static void collectSequences(LeafReader segment, FixedBitSet documents, SequenceBitmap sequences)
             throws IOException {
         NumericDocValues values = segment.getNumericDocValues(IndexSchema.SEQUENCE);
-        documents.forEach(0, documents.length(), 0, document -> {
-            values.advanceExact(document);
-            sequences.add(values.longValue());
-        });
+        int[] batch = new int[VALUE_BATCH_SIZE + 1];
+        long[] batchSequences = new long[VALUE_BATCH_SIZE];
+        for (int start = 0; start < documents.length(); start += VALUE_BATCH_SIZE) {
+            int count = documents.intoArray(start, Math.min(start + VALUE_BATCH_SIZE, documents.length()), 0, batch);
+            values.longValues(count, batch, batchSequences, 0);
+            sequences.addAll(batchSequences, count);
+        }
     }
 }

@@ -1,13 +1,16 @@
 package io.stageflow.mail.search;
 
 import io.stageflow.core.graph.Body;
+import io.stageflow.mail.mime.HeaderField;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.lucene.util.BytesRef;
 
 /** Evaluates conditions on the content of one message. It defines the results that the index must reproduce. */
@@ -19,16 +22,27 @@ final class MessageScanner extends MessageTokenizer {
     /** By the index of each unmatched condition without words: the end of the text so far. */
     private final Map<Integer, String> symbolContexts = new HashMap<>();
 
+    /** The lower-case names of the fields that some condition tests. */
+    private final Set<String> fieldNames = new HashSet<>();
+
+    private boolean needsHeaderText;
+
     private MessageScanner(List<CompiledCondition> conditions) {
         this.conditions = conditions;
         for (int index = 0; index < conditions.size(); index++) {
-            if (conditions.get(index) instanceof CompiledCondition.Phrase phrase) {
-                phraseMatchers.add(new PhraseMatcher(index, phrase));
+            switch (conditions.get(index)) {
+                case CompiledCondition.Phrase phrase -> {
+                    phraseMatchers.add(new PhraseMatcher(index, phrase));
+                    needsHeaderText |= phrase.includesHeaders();
+                }
+                case CompiledCondition.Symbols symbols -> {
+                    symbolContexts.put(index, "");
+                    needsHeaderText |= symbols.includesHeaders();
+                }
+                case CompiledCondition.FieldValue field ->
+                    fieldNames.add(field.name().equals(SentDays.FIELD_NAME) ? SentDays.SOURCE_NAME : field.name());
+                case CompiledCondition.EveryMessage _ -> matches.set(index);
             }
-            if (conditions.get(index) instanceof CompiledCondition.Symbols) {
-                symbolContexts.put(index, "");
-            }
-            matches.set(index, conditions.get(index) instanceof CompiledCondition.EveryMessage);
         }
     }
 
@@ -47,6 +61,13 @@ final class MessageScanner extends MessageTokenizer {
     }
 
     @Override
+    public void onHeader(HeaderField field) {
+        if (needsHeaderText || isDisplayed(field) || fieldNames.contains(field.getName())) {
+            super.onHeader(field);
+        }
+    }
+
+    @Override
     void onMessageField(String name, String value) {
         for (int index = 0; index < conditions.size(); index++) {
             if (conditions.get(index) instanceof CompiledCondition.FieldValue field
@@ -61,6 +82,17 @@ final class MessageScanner extends MessageTokenizer {
     void onWord(byte[] word, int offset, int length) {
         for (PhraseMatcher matcher : phraseMatchers) {
             matcher.addWord(word, offset, length);
+        }
+    }
+
+    @Override
+    void onWords(byte[] text, int[] bounds, int wordCount) {
+        for (PhraseMatcher matcher : phraseMatchers) {
+            for (int bound = 0; bound < 2 * wordCount; bound += 2) {
+                if (text[bounds[bound]] == matcher.firstByte || !matcher.matchedLengths.isEmpty()) {
+                    matcher.addWord(text, bounds[bound], Math.min(bounds[bound + 1] - bounds[bound], MAX_WORD_BYTES));
+                }
+            }
         }
     }
 
@@ -97,6 +129,7 @@ final class MessageScanner extends MessageTokenizer {
 
     private final class PhraseMatcher {
         final int conditionIndex;
+        final byte firstByte;
         /** Contains n if the text so far ends with the first n words of the phrase. */
         final BitSet matchedLengths = new BitSet();
 
@@ -105,6 +138,7 @@ final class MessageScanner extends MessageTokenizer {
         PhraseMatcher(int conditionIndex, CompiledCondition.Phrase phrase) {
             this.conditionIndex = conditionIndex;
             this.phrase = phrase;
+            this.firstByte = phrase.words().getFirst()[0];
         }
 
         void addWord(byte[] word, int offset, int length) {

@@ -18,6 +18,7 @@ final class PostingsIterator extends PostingsEnum {
     private int nextIndex;
     private int document;
     private int estimatedCount;
+    private boolean hasEntry;
 
     PostingsIterator(TermIterator owner, EntryCursor cursor) {
         this.owner = owner;
@@ -39,8 +40,11 @@ final class PostingsIterator extends PostingsEnum {
 
     @Override
     public int advance(int target) throws IOException {
-        if (target > lastDocument && !decodeEntry(target)) {
-            document = NO_MORE_DOCS;
+        if (target > lastDocument) {
+            do {
+                readEntry();
+            } while (hasEntry && cursor.lastDocument < target);
+            decodeEntry();
         }
         while (document < target) {
             document = documents[nextIndex++];
@@ -50,33 +54,28 @@ final class PostingsIterator extends PostingsEnum {
 
     @Override
     public void intoBitSet(int endDocument, FixedBitSet target, int offset) throws IOException {
-        long[] words = target.getBits();
         while (document < endDocument) {
-            int limit = Math.min(endDocument, lastDocument);
-            int index = nextIndex - 1;
-            for (; documents[index] < limit; index++) {
-                words[(documents[index] - offset) >> 6] |= 1L << (documents[index] - offset);
+            target.set(document - offset);
+            if (document == lastDocument) {
+                // Whole entries need no array of documents.
+                while (readEntry() && cursor.lastDocument < endDocument) {
+                    cursor.setDocumentBits(target.getBits(), offset);
+                }
+                decodeEntry();
             }
-            nextIndex = index + 1;
-            document = documents[index];
-            if (document < endDocument) {
-                target.set(document - offset);
-                nextDoc();
-            }
+            nextDoc();
         }
     }
 
-    /** Decodes the first entry with a document of at least {@code target}, or returns false if the term has none. */
-    private boolean decodeEntry(int target) throws IOException {
-        while (cursor.readEntry() && cursor.compareTerms(term) == 0) {
-            if (cursor.lastDocument >= target) {
-                cursor.decodeDocuments(documents);
-                lastDocument = cursor.lastDocument;
-                nextIndex = 0;
-                return true;
-            }
-        }
-        return false;
+    private boolean readEntry() throws IOException {
+        hasEntry = cursor.readEntry() && cursor.compareTerms(term) == 0;
+        return hasEntry;
+    }
+
+    private void decodeEntry() {
+        documents[0] = NO_MORE_DOCS;
+        lastDocument = documents[hasEntry ? cursor.decodeDocuments(documents) - 1 : 0];
+        nextIndex = 0;
     }
 
     @Override

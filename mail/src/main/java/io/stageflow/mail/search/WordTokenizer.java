@@ -16,7 +16,7 @@ import java.nio.charset.StandardCharsets;
  */
 abstract class WordTokenizer {
     /** The remainder of a longer word is ignored. */
-    private static final int MAX_WORD_BYTES = 256;
+    static final int MAX_WORD_BYTES = 256;
 
     static final int BLOCK_LENGTH = 2048;
 

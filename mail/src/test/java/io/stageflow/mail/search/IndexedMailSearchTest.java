@@ -38,6 +38,20 @@ class IndexedMailSearchTest {
     }
 
     @Test
+    void scansOnlyMessagesThatHaveTheNameOfAnUncommonField() throws IOException {
+        fixture.addMessages(
+                "X-Mailer: Mutt\n\n",
+                "Subject: mutt\n\n",
+                "X-Mailer: Pine\n\n",
+                "To: " + "a@b.example, ".repeat(200) + "last\n\n");
+        fixture.assertMatches(new TextCondition.HeaderText("To", "last"), 4);
+        fixture.assertMatches(new TextCondition.HeaderText("x-mailer", "utt"), 1);
+        fixture.scannedCount = 0;
+        fixture.findMatches(SearchFixture.MAILBOX, new TextCondition.HeaderText("x-mailer", "utt"));
+        assertThat(fixture.scannedCount).isEqualTo(2);
+    }
+
+    @Test
     void matchesWordsPrefixesAndPhrases() throws IOException {
         fixture.addMessages(
                 "Subject: budget\n\nThe quarterly\nreport, at last.",
