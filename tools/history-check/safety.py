@@ -112,6 +112,9 @@ class FolderHistory:
             assigned_count = bisect.bisect_left(self.uids, select.next_uid)
             min_count = seen_count - sum(time <= select.end for time in self.expunges.possible_times.values())
             max_count = assigned_count - sum(time < select.start for time in self.expunges.certain_times.values())
+            if self.last_retained_uid != MAX_UID:
+                # No final list follows under a replaced UIDVALIDITY, so its newest UIDs may never have been listed.
+                max_count += max(0, select.next_uid - 1 - max(self.uids[-1:], default=0))
             if assigned_count < seen_count or not min_count <= select.message_count <= max_count:
                 yield "wrong_count", f"{select}: expected {min_count} to {max_count} messages"
 

@@ -205,6 +205,16 @@ class CheckerTest(unittest.TestCase):
         for select.message_count, select.next_uid in (2, 4), (4, 5), (3, 3):
             self.assert_rules("wrong_count")
 
+    def test_counts_unlisted_uids_only_under_replaced_uid_validity(self) -> None:
+        select = replace(self.poll, kind="select", start=4, end=5, uids=[], message_count=4, next_uid=5)
+        self.events.append(select)
+        self.loss_report = "0 messages have no copy left."
+        self.assert_rules("wrong_count")
+        self.change_uid_validity()
+        self.assert_rules()
+        select.message_count = 5
+        self.assert_rules("wrong_count")
+
     def test_detects_duplicate(self) -> None:
         self.set_folder("abcb")
         self.assert_rules("duplicate")
