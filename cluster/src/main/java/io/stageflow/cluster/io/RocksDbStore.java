@@ -62,7 +62,9 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
                 .setWriteBufferSize(memtableSizeBytes)
                 .setMaxWriteBufferNumber(MEMTABLE_COUNT)
                 // Each compaction of level 0 rewrites the whole base level, so the two have about the same size.
-                .setMaxBytesForLevelBase(2 * memtableSizeBytes)
+                .setLevel0FileNumCompactionTrigger(8)
+                .setMaxBytesForLevelBase(4 * memtableSizeBytes)
+                .setMaxBytesForLevelMultiplier(4)
                 .setTargetFileSizeBase(memtableSizeBytes)
                 .setAllowConcurrentMemtableWrite(false)
                 .setMemtablePrefixBloomSizeRatio(0.02)
