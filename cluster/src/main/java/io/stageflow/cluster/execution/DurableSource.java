@@ -39,6 +39,9 @@ final class DurableSource<I> implements Source<I> {
 
     private static final long STARVED_OVERLOAD_NANOS = 5_000_000_000L;
 
+    /** A saturated node serves several sockets per wake-up, with warm caches. */
+    private static final long MAX_POLL_INTERVAL_NANOS = 3_000_000;
+
     private final ExecutionContext<I> context;
     private final AdmissionWindow window;
     private final BodyMemory memory;
@@ -88,6 +91,9 @@ final class DurableSource<I> implements Source<I> {
                     && membership.isCpuStarved(context.environment().getNodeId())
                     && window.getNanosSinceRefusal() < STARVED_OVERLOAD_NANOS;
             double load = BatchController.computeLoad(window.getLoad(), deferredRunner.getBacklogAgeNanos());
+            context.environment()
+                    .getEventLoop()
+                    .setPollIntervalNanos(BatchController.scaleInterval(0, MAX_POLL_INTERVAL_NANOS, load));
             context.log().setSourceLoad(load);
             context.router().setSourceLoad(load);
             context.router().setDeferredBacklogAge(deferredRunner.getNewOutputWaitNanos());
