@@ -46,7 +46,7 @@ final class StoreUpdater {
         this.environment = context.environment();
         this.maxPendingBytes = maxPendingBytes;
         this.commitExecutor =
-                environment.createBlockingExecutor(context.vertex().name() + "-commit", 1);
+                environment.createLowPriorityExecutor(context.vertex().name() + "-commit");
     }
 
     void start() {

@@ -26,6 +26,11 @@ public interface NodeEnvironment {
      */
     TaskExecutor createBlockingExecutor(String name, int maxThreadCount);
 
+    /** Creates one thread for long tasks that compute and block. It has the priority of deferred work. */
+    default TaskExecutor createLowPriorityExecutor(String name) {
+        return createBlockingExecutor(name, 1);
+    }
+
     /** Returns the size of a blocking executor that reads from the disk. */
     default int getReadThreadCount() {
         return Math.min(4, 2 * getWorkers().getThreadCount());

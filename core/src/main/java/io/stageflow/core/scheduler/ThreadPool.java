@@ -31,10 +31,16 @@ public final class ThreadPool implements TaskExecutor {
         this(Thread.ofPlatform().name(name).priority(Thread.NORM_PRIORITY), maxThreadCount, eventLoop);
     }
 
-    ThreadPool(Thread.Builder.OfPlatform threadBuilder, int maxThreadCount, EventLoop eventLoop) {
+    private ThreadPool(Thread.Builder.OfPlatform threadBuilder, int maxThreadCount, EventLoop eventLoop) {
         this.threadFactory = threadBuilder.daemon().factory();
         this.maxThreadCount = maxThreadCount;
         this.eventLoop = eventLoop;
+    }
+
+    /** Creates a pool whose threads have the lowest operating-system priority. */
+    @SuppressWarnings("ThreadPriorityCheck") // The priority affects latency only.
+    public static ThreadPool createLowPriorityPool(String name, int maxThreadCount, EventLoop eventLoop) {
+        return new ThreadPool(Thread.ofPlatform().name(name).priority(Thread.MIN_PRIORITY), maxThreadCount, eventLoop);
     }
 
     @Override

@@ -12,11 +12,9 @@ public final class TieredExecutor implements TaskExecutor {
     private final ThreadPool foreground;
     private final ThreadPool background;
 
-    @SuppressWarnings("ThreadPriorityCheck") // The priority affects latency only.
     public TieredExecutor(String name, int maxThreadCount, EventLoop eventLoop) {
         foreground = new ThreadPool(name, maxThreadCount, eventLoop);
-        background = new ThreadPool(
-                Thread.ofPlatform().name(name + "-low").priority(Thread.MIN_PRIORITY), maxThreadCount, eventLoop);
+        background = ThreadPool.createLowPriorityPool(name + "-low", maxThreadCount, eventLoop);
     }
 
     @Override

@@ -91,6 +91,11 @@ final class ProductionEnvironment implements NodeEnvironment {
     }
 
     @Override
+    public TaskExecutor createLowPriorityExecutor(String name) {
+        return ThreadPool.createLowPriorityPool(name, 1, eventLoop);
+    }
+
+    @Override
     public NettyTransport getTransport() {
         return transport;
     }
