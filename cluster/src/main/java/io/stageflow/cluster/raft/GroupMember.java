@@ -323,7 +323,7 @@ final class GroupMember {
             }
         } else if (message.hasVoteRequest()) {
             ticksUntilElection = Math.max(ticksUntilElection, drawVotingTicks());
-        } else if (message.hasAppendResult() && !message.getAppendResult().getIsSuccess()) {
+        } else if (message.hasAppendResult()) {
             boolean isLogShorter =
                     log.getLastIndex() + 1 < message.getAppendResult().getIndex();
             message.getAppendResultBuilder().setRetryIndex((isLogShorter ? log.getLastIndex() : state.getIndex()) + 1);
