@@ -5,8 +5,8 @@ import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.keyed.proto.MergedBatches;
 import io.stageflow.cluster.keyed.proto.PartitionOperation;
 import io.stageflow.cluster.log.StreamId;
-import io.stageflow.cluster.log.StreamRecovery.OpenStream;
 import io.stageflow.cluster.log.StreamRecovery;
+import io.stageflow.cluster.log.StreamRecovery.OpenStream;
 import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.raft.RaftGroups;
 import io.stageflow.cluster.rpc.Rpc;
@@ -60,7 +60,7 @@ final class TakeoverCoordinator<I> {
         long fenceNanos;
         boolean isSuperseded;
         boolean isWrittenByThisProcess;
-boolean isTriggered;
+        boolean isTriggered;
         boolean isRunning;
 
         Watch(StreamId streamId) {
@@ -125,13 +125,13 @@ boolean isTriggered;
         long nowNanos = environment.getEventLoop().getNanoTime();
         if (!watch.isSuperseded) {
             watch.fenceNanos = nowNanos + FENCE_DELAY_NANOS;
-watch.isWrittenByThisProcess |= writerNodeId == environment.getNodeId() && !stream.isSuperseded();
+            watch.isWrittenByThisProcess |= writerNodeId == environment.getNodeId() && !stream.isSuperseded();
         }
         watch.isSuperseded = stream.isSuperseded();
         if (!watch.isTriggered) {
             watch.triggeredNanos = nowNanos;
             // The writer is still delivering its requests, even after it has opened another stream.
-watch.nextPassNanos = watch.isWrittenByThisProcess ? watch.fenceNanos : nowNanos;
+            watch.nextPassNanos = watch.isWrittenByThisProcess ? watch.fenceNanos : nowNanos;
             watch.retryDelayNanos = MIN_RETRY_DELAY_NANOS;
         }
         watch.isTriggered = isAbandoned || !stalledPartitionIds.isEmpty();

@@ -233,12 +233,12 @@ public final class PartitionReplay {
                 LogInventory.StoredRecord record, SequenceSet missing) {
             return record.recover(key -> membership.getMap().findPartitionId(key) == partitionId)
                     .exceptionallyCompose(failure -> {
-                        if (Futures.unwrapFailure(failure) instanceof RecordLostException) {
-                            missing.add(record.getMessageId().sequence());
+                        if (!RecordLostException.isPermanent(failure)) {
+                            return CompletableFuture.failedFuture(failure);
                         }
-                        return RecordLostException.isPermanent(failure)
-                                ? CompletableFuture.completedFuture(Optional.empty())
-                                : CompletableFuture.failedFuture(failure);
+                        // A discarded copy counts too: the copy that replaced it may be lost.
+                        missing.add(record.getMessageId().sequence());
+                        return CompletableFuture.completedFuture(Optional.empty());
                     })
                     .thenCompose(recovered -> recovered.isEmpty()
                             ? CompletableFuture.completedFuture(Optional.empty())

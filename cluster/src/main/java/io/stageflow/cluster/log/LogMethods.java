@@ -8,6 +8,7 @@ import io.stageflow.cluster.log.proto.ListRequest;
 import io.stageflow.cluster.log.proto.ListResponse;
 import io.stageflow.cluster.log.proto.ReadRequest;
 import io.stageflow.cluster.log.proto.ReadResponse;
+import io.stageflow.cluster.log.proto.RecordCopies;
 import io.stageflow.cluster.log.proto.ReleaseList;
 import io.stageflow.cluster.log.proto.ReleaseResponse;
 import io.stageflow.cluster.log.proto.ScanResponse;
@@ -40,6 +41,9 @@ final class LogMethods {
 
     static final RpcMethod<InventoryRequest, StreamExchange> LOST_PAIR_STREAMS =
             new RpcMethod<>(33, "log-lost-pair-streams", InventoryRequest.parser(), StreamExchange.parser());
+
+    static final RpcMethod<RecordCopies, RecordCopies> FIND_COPIES =
+            new RpcMethod<>(34, "log-find-copies", RecordCopies.parser(), RecordCopies.parser());
 
     static final Duration TIMEOUT = Duration.ofSeconds(5);
 

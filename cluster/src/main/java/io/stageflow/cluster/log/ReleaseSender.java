@@ -127,6 +127,12 @@ final class ReleaseSender {
         List<RecordLocation> locations = waitingDiscards;
         waitingDiscards = new ArrayList<>();
         for (RecordLocation location : locations) {
+            StreamTable.KnownStream stream =
+                    context.streams().findStream(location.messageId().streamId());
+            if (stream != null && stream.hasLostPair) {
+                pendingDiscardCount--; // This may now be the record's only copy.
+                continue;
+            }
             Futures.handleResult(
                     context.environment(),
                     sendRelease(location, Releases.DISCARDED),

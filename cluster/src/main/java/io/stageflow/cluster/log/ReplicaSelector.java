@@ -4,6 +4,7 @@ import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.Mechanism;
 import io.stageflow.cluster.log.proto.ReadRequest;
 import io.stageflow.cluster.log.proto.ReadResponse;
+import io.stageflow.cluster.log.proto.RecordCopies;
 import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.core.graph.BodyReclaimedException;
 import io.stageflow.core.graph.UnavailableException;
@@ -74,6 +75,48 @@ final class ReplicaSelector {
         metrics.registerCounter(
                 "log_reads", "Record reads that this node issued", () -> (double) remoteCount, "replica", "remote");
         metrics.registerCounter("log_hedged_reads", "Record reads that were late", () -> (double) hedgedCount);
+    }
+
+    /**
+     * Reads a record. If its pair has lost it, asks every node for a copy that hedging, a takeover or a replay has left
+     * on another pair.
+     */
+    CompletableFuture<byte[]> readAnyCopy(RecordLocation location, Priority priority) {
+        return readRecord(location, priority)
+                .exceptionallyCompose(failure -> Futures.unwrapFailure(failure) instanceof RecordLostException lost
+                        ? findCopies(location).thenCompose(copies -> readFirstIntactCopy(copies, priority, lost))
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    private CompletableFuture<List<RecordLocation>> findCopies(RecordLocation location) {
+        List<Integer> nodeIds = context.getMap().nodes().keySet().stream()
+                .filter(nodeId ->
+                        !context.isLost(nodeId) && !context.membership().isSuspected(nodeId))
+                .toList();
+        return context.rpc()
+                .callAll(
+                        nodeIds,
+                        LogMethods.FIND_COPIES,
+                        RecordCopies.newBuilder()
+                                .addLocations(location.toByteString())
+                                .build(),
+                        LogMethods.TIMEOUT,
+                        _ -> false)
+                .thenApply(responses -> responses.values().stream()
+                        .flatMap(response -> response.getLocationsList().stream())
+                        .distinct()
+                        .map(copy -> RecordLocation.decode(copy.toByteArray()))
+                        .toList());
+    }
+
+    private CompletableFuture<byte[]> readFirstIntactCopy(
+            List<RecordLocation> copies, Priority priority, RecordLostException lost) {
+        return copies.isEmpty()
+                ? CompletableFuture.failedFuture(lost)
+                : readRecord(copies.getFirst(), priority)
+                        .exceptionallyCompose(failure -> RecordLostException.isPermanent(failure)
+                                ? readFirstIntactCopy(copies.subList(1, copies.size()), priority, lost)
+                                : CompletableFuture.failedFuture(failure));
     }
 
     CompletableFuture<byte[]> readRecord(RecordLocation location, Priority priority) {

@@ -226,7 +226,7 @@ public final class ReplicatedLog implements MessageLog {
 
     private CompletableFuture<byte[]> readRecord(BodyReference reference, Priority priority) {
         return CompletableFuture.supplyAsync(
-                        () -> selector.readRecord(RecordLocation.decode(reference.encoded()), priority),
+                        () -> selector.readAnyCopy(RecordLocation.decode(reference.encoded()), priority),
                         context.environment().getEventLoop())
                 .thenCompose(Function.identity());
     }

@@ -18,7 +18,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -153,10 +152,12 @@ final class Leadership {
         int maxSizeBytes = Math.min(
                 isThrottled ? (int) contact.creditBytes : MAX_BATCH_SIZE_BYTES,
                 context.slowNodes.getMaxBatchSizeBytes(followerId));
-        long baseIndex = nextIndex == 1 && prefersStateTransfer(followerId) ? Math.max(1, log.getBaseIndex()) : log.getBaseIndex();
-AppendEntries.Builder request = AppendEntries.newBuilder()
-.setPrevious(log.getPosition(Math.max(nextIndex - 1, baseIndex)))
-.setIsLogStart(nextIndex <= baseIndex)
+        long baseIndex = nextIndex == 1 && prefersStateTransfer(followerId)
+                ? Math.max(1, log.getBaseIndex())
+                : log.getBaseIndex();
+        AppendEntries.Builder request = AppendEntries.newBuilder()
+                .setPrevious(log.getPosition(Math.max(nextIndex - 1, baseIndex)))
+                .setIsLogStart(nextIndex <= baseIndex)
                 .setQuerySequence(querySequence)
                 .setFlowSequence(flowSequence);
         if (request.getIsLogStart()
@@ -192,12 +193,16 @@ AppendEntries.Builder request = AppendEntries.newBuilder()
                         : getContact(id).silentTicks < SLOW_QUORUM_TIMEOUT_TICKS / 2 && isAhead(id, followerId));
     }
 
-    /** Applying a long log would occupy a new member's event loop for seconds. A state transfer is paced, and runs in the background. */
-private boolean prefersStateTransfer(int followerId) {
-return getCommitIndex() > GroupLog.MAX_BATCH_ENTRY_COUNT && !node.state().isVotingMember(new Endpoint(followerId));
-}
+    /**
+     * Applying a long log would occupy a new member's event loop for seconds. A state transfer is paced, and runs in
+     * the background.
+     */
+    private boolean prefersStateTransfer(int followerId) {
+        return getCommitIndex() > GroupLog.MAX_BATCH_ENTRY_COUNT
+                && !node.state().isVotingMember(new Endpoint(followerId));
+    }
 
-/** Of two followers that are close, the one with the larger budget counts as ahead: fewer groups need it. */
+    /** Of two followers that are close, the one with the larger budget counts as ahead: fewer groups need it. */
     private boolean isAhead(int followerId, int otherId) {
         long leadCount = Objects.requireNonNull(findFollower(followerId)).matchIndex()
                 - Objects.requireNonNull(findFollower(otherId)).matchIndex();
@@ -249,9 +254,15 @@ return getCommitIndex() > GroupLog.MAX_BATCH_ENTRY_COUNT && !node.state().isVoti
                 contact.timedIndex = 0;
                 context.slowNodes.recordRoundTrip(followerId, getNanoTime() - contact.timedSinceNanos);
             }
-// After a state transfer, the follower has applied entries that this leader never sent to it.
-long appliedIndex = Math.min(result.getRetryIndex() - 1, getCommitIndex());
-node.handle(MicroRaftCodec.decodeMessage(followerId, appliedIndex <= result.getIndex() ? message : message.toBuilder().setAppendResult(result.toBuilder().setIndex(appliedIndex)).build()));
+            // After a state transfer, the follower has applied entries that this leader never sent to it.
+            long appliedIndex = Math.min(result.getRetryIndex() - 1, getCommitIndex());
+            node.handle(MicroRaftCodec.decodeMessage(
+                    followerId,
+                    appliedIndex <= result.getIndex()
+                            ? message
+                            : message.toBuilder()
+                                    .setAppendResult(result.toBuilder().setIndex(appliedIndex))
+                                    .build()));
         } else {
             // MicroRaft would step back one entry per round trip, and never below the match index, which a follower
             // with an old disk needs.

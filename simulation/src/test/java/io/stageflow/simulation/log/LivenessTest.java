@@ -1,5 +1,7 @@
 package io.stageflow.simulation.log;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.stageflow.cluster.ClusterNode;
 import io.stageflow.cluster.membership.ClusterAdministration;
 import io.stageflow.cluster.membership.ClusterMap;
@@ -16,7 +18,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class LivenessTest {
     @Test
@@ -78,22 +79,24 @@ class LivenessTest {
     }
 
     @Test
-void moveTargetCopiesTheStateInsteadOfApplyingALongLog() {
-LogCluster cluster = new LogCluster(1, 4);
-for (int count = 1; count <= 300; count++) {
-cluster.sendRequests(0, List.of("a"), 1, 10);
-cluster.simulation.advanceTime(Duration.ofMillis(50));
-}
-double appliedCount = cluster.machines.sumMetric("keyed_applied_items");
-int sourceId = cluster.listMemberIds("a").getFirst();
-cluster.runCall(node -> node.getAdministration().drainNode(sourceId));
-cluster.waitUntil(() -> !cluster.machines.getNode(0).getMembership().getMap().holdsData(sourceId));
+    void moveTargetCopiesTheStateInsteadOfApplyingALongLog() {
+        LogCluster cluster = new LogCluster(1, 4);
+        for (int count = 1; count <= 300; count++) {
+            cluster.sendRequests(0, List.of("a"), 1, 10);
+            cluster.simulation.advanceTime(Duration.ofMillis(50));
+        }
+        double appliedCount = cluster.machines.sumMetric("keyed_applied_items");
+        int sourceId = cluster.listMemberIds("a").getFirst();
+        cluster.runCall(node -> node.getAdministration().drainNode(sourceId));
+        cluster.waitUntil(
+                () -> !cluster.machines.getNode(0).getMembership().getMap().holdsData(sourceId));
 
-assertThat(cluster.machines.sumMetric("keyed_applied_items") - appliedCount).isLessThan(30);
-assertThat(cluster.queryKey("a").elements()).hasSize(300);
-}
+        assertThat(cluster.machines.sumMetric("keyed_applied_items") - appliedCount)
+                .isLessThan(30);
+        assertThat(cluster.queryKey("a").elements()).hasSize(300);
+    }
 
-@Test
+    @Test
     void replacesAMoveTargetThatStaysDown() {
         LogCluster cluster = new LogCluster(1, 5);
         Supplier<ClusterMap> map =

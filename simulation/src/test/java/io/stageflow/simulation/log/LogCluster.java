@@ -109,14 +109,21 @@ final class LogCluster {
     }
 
     Upload<Integer> uploadBody(int nodeId, SourceSession<Integer> session, int sizeBytes) {
-        byte[] body = new byte[sizeBytes];
-        simulation.getRandom().nextBytes(body);
-        bodies.add(body);
+
         List<Upload<Integer>> uploads = new ArrayList<>();
         waitUntil(() -> session.admitRequest(0, 1) instanceof Admission.Admitted<Integer>(Upload<Integer> upload)
                 && uploads.add(upload));
-        simulation.awaitResult(startCall(nodeId, _ -> uploads.getFirst().writeBody(ByteBuffer.wrap(body))));
+        writeBody(nodeId, uploads.getFirst(), sizeBytes);
         return uploads.getFirst();
+    }
+
+    /** Writes a random body, and returns the id of its request. */
+    int writeBody(int nodeId, Upload<Integer> upload, int sizeBytes) {
+        byte[] body = new byte[sizeBytes];
+        simulation.getRandom().nextBytes(body);
+        bodies.add(body);
+        simulation.awaitResult(startCall(nodeId, _ -> upload.writeBody(ByteBuffer.wrap(body))));
+        return bodies.size() - 1;
     }
 
     ReferenceStage.Listing queryKey(String key) {
