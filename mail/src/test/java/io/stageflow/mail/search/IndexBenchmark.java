@@ -31,7 +31,7 @@ import java.util.stream.Stream;
  */
 final class IndexBenchmark {
     private static final int WARM_UP_COUNT = 60_000;
-    private static final int RANGE_LENGTH = 256;
+    private static final int RANGE_LENGTH = Integer.getInteger("rangeLength", 256);
 
     private final List<byte[]> messages = new ArrayList<>();
     private final Random random = new Random(1);

@@ -2,6 +2,7 @@ package io.stageflow.mail.search;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.google.protobuf.ByteString;
 import io.stageflow.core.graph.Body;
@@ -18,8 +19,10 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
@@ -75,6 +78,60 @@ class IndexStoreTest {
                     file,
                     Files.readString(file, StandardCharsets.ISO_8859_1).replace("invoice", "invoica"),
                     StandardCharsets.ISO_8859_1);
+        }
+        try (DeferredStore store = openStore()) {
+            assertThat(store.getCoverage()).isEmpty();
+        }
+    }
+
+    @Test
+    void discardsAnIndexWithDamageInAnyFile() throws IOException {
+        try (DeferredStore store = openStore()) {
+            addMessage(store, 0, 1);
+            addMessage(store, 0, 2);
+            store.commit();
+        }
+        Map<Path, byte[]> contents = new TreeMap<>();
+        try (var files = Files.newDirectoryStream(directory)) {
+            for (Path file : files) {
+                contents.put(file, Files.readAllBytes(file));
+            }
+        }
+        for (Map.Entry<Path, byte[]> damaged : contents.entrySet()) {
+            byte[] content = damaged.getValue();
+            for (int offset = 0; offset < content.length; offset += 29) {
+                content[offset] = (byte) ~content[offset];
+                for (Map.Entry<Path, byte[]> file : contents.entrySet()) {
+                    Files.write(file.getKey(), file.getValue());
+                }
+                content[offset] = (byte) ~content[offset];
+                try (DeferredStore store = openStore()) {
+                    assertThat(store.getCoverage())
+                            .as("file=%s offset=%d", damaged.getKey(), offset)
+                            .isEmpty();
+                }
+            }
+        }
+    }
+
+    @Test
+    void failsAfterAMergeFindsDamage() throws IOException {
+        try (IndexStore store = new IndexStore(directory, 8 << 20)) {
+            addMessage(store, 0, 1);
+            addMessage(store, 0, 2);
+            store.commit();
+            Path file = directory.resolve("_0.pst");
+            Files.writeString(
+                    file,
+                    Files.readString(file, StandardCharsets.ISO_8859_1).replace("invoice", "invoica"),
+                    StandardCharsets.ISO_8859_1,
+                    StandardOpenOption.WRITE);
+            store.removeResults(0, List.of(new DeferredStore.Retraction(1, "user0")));
+            store.commit();
+            store.awaitMerges();
+            assertThat(store.isCommitNeeded()).isTrue();
+            assertThatIOException().isThrownBy(() -> findHits(store, 0));
+            assertThatIOException().isThrownBy(store::commit);
         }
         try (DeferredStore store = openStore()) {
             assertThat(store.getCoverage()).isEmpty();
