@@ -55,7 +55,7 @@ public final class SenderAdmission {
         }
     }
 
-    private static final double OVER_SHARE_CONNECT_MARGIN = 0.12;
+    private static final double OVER_SHARE_CONNECT_MARGIN = 0.08;
     private static final double OVER_SHARE_MESSAGE_MARGIN = 0.03;
     private static final int MIN_FAIR_SHARE = 2;
     private static final double MAX_REFUSED_SHARE = 0.1;

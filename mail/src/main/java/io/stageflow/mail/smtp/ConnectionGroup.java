@@ -22,7 +22,7 @@ import java.util.concurrent.TimeUnit;
 final class ConnectionGroup implements Acceptor.SocketHandler {
     /** Most messages arrive in one read. Few reads per event keep a large message from delaying other connections. */
     private static final RecvByteBufAllocator RECEIVE_BUFFERS =
-            new FixedRecvByteBufAllocator(32 * 1024).maxMessagesPerRead(4);
+            new FixedRecvByteBufAllocator(32 * 1024).maxMessagesPerRead(8);
 
     private static final int MAX_UNIDENTIFIED_CHANNEL_COUNT = 2048;
 
