@@ -61,7 +61,8 @@ final class LogMaintenance {
 
     void start() {
         updateCopysets(context.getMap());
-        new LogCompactor(context, this::copyBatch, this::requestRepair).start();
+        new LogCompactor(context, batch -> copyBatch(batch, /* keepsLostRecords= */ false), this::requestRepair)
+                .start();
         context.membership().addMapListener(this::updateCopysets);
         context.schedule(FIRST_SCRUB_DELAY.toNanos(), () -> scrubFrom(RecordLocation.createPairKey(0, 0)));
     }
@@ -118,13 +119,26 @@ final class LogMaintenance {
             if (!(Futures.unwrapFailure(failure) instanceof RecordLostException lost)) {
                 return CompletableFuture.failedFuture(failure);
             }
-            LOGGER.error("Cannot repair a batch: {}", lost.getMessage());
-            return CompletableFuture.completedFuture(null);
+            LOGGER.error("Cannot repair a record: {}", lost.getMessage());
+            return isFinished(batch)
+                    ? copyBatch(batch, /* keepsLostRecords= */ true)
+                    : CompletableFuture.completedFuture(null);
         });
     }
 
+    /** A takeover would wait for ever for an unfinished record that two nodes list and neither can read. */
+    private boolean isFinished(BatchHeader batch) {
+        MessageId first = RecordLocation.getFirst(batch).messageId();
+        StreamTable.KnownStream stream = context.streams().findStream(first.streamId());
+        return stream != null
+                && (stream.isClosed
+                        || stream.checkpoint.findNextAbsent(first.sequence())
+                                >= first.sequence() + batch.getRecordSizesCount());
+    }
+
     private CompletableFuture<Void> repairBatch(BatchHeader batch) {
-        return copyBatch(batch).thenRun(() -> repairedBytes += Releases.computeLiveBytes(batch));
+        return copyBatch(batch, /* keepsLostRecords= */ false)
+                .thenRun(() -> repairedBytes += Releases.computeLiveBytes(batch));
     }
 
     private void updateCopysets(ClusterMap map) {
@@ -138,8 +152,11 @@ final class LogMaintenance {
         }
     }
 
-    /** Stores a batch here, taking each live record from whichever copy is intact. */
-    private CompletableFuture<Void> copyBatch(BatchHeader batch) {
+    /**
+     * Stores a batch here, taking each live record from whichever copy is intact. With {@code keepsLostRecords}, a
+     * record without such a copy is stored as zeros, which no checksum accepts.
+     */
+    private CompletableFuture<Void> copyBatch(BatchHeader batch, boolean keepsLostRecords) {
         RecordLocation first = RecordLocation.getFirst(batch);
         BatchHeader.Builder header = batch.toBuilder().clearRecordSizes();
         List<CompletableFuture<byte[]>> reads = IntStream.range(0, batch.getRecordSizesCount())
@@ -147,6 +164,10 @@ final class LogMaintenance {
                         ? CompletableFuture.completedFuture(LogStore.NO_RECORD)
                         : selector.readRecord(first.addToSequence(index), Priority.REPAIR)
                                 .exceptionallyCompose(failure -> {
+                                    if (keepsLostRecords
+                                            && Futures.unwrapFailure(failure) instanceof RecordLostException) {
+                                        return CompletableFuture.completedFuture(new byte[batch.getRecordSizes(index)]);
+                                    }
                                     if (!(Futures.unwrapFailure(failure) instanceof BodyReclaimedException)) {
                                         return CompletableFuture.failedFuture(failure);
                                     }

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class LivenessTest {
@@ -94,6 +95,30 @@ class LivenessTest {
         assertThat(cluster.machines.sumMetric("keyed_applied_items") - appliedCount)
                 .isLessThan(30);
         assertThat(cluster.queryKey("a").elements()).hasSize(300);
+    }
+
+    @Test
+    void repairsTheOtherRecordsOfABatchWithALostRecord() {
+        LogCluster cluster = new LogCluster(1, 3);
+        List<Upload<Integer>> uploads = Stream.of(100_000, 100)
+                .map(sizeBytes -> cluster.uploadBody(
+                        0, cluster.machines.getNode(0).getSource().openSession(), sizeBytes))
+                .toList();
+        cluster.runCall(_ -> CompletableFuture.allOf(
+                uploads.get(0).commit(List.of("a"), 0), uploads.get(1).commit(List.of("b"), 1)));
+        List<ReferenceStage.Element> elements = cluster.awaitElements("b", 1);
+        cluster.simulation.advanceTime(Duration.ofSeconds(1));
+        cluster.machines.listMachines().stream()
+                .filter(machine -> cluster.getLogSizeBytes(machine.getNodeId()) > 100_000)
+                .forEach(machine -> machine.getDisk().flipBit("log/00000001.segment", 50_000));
+
+        for (SimulatedMachine<ClusterNode<Integer>> machine : cluster.machines.listMachines()) {
+            machine.wipeStorage();
+            machine.start();
+            cluster.awaitReady();
+        }
+
+        cluster.assertReadable(elements);
     }
 
     @Test
