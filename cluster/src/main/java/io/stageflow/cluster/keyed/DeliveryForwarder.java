@@ -187,7 +187,9 @@ public final class DeliveryForwarder {
             }
         }
         operationCount++;
-        int timeoutFactor = timeoutFactorsByPartitionId.getOrDefault(partitionId, 1);
+        // A leader that cannot commit steps down by itself within twice the timeout.
+        int timeoutFactor = Math.max(
+                groups.isLocalLeader(partitionId) ? 2 : 1, timeoutFactorsByPartitionId.getOrDefault(partitionId, 1));
         Futures.handleResult(
                 environment,
                 groups.replicate(

@@ -23,7 +23,7 @@ final class FollowerBudget {
     private static final long MAX_TICK_NANOS = 5_000_000_000L;
 
     private static final double MIN_SPEED_GROWTH_PER_TICK = 1.002;
-    private static final double MAX_BATCH_NANOS = 100e6;
+    private static final double MAX_BATCH_NANOS = 300e6;
 
     /** Shedding work removes the delay, so only taking work again shows whether the node has recovered. */
     private static final long STARVATION_HOLD_NANOS = 5_000_000_000L;

@@ -134,11 +134,14 @@ final class GroupMember {
 
     /** Completes with null if the caller should try again, here or at another leader. */
     CompletableFuture<byte @Nullable []> runQuery(byte[] query) {
-        if (getLeadership() == null || !node.canQueryLinearizable()) {
+        Leadership leader = getLeadership();
+        if (leader == null || !node.canQueryLinearizable()) {
             return CompletableFuture.completedFuture(null);
         }
-        return node.<byte[]>query(query, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty())
-                .handle(this::unwrapResult);
+        CompletableFuture<Ordered<byte[]>> result =
+                node.query(query, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty());
+        leader.sendQueryChecks();
+        return result.handle(this::unwrapResult);
     }
 
     private byte @Nullable [] unwrapResult(@Nullable Ordered<byte[]> result, @Nullable Throwable failure) {
@@ -155,7 +158,8 @@ final class GroupMember {
                     case VOTE_REQUEST ->
                         canVoteFor(senderId, message.getVoteRequest().getLast());
                     case PRE_VOTE, ELECTION_TRIGGER -> canCampaign();
-                    case APPEND, APPEND_RESULT, VOTE, IS_FOLLOWING -> true;
+                    case APPEND, APPEND_RESULT, VOTE, IS_FOLLOWING, QUERY_CONFIRMATION -> true;
+                    case QUERY_CHECK -> message.getTerm() == log.getCurrentTerm();
                     case CONTENT_NOT_SET -> false;
                 };
         if (!isAllowed) {
@@ -169,7 +173,13 @@ final class GroupMember {
             restriction.raiseLossSuspicion(message.getVote().getLossSuspicion());
         }
         Leadership leader = getLeadership();
-        if (!message.hasAppendResult() && !message.hasIsFollowing()) {
+        if (message.hasQueryCheck()) {
+            context.sendMessage(
+                    senderId,
+                    message.toBuilder()
+                            .setQueryConfirmation(message.getQueryCheck())
+                            .build());
+        } else if (!message.hasAppendResult() && !message.hasIsFollowing() && !message.hasQueryConfirmation()) {
             node.handle(MicroRaftCodec.decodeMessage(senderId, message));
         } else if (leader != null) {
             leader.handleResponse(senderId, message);

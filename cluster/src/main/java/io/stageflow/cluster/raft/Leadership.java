@@ -35,6 +35,8 @@ final class Leadership {
     private static final int THROTTLE_TIMEOUT_TICKS = 6;
     private static final int MAX_CREDIT_TICKS = 4;
     private static final int CLOSE_ENTRY_COUNT = 32;
+    /** Leaves a starved follower's CPU to groups without a healthy majority. The rest keeps its speed measured. */
+    private static final int STARVED_BUDGET_DIVISOR = 10;
 
     /** A longer round trip of a live follower counts before it ends, or the slowest nodes would be found last. */
     private static final Duration LATE_ROUND_TRIP = Duration.ofMillis(300);
@@ -58,6 +60,7 @@ final class Leadership {
         long timedIndex;
 
         long timedSinceNanos;
+        long sentQuerySequence;
     }
 
     private final RaftContext context;
@@ -149,6 +152,7 @@ final class Leadership {
             // MicroRaft repeats the request when its backoff ends.
             return;
         }
+        contact.sentQuerySequence = querySequence;
         int maxSizeBytes = Math.min(
                 isThrottled ? (int) contact.creditBytes : MAX_BATCH_SIZE_BYTES,
                 context.slowNodes.getMaxBatchSizeBytes(followerId));
@@ -202,6 +206,14 @@ final class Leadership {
                 && !node.state().isVotingMember(new Endpoint(followerId));
     }
 
+    private boolean isOnlyStarvedFollower(int followerId) {
+        return context.membership.isCpuStarved(followerId)
+                && listFollowerIds().stream()
+                                .filter(context.membership::isCpuStarved)
+                                .count()
+                        == 1;
+    }
+
     /** Of two followers that are close, the one with the larger budget counts as ahead: fewer groups need it. */
     private boolean isAhead(int followerId, int otherId) {
         long leadCount = Objects.requireNonNull(findFollower(followerId)).matchIndex()
@@ -226,6 +238,22 @@ final class Leadership {
         context.sendMessage(followerId, createRequest(request.addAllEntries(entries)));
     }
 
+    /** MicroRaft confirms queries with its next append request, which a busy or throttled follower gets late. */
+    void sendQueryChecks() {
+        if (!isCurrent() || leaderState.queryState().liveQueriesCount() == 0) {
+            return;
+        }
+        long querySequence = leaderState.queryState().querySequenceNumber();
+        for (int followerId : listFollowerIds()) {
+            Contact contact = getContact(followerId);
+            if (contact.sentQuerySequence < querySequence) {
+                contact.sentQuerySequence = querySequence;
+                context.sendMessage(
+                        followerId, createMessage().setQueryCheck(querySequence).build());
+            }
+        }
+    }
+
     void handleResponse(int followerId, GroupMessage message) {
         FollowerState follower = findFollower(followerId);
         if (message.getTerm() > log.getCurrentTerm()) {
@@ -233,6 +261,10 @@ final class Leadership {
         } else if (follower != null && message.getTerm() == log.getCurrentTerm()) {
             if (message.hasAppendResult()) {
                 handleResult(followerId, follower, message);
+                sendQueryChecks();
+            } else if (message.hasQueryConfirmation()) {
+                node.tryAckQuery(message.getQueryConfirmation(), new Endpoint(followerId));
+                sendQueryChecks();
             } else if (getCommitIndex() == log.getLastIndex()) {
                 // Heartbeats keep only an idle leader: one whose entries do not commit steps down.
                 getContact(followerId).silentTicks = 0;
@@ -311,7 +343,8 @@ final class Leadership {
                 context.slowNodes.recordRoundTrip(followerId, pendingNanos);
             }
             long tickBytes = Math.ceilDiv(
-                    context.slowNodes.getBudgetBytesPerSecond(followerId) * RaftContext.TICK_INTERVAL.toMillis(), 1000);
+                    context.slowNodes.getBudgetBytesPerSecond(followerId) * RaftContext.TICK_INTERVAL.toMillis(),
+                    isOnlyStarvedFollower(followerId) ? 1000 * STARVED_BUDGET_DIVISOR : 1000);
             contact.creditBytes = Math.min(
                     contact.creditBytes + tickBytes, Math.min(MAX_CREDIT_TICKS * tickBytes, MAX_BATCH_SIZE_BYTES));
         });

@@ -238,7 +238,7 @@ final class MicroRaftCodec {
                         .setLastLogTerm(message.getElectionTrigger().getTerm())
                         .setLastLogIndex(message.getElectionTrigger().getIndex())
                         .build();
-            case IS_FOLLOWING, CONTENT_NOT_SET ->
+            case IS_FOLLOWING, QUERY_CHECK, QUERY_CONFIRMATION, CONTENT_NOT_SET ->
                 throw new IllegalArgumentException("Cannot decode content=" + message.getContentCase());
         };
     }

@@ -149,7 +149,11 @@ final class RequestRouter {
         }
         int attempt = ++request.attemptCount;
         request.targetId = route.targetId;
-        Duration timeout = Duration.ofNanos(Math.min(remainingNanos, request.attemptTimeoutNanos));
+        // A local call cannot be lost, so repeating it would only add to the entries of a group that commits slowly.
+        Duration timeout = Duration.ofNanos(
+                request.targetId == context.nodeId
+                        ? remainingNanos
+                        : Math.min(remainingNanos, request.attemptTimeoutNanos));
         Futures.handleResult(
                 context.environment,
                 context.rpc.call(request.targetId, request.method, request.packet, timeout),
