@@ -66,3 +66,25 @@ One run on c10021e: six one-core nodes on one host, 5,500 `corpus` messages/s to
 was refused in the 50 s before it was declared lost. Repair then copied 620 MB, at 27 MB/s in its first 20 s. Goodput was
 27% below the offered rate in the first 10 s, 13% in the next 10 s, and about 1% afterwards. The sampled check passed. The
 share of peak was not measured, and whether the copying, the state transfers or the new streams cause the drop is not known.
+
+## The cause of that drop
+
+The same setup, with a profile and the nodes' counters every 2 s. The guess was the copying of bodies, but that continued
+for 20 s at full goodput. All the loss fell into the 4 s after the map change, in which each target applied 13,000 to
+23,000 deliveries per second instead of 3,600. The leaders still had their whole Raft logs, so no state transfer started,
+and the new members applied those logs on their event loops as fast as they arrived. The admission windows fell from about
+600 to about 100 requests. The JIT compilers' share of the samples doubled too.
+
+- An empty learner now copies the state if the log has more than 256 entries. That transfer is paced and runs in the
+  background. Pacing the log instead would still apply every entry.
+- After a transfer, the leader skips the entries that the follower has applied.
+- Each writer also took over its own superseded stream at once, and so repeated about 100 deliveries that were in flight.
+  It now waits until the fence.
+
+The three changes were measured only together.
+
+## A batch with one lost record
+
+Reading the code showed that repair skipped a whole batch if one of its records had no intact copy, and then reported the
+copyset as repaired. The other records kept one copy, and were lost when that holder was replaced. Repair now stores zeros
+for the lost record. It does so only for finished batches: a takeover waits for a record that two nodes list.

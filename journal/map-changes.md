@@ -63,3 +63,9 @@ on heartbeats, committed later.
 The first test of automatic replacement never finished. The new member's recovery probe waited for every voter, the dead
 one included, and only a declaration of loss released it. The probe now skips a voter outside the copyset when both other
 members are voters: every majority of the three or four voters includes one of those two.
+
+## A target that stays down
+
+A move waited for its target until an operator declared that node lost. Simply choosing another target is unsafe: the old
+one holds the second copy of the bodies that were written during the move, and a member that returns with an old disk must
+copy from it. A move therefore has a list of sources, and a replaced target joins it.

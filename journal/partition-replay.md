@@ -100,3 +100,23 @@ Each of two mailboxes has one more unreadable UID than entries, and a COPY of a 
 Reading the code found a real loss. Sealing passed a gap only if the writer was lost too. A writer that had used a pair of two
 partners and then restarted had the successors of the lost record discarded, although they had copies. Sealing now passes
 gaps in every stream with a lost pair.
+
+## A seeded test of two losses
+
+The fault simulation stays within the safety conditions, so nothing had tested two losses at random. `DoubleLossTest` does,
+under load, with an isolated survivor, a slow disk and restarts. Of its first 100 seeds, 28 failed.
+
+- 27 stopped at a message that was listed as lost although another pair had a copy, live or discarded: a hedge loser or
+  the original of a takeover. A read of a lost record now asks every node for such a copy, and a stream with a lost pair
+  discards nothing more. Reading discarded copies too was rejected: compaction would later remove a message that the list
+  had not named.
+- One listed during a slot move and got a temporary error, which is allowed. The test now repeats the request.
+- After that, 3 of 150 seeds had a message that was neither delivered nor reported. The replay had found only a discarded
+  copy, and took that for an expunge.
+
+## Resuming after a change of the map
+
+Only the holders of a stream depend on the map. The list of streams, their settled sequences and the cursors do not, since
+whatever is appended later is delivered by its writer. The leader now keeps them, and after a failure only locates the
+remaining streams: two rounds of requests instead of four, and no window twice. A further declared loss or another leader
+starts again from the partition's applied sequences.
