@@ -104,7 +104,8 @@ export function createNodeViews(cluster, previousNodes) {
 
 /** @param {number} seconds @returns {string} */
 export function formatSeconds(seconds) {
-  if (seconds >= 1 || seconds === 0) return `${seconds.toFixed(1)} s`;
+  if (seconds === 0) return "0";
+  if (seconds >= 1) return `${seconds.toFixed(1)} s`;
   return seconds >= 0.001 ? `${Math.round(seconds * 1e3)} ms` : `${Math.round(seconds * 1e6)} µs`;
 }
 

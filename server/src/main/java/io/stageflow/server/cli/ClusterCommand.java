@@ -143,12 +143,12 @@ final class ClusterCommand {
             System.out.println("node  address                  accepted  undelivered  unindexed  state");
             for (ClusterStatus.Node node : cluster.nodes()) {
                 System.out.printf(
-                        "%4d  %-22s %10.0f %12.0f %10.0f  %s%s%n",
+                        "%4d  %-22s %10s %12s %10s  %s%s%n",
                         node.nodeId(),
                         node.address(),
-                        node.sumMetric("source_accepted_requests"),
-                        node.sumMetric("source_undelivered_requests"),
-                        node.sumMetric("deferred_backlog_items"),
+                        formatMetric(node, "source_accepted_requests"),
+                        formatMetric(node, "source_undelivered_requests"),
+                        formatMetric(node, "deferred_backlog_items"),
                         node.problems().isEmpty() ? "ready" : String.join("; ", node.problems()),
                         node.state() == NodeInfo.State.ACTIVE
                                 ? ""
@@ -156,5 +156,9 @@ final class ClusterCommand {
             }
         });
         return cluster.nodes().stream().allMatch(ClusterStatus.Node::ready) ? 0 : 1;
+    }
+
+    private static String formatMetric(ClusterStatus.Node node, String name) {
+        return node.metrics().isEmpty() ? "-" : Long.toString(Math.round(node.sumMetric(name)));
     }
 }

@@ -1,5 +1,6 @@
 package io.stageflow.server.cli;
 
+import io.stageflow.cluster.log.MessageId;
 import io.stageflow.server.config.UserError;
 import java.io.IOException;
 import picocli.CommandLine;
@@ -32,6 +33,13 @@ public final class StageflowCommand {
 
     static int executeCommand(String... arguments) {
         CommandLine commandLine = new CommandLine(new StageflowCommand());
+        commandLine.registerConverter(MessageId.class, text -> {
+            try {
+                return MessageId.parseText(text);
+            } catch (IllegalArgumentException failure) {
+                throw new CommandLine.TypeConversionException(failure.getMessage());
+            }
+        });
         // bin/stageflow passes these two to the bench module.
         commandLine
                 .getCommandSpec()

@@ -1,5 +1,6 @@
 package io.stageflow.server.cli;
 
+import io.stageflow.cluster.log.MessageId;
 import io.stageflow.server.config.UserError;
 import io.stageflow.server.mail.MessageTrace;
 import java.io.IOException;
@@ -38,7 +39,7 @@ final class TraceCommand implements Callable<Integer> {
                 paramLabel = "QUEUE_ID",
                 description = "The id in the SMTP reply \"250 Queued as\", or in the output of `queue`.")
         @Nullable
-        String queueId;
+        MessageId queueId;
 
         @ArgGroup(exclusive = false)
         HeaderSelection header = new HeaderSelection();

@@ -1,6 +1,7 @@
 package io.stageflow.server.config;
 
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 
 /** A failure that the user can correct. The command prints its message without a stack trace. */
 public final class UserError extends RuntimeException {
@@ -12,8 +13,13 @@ public final class UserError extends RuntimeException {
         super(message, cause);
     }
 
-    /** Returns the message, preceded by the exception's class if that names the cause, as NoSuchFileException does. */
+    /**
+     * Returns the message, preceded by the exception's class if that names the cause, as AccessDeniedException does.
+     */
     public static String describeFailure(Exception failure) {
+        if (failure instanceof NoSuchFileException) {
+            return "no such file: " + failure.getMessage();
+        }
         boolean isSelfExplanatory = failure instanceof UserError
                 || failure instanceof IllegalArgumentException
                 || failure.getClass() == IOException.class;
