@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  * content is recomputable, so such a failure never stops the node. Owned by the event loop.
  */
 final class StoreUpdater {
-    private static final Logger LOGGER = LoggerFactory.getLogger(LocalStore.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(StoreUpdater.class);
     /** Long, because a commit costs a flush and its loss costs only the work since the previous one. */
     private static final Duration COMMIT_INTERVAL = Duration.ofSeconds(60);
 

@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.channel.ChannelFuture;
 import java.io.IOException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.stream.IntStream;
-import org.apache.lucene.util.BitUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +21,8 @@ final class NumberListWriter {
     /** Holds all numbers below 1000. */
     private static final int FIRST_BUFFER_BYTES = 16 * 1024;
 
+    private static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+    private static final VarHandle INT_VIEW = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
     private static final int[] SUFFIXES = IntStream.range(1000, 2000)
             .map(value ->
                     ByteBuffer.wrap(Integer.toString(value).getBytes(UTF_8)).getInt() << Byte.SIZE)
@@ -52,8 +56,8 @@ final class NumberListWriter {
             int position = buffer.position();
             int endSuffix = (int) Math.min(end - prefixStart, 1000);
             for (int suffix = (int) (number - prefixStart); suffix < endSuffix; suffix++) {
-                BitUtil.VH_BE_LONG.set(bytes, position, prefix);
-                BitUtil.VH_BE_INT.set(bytes, position + prefixLength, SUFFIXES[suffix]);
+                LONG_VIEW.set(bytes, position, prefix);
+                INT_VIEW.set(bytes, position + prefixLength, SUFFIXES[suffix]);
                 position += prefixLength + 3;
             }
             buffer.position(position);

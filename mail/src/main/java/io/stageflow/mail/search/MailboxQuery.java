@@ -3,8 +3,10 @@ package io.stageflow.mail.search;
 import io.stageflow.mail.proto.IndexAnswer;
 import io.stageflow.mail.proto.IndexQuery;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.lucene.index.BinaryDocValues;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.NumericDocValues;
@@ -22,6 +24,9 @@ final class MailboxQuery {
 
     /** Postings are skipped in blocks of this many documents. */
     private static final int BLOCK_LENGTH = 1024;
+
+    /** Several cores share the documents of a segment if each gets at least this many. */
+    private static final int MIN_SLICE_LENGTH = 32_768;
 
     private static final int VALUE_BATCH_SIZE = 1024;
 
@@ -62,6 +67,24 @@ final class MailboxQuery {
                 collectSequences(segment, unanalyzed, hits.candidates());
             }
         }
+        int sliceCount = Math.clamp(
+                documents.cardinality() / MIN_SLICE_LENGTH,
+                1,
+                Runtime.getRuntime().availableProcessors());
+        IntStream.range(0, sliceCount).parallel().forEach(index -> {
+            int sliceLength = Math.ceilDiv(documents.length(), sliceCount);
+            FixedBitSet slice = new FixedBitSet(documents.length());
+            slice.set(index * sliceLength, Math.min((index + 1) * sliceLength, documents.length()));
+            slice.and(documents);
+            try {
+                searchDocuments(segment, slice);
+            } catch (IOException failure) {
+                throw new UncheckedIOException(failure);
+            }
+        });
+    }
+
+    private void searchDocuments(LeafReader segment, FixedBitSet documents) throws IOException {
         for (Hits hits : hitsByCondition) {
             switch (hits.condition()) {
                 case CompiledCondition.EveryMessage _ -> collectSequences(segment, documents, hits.matches());
@@ -186,7 +209,9 @@ final class MailboxQuery {
         for (int start = 0; start < documents.length(); start += VALUE_BATCH_SIZE) {
             int count = documents.intoArray(start, Math.min(start + VALUE_BATCH_SIZE, documents.length()), 0, batch);
             values.longValues(count, batch, batchSequences, 0);
-            sequences.addAll(batchSequences, count);
+            synchronized (sequences) {
+                sequences.addAll(batchSequences, count);
+            }
         }
     }
 }

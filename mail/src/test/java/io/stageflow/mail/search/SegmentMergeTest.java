@@ -59,6 +59,18 @@ class SegmentMergeTest {
     }
 
     @Test
+    void keepsResultsWhenCoresShareALargeSegment() throws IOException {
+        IndexStage stage = new IndexStage(directory, 8 << 20);
+        try (IndexStore store = new IndexStore(directory, 8 << 20)) {
+            while (nextSequence < 135_000) {
+                addRange(stage, store, 1001);
+            }
+            store.commit();
+            assertSameResults(store);
+        }
+    }
+
+    @Test
     void freesTheSpaceOfRetractedDocuments() throws IOException {
         try (IndexStore store = new IndexStore(directory, 8 << 20)) {
             addRange(new IndexStage(directory, 8 << 20), store, 1000);
