@@ -6,6 +6,7 @@ import io.stageflow.core.control.AdmissionController;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.scheduler.Clock;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -43,6 +44,7 @@ final class AdmissionWindow {
         private final int earlierSlotCount = slots.size();
         private final List<String> keys;
         private boolean isEvictable;
+        private boolean isComplete;
         private long processedNanos;
 
         private Slot(List<String> keys) {
@@ -58,8 +60,15 @@ final class AdmissionWindow {
             }
         }
 
-        /** Returns a lingering request to the window, as if it had just been processed. */
+        /**
+         * Returns an undelivered request to the window, as if it had just been processed. A delivered one counts only
+         * now, because deliveries complete once per round, and the controller would take that burst for its rate.
+         */
         private void endLinger(long nowNanos) {
+            if (isComplete) {
+                controller.recordCompletion(processedNanos - startNanos, earlierSlotCount);
+                return;
+            }
             startNanos += nowNanos - processedNanos;
             processedNanos = nowNanos;
             slots.add(this);
@@ -67,9 +76,8 @@ final class AdmissionWindow {
         }
 
         void complete() {
-            if (lingeringSlots.remove(this)) {
-                controller.recordCompletion(processedNanos - startNanos, earlierSlotCount);
-            } else if (release()) {
+            isComplete = true;
+            if (release()) {
                 controller.recordCompletion(clock.getNanoTime() - startNanos, earlierSlotCount);
             }
         }
@@ -90,7 +98,7 @@ final class AdmissionWindow {
     // Owned by the event loop.
     private final AdmissionController controller;
     private final Set<Slot> slots = new LinkedHashSet<>();
-    private final LinkedHashSet<Slot> lingeringSlots = new LinkedHashSet<>();
+    private final ArrayDeque<Slot> lingeringSlots = new ArrayDeque<>();
     private long deliveryLingerNanos;
 
     // Read by any thread.
