@@ -15,6 +15,8 @@ import io.stageflow.cluster.keyed.proto.StreamKey;
 import io.stageflow.cluster.log.LogInventory;
 import io.stageflow.cluster.log.RecordContent;
 import io.stageflow.cluster.log.RecordLostException;
+import io.stageflow.cluster.log.StoredRecord;
+import io.stageflow.cluster.log.StoredStream;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.raft.RaftGroups;
@@ -131,7 +133,7 @@ public final class PartitionReplay {
         private final long replayId;
 
         private final long lostNodeCount = countLostNodes();
-        private final List<LogInventory.StoredStream> remainingStreams = new ArrayList<>();
+        private final List<StoredStream> remainingStreams = new ArrayList<>();
         private boolean isListed;
 
         Replay(int partitionId) {
@@ -179,7 +181,7 @@ public final class PartitionReplay {
         }
 
         /** The streams of one writer keep their order, because a session can span them. */
-        private CompletableFuture<List<Void>> replayStreams(List<LogInventory.StoredStream> streams) {
+        private CompletableFuture<List<Void>> replayStreams(List<StoredStream> streams) {
             return Futures.collectResults(IntStream.range(0, MAX_CONCURRENT_STREAM_COUNT)
                     .mapToObj(index -> Futures.runSequentially(
                             environment,
@@ -191,7 +193,7 @@ public final class PartitionReplay {
                     .toList());
         }
 
-        private CompletableFuture<Void> replayStream(LogInventory.StoredStream stream) {
+        private CompletableFuture<Void> replayStream(StoredStream stream) {
             StreamKey streamKey = PartitionLayout.encodeStreamId(stream.getStreamId());
             KeyValueReader state = groups.getLocalState(partitionId);
             if (state == null || getReplayId(partitionId) != replayId) {
@@ -206,7 +208,7 @@ public final class PartitionReplay {
                     () -> inventory
                             .listNextRecords(stream, partitionId, covered, WINDOW_SEQUENCE_COUNT)
                             .thenCompose(window -> {
-                                List<List<LogInventory.StoredRecord>> steps = window.records().stream()
+                                List<List<StoredRecord>> steps = window.records().stream()
                                         .gather(Gatherers.windowFixed(MAX_CONCURRENT_RECORD_COUNT))
                                         .toList();
 
@@ -229,8 +231,7 @@ public final class PartitionReplay {
                             }));
         }
 
-        private CompletableFuture<Optional<DeliveryRecord>> processRecord(
-                LogInventory.StoredRecord record, SequenceSet missing) {
+        private CompletableFuture<Optional<DeliveryRecord>> processRecord(StoredRecord record, SequenceSet missing) {
             return record.recover(key -> membership.getMap().findPartitionId(key) == partitionId)
                     .exceptionallyCompose(failure -> {
                         if (!RecordLostException.isPermanent(failure)) {
@@ -254,8 +255,7 @@ public final class PartitionReplay {
                                             .build())));
         }
 
-        private CompletableFuture<Void> sendDeliveries(
-                LogInventory.StoredStream stream, ArrayDeque<DeliveryRecord> records) {
+        private CompletableFuture<Void> sendDeliveries(StoredStream stream, ArrayDeque<DeliveryRecord> records) {
             return records.isEmpty()
                     ? CompletableFuture.completedFuture(null)
                     : Futures.repeatWhileTrue(environment, () -> {

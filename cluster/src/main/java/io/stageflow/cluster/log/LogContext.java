@@ -5,7 +5,6 @@ import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.log.proto.ReadResponse;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.Membership;
-import io.stageflow.cluster.membership.NodeInfo;
 import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.cluster.rpc.Rpc;
 import io.stageflow.cluster.rpc.RpcMethod;
@@ -48,8 +47,7 @@ record LogContext(
 
     /** Whether the node's data is gone for good, so that nobody waits for it. */
     boolean isLost(int nodeId) {
-        NodeInfo node = getMap().nodes().get(nodeId);
-        return node == null || node.state() == NodeInfo.State.LOST;
+        return getMap().isLost(nodeId);
     }
 
     <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(

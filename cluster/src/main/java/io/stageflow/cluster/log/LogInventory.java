@@ -4,23 +4,17 @@ import com.google.protobuf.MessageLite;
 import io.stageflow.cluster.log.proto.BatchHeader;
 import io.stageflow.cluster.log.proto.InventoryRequest;
 import io.stageflow.cluster.log.proto.InventoryResponse;
-import io.stageflow.cluster.log.proto.RecordReleases;
 import io.stageflow.cluster.log.proto.StreamState;
 import io.stageflow.cluster.log.proto.WindowRequest;
 import io.stageflow.cluster.log.proto.WindowResponse;
 import io.stageflow.cluster.membership.Copyset;
 import io.stageflow.cluster.rpc.RpcMethod;
 import io.stageflow.core.graph.UnavailableException;
-import io.stageflow.core.scheduler.Priority;
 import io.stageflow.core.util.SequenceSet;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -32,62 +26,6 @@ import java.util.stream.Stream;
  * <p>Every operation fails unless each pair answers: with both members, or with one that has finished its repair.
  */
 public final class LogInventory {
-    /** A stream with stored records, and a cursor over them. */
-    public static final class StoredStream {
-        private final StreamId streamId;
-        private long mapEpoch;
-        private List<Integer> silentNodeIds = List.of();
-        private List<Integer> holderNodeIds = List.of();
-        private final SequenceSet finished = new SequenceSet();
-
-        /** The finished sequences, and the listed ones whose predecessors are all finished or stored (I9). */
-        private final SequenceSet deliverable = new SequenceSet();
-        /** The records from here on were appended after the inventory began. */
-        private long endSequence = Long.MAX_VALUE;
-
-        private long nextSequence = 1;
-        /** Whether a missing record may have been acknowledged, so that its successors must be delivered. */
-        private boolean allowsGaps;
-
-        private boolean hasLostPair;
-
-        private StoredStream(StreamId streamId) {
-            this.streamId = streamId;
-        }
-
-        /** Moves the cursor past {@code window}. */
-        public void completeWindow(Window window) {
-            nextSequence = window.endSequence();
-        }
-
-        /** Whether a checkpoint says that every partition has applied the record. */
-        public boolean isFinished(long sequence) {
-            return finished.contains(sequence);
-        }
-
-        /** Returns the sequences of a window that may have been acknowledged, and are neither stored nor covered. */
-        private SequenceSet findMissingSequences(
-                long startSequence, long windowEnd, boolean isLastWindow, SequenceSet storedOrCovered) {
-            SequenceSet missing = finished.copy();
-            if (hasLostPair) {
-                // Beyond the last known sequence, listGaps reports the stream.
-                long knownEnd = storedOrCovered.isEmpty()
-                        ? startSequence
-                        : storedOrCovered.listRanges().getLast().end();
-                missing.addRange(
-                        startSequence,
-                        !isLastWindow ? windowEnd : endSequence == Long.MAX_VALUE ? knownEnd : endSequence);
-            }
-            missing.removeRange(0, startSequence);
-            missing.removeRange(isLastWindow ? endSequence : windowEnd, Long.MAX_VALUE);
-            storedOrCovered.listRanges().forEach(range -> missing.removeRange(range.start(), range.end()));
-            return missing;
-        }
-
-        public StreamId getStreamId() {
-            return streamId;
-        }
-    }
 
     /**
      * The records with an input in a range of sequences, in sequence order, the sequences known to have no key in the
@@ -281,7 +219,7 @@ public final class LogInventory {
     }
 
     /** A slot move shifts records between nodes, so listings from different map epochs can miss a record. */
-    private static void checkMapEpoch(long expectedEpoch, long actualEpoch) {
+    static void checkMapEpoch(long expectedEpoch, long actualEpoch) {
         if (actualEpoch != expectedEpoch) {
             throw new UnavailableException("a node has mapEpoch=" + actualEpoch + ", expected " + expectedEpoch);
         }
@@ -302,12 +240,9 @@ public final class LogInventory {
             if (batch.getPredecessorDistances(index) >= 0) {
                 RecordLocation location = first.addToSequence(index);
                 StoredRecord record = records.computeIfAbsent(
-                        location.messageId().sequence(), _ -> new StoredRecord(location.messageId()));
-                RecordReleases releases = batch.getReleasesOrDefault(index, RecordReleases.getDefaultInstance());
-                record.locations.add(location);
-                record.predecessorDistance = Math.min(record.predecessorDistance, batch.getPredecessorDistances(index));
-                record.releasedKeys.addAll(releases.getKeysList());
-                record.isReleased |= releases.getIsReleased();
+                        location.messageId().sequence(),
+                        _ -> new StoredRecord(context, selector, appender, location.messageId()));
+                record.addCopy(location, batch, index);
             }
         }
     }
@@ -363,68 +298,5 @@ public final class LogInventory {
                     }
                     return responses;
                 });
-    }
-
-    /** A record with an input, and all its copies. */
-    public final class StoredRecord {
-        private final MessageId messageId;
-        private final long mapEpoch = context.getMap().epoch();
-        private final Set<RecordLocation> locations = new LinkedHashSet<>();
-        private final Set<String> releasedKeys = new HashSet<>();
-        private boolean isReleased;
-        private long predecessorDistance = Long.MAX_VALUE;
-
-        private StoredRecord(MessageId messageId) {
-            this.messageId = messageId;
-        }
-
-        public MessageId getMessageId() {
-            return messageId;
-        }
-
-        /**
-         * Reads the record and stores it on a live pair (I4). The original pair may have one member left, or may be one
-         * whose copy the writer is about to discard.
-         *
-         * <p>The result lists only the keys that {@code keyFilter} accepts and that have not released the record. It is
-         * empty if there is no such key. Fails with {@link RecordLostException} if no copy is intact.
-         */
-        public CompletableFuture<Optional<StreamRecovery.RecoveredRecord>> recover(Predicate<String> keyFilter) {
-            CompletableFuture<Optional<StreamRecovery.RecoveredRecord>> result =
-                    CompletableFuture.failedFuture(new RecordLostException("messageId=" + messageId + " has no copy"));
-            for (RecordLocation location : locations) {
-                result = result.exceptionallyCompose(failure -> RecordLostException.isPermanent(failure)
-                        ? recoverFrom(location, keyFilter)
-                        : CompletableFuture.failedFuture(failure));
-            }
-            return result.exceptionallyCompose(failure -> {
-                checkMapEpoch(mapEpoch, context.getMap().epoch());
-                return CompletableFuture.failedFuture(failure);
-            });
-        }
-
-        private CompletableFuture<Optional<StreamRecovery.RecoveredRecord>> recoverFrom(
-                RecordLocation location, Predicate<String> keyFilter) {
-            return selector.readRecord(location, Priority.CATCH_UP).thenCompose(record -> {
-                RecordContent stored = RecordCodec.decodeRecord(record);
-                List<String> keys = stored.keys().stream()
-                        .filter(key -> keyFilter.test(key) && !releasedKeys.contains(key))
-                        .toList();
-                if (keys.isEmpty()) {
-                    return CompletableFuture.completedFuture(Optional.empty());
-                }
-                RecordContent content = new RecordContent(
-                        stored.predecessorSequence(), keys, stored.input(), stored.chunks(), stored.tail());
-                // A drained leader has no partner at all. Its append fails, and the next leader replays.
-                List<Integer> partnerIds = context.getMap().listPartners(context.getNodeId());
-                boolean needsCopy = partnerIds.isEmpty() || !partnerIds.stream().allMatch(context::isLost);
-                CompletableFuture<RecordLocation> copied = needsCopy
-                        ? appender.appendBatch(
-                                new PairAppender.Batch(messageId, List.of(record), List.of(predecessorDistance)), null)
-                        : CompletableFuture.completedFuture(location);
-                return copied.thenApply(
-                        copy -> Optional.of(new StreamRecovery.RecoveredRecord(content, copy.toReference())));
-            });
-        }
     }
 }
