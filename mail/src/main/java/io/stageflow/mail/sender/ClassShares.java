@@ -65,7 +65,7 @@ final class ClassShares {
         }
     }
 
-    /** Records an admitted message. The connection has paid for its first one. */
+    /** Records a committed message. The connection has paid for its first one. */
     void recordMessage(SenderClass senderClass, boolean isFirst, long nowNanos) {
         messages.recordEvent(nowNanos);
         if (senderClass.isPreferred()) {

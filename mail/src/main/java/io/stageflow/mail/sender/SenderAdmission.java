@@ -201,6 +201,7 @@ public final class SenderAdmission {
         private final long addressLow;
         private final long senderKey;
         private boolean hasRequestedMessage;
+        private boolean hasCommittedMessage;
 
         private Permit(long addressHigh, long addressLow) {
             this.addressHigh = addressHigh;
@@ -215,7 +216,7 @@ public final class SenderAdmission {
                 load.recordLoad(load.estimateLoad(nowNanos, shares.getMessagesPerConnection(nowNanos)), nowNanos);
                 Admission<I> admission = session.admitRequest(
                         declaredSizeBytes, computeLoadLimit(senderClass, getMaxMessageLoad(senderClass), nowNanos));
-                boolean isFirst = !hasRequestedMessage;
+
                 hasRequestedMessage = true;
                 boolean isAdmitted = admission instanceof Admission.Admitted;
                 if (!isOverShare(senderClass)) {
@@ -231,7 +232,7 @@ public final class SenderAdmission {
                         .increment();
                 if (isAdmitted) {
                     shedder.recordAdmission(nowNanos);
-                    shares.recordMessage(senderClass, isFirst, nowNanos);
+
                 } else if (admission instanceof Admission.Refused(OverloadReason reason)
                         && reason == OverloadReason.MEMORY_FULL) {
                     reportMemoryPressure();
@@ -247,6 +248,15 @@ public final class SenderAdmission {
         public boolean countOverloadRefusal() {
             synchronized (SenderAdmission.this) {
                 return shedder.recordRefusal(connectionCount, nanoClock.getAsLong());
+            }
+        }
+
+        /** Counts a message toward the share of its class. One whose recipients were refused took no share. */
+        public void recordCommit() {
+            synchronized (SenderAdmission.this) {
+                shares.recordMessage(
+                        registry.classifySender(addressHigh, addressLow), !hasCommittedMessage, nanoClock.getAsLong());
+                hasCommittedMessage = true;
             }
         }
 

@@ -107,7 +107,7 @@ final class SmtpConnection extends ChannelInboundHandlerAdapter {
     void sendReply(Reply reply) {
         context.metrics().countReply(reply);
         mayPause |= reply.getLine().charAt(0) == '4';
-        if (reply == Reply.OVERLOADED) {
+        if (reply == Reply.OVERLOADED || reply == Reply.MAILBOX_FLOODED) {
             stalledSeconds = 0; // The server, not the client, prevented the content.
         }
         sendText(reply.getLine());

@@ -264,6 +264,7 @@ final class SmtpSession {
             connection.sendReply(refusal);
         } else {
             commandCount = 0;
+            permit.recordCommit();
             connection.awaitCommit(message.commit());
         }
         transaction = null;

@@ -227,7 +227,11 @@ class SenderAdmissionTest {
     }
 
     private boolean sendMessage(SenderAdmission.Permit permit) {
-        return permit.admitMessage(source.openSession(), 0) instanceof Admission.Admitted;
+        boolean isAdmitted = permit.admitMessage(source.openSession(), 0) instanceof Admission.Admitted;
+        if (isAdmitted) {
+            permit.recordCommit();
+        }
+        return isAdmitted;
     }
 
     private Optional<SenderAdmission.Permit> openConnection(String address) {

@@ -269,6 +269,17 @@ class SmtpSessionTest {
         assertThat(session.readCodes()).containsExactly(421);
     }
 
+    @Test
+    void keepsAConnectionWhoseRecipientsAreFlooded() {
+        source.setKeyRefusal("user1@example.test", OverloadReason.KEY_FLOODED);
+        session.permit.reportMemoryPressure();
+        for (int second = 0; second < 20; second++) {
+            expectCodes(MAIL + "RCPT TO:<user1@example.test>\r\nDATA\r\n", 250, 452, 452);
+            advanceSeconds(1);
+        }
+        assertThat(session.channel.isOpen()).isTrue();
+    }
+
     private void advanceSeconds(int count) {
         IntStream.range(0, count).forEach(_ -> session.connection.checkTimeouts());
     }
