@@ -71,3 +71,43 @@ The same experiment after those changes puts 300 ms near the knee. A shorter tar
 |---|---|---|---|
 | `surge` | 2,136; 246 | 2,581; 239 | 2,614; 384 |
 | `surge`, `corpus` | 4,401; 148 | 5,704; 182 | 6,125; 249 |
+
+## Latency in a surge, step by step
+
+Delivery p99 was 1.3-1.5 s while the oldest undelivered message was mostly 0.4 s old. A trace of one `inbound` surge on three
+one-core nodes, before the index cap, with a target of 300 ms:
+
+| Step | p50, ms | p99, ms |
+|---|---|---|
+| Message log, before the 250 | 72 | 177 |
+| Scoring | 14 | 58 |
+| To the partition, its commit and the reply | 231 | 494 |
+| Probe: connect; login | 15; 15 | 60; 51 |
+| Probe: one poll, which is two linearizable reads | 231 | 488 |
+| Probe: attempts that timed out | 0 | 1,110 |
+
+The tail was the probe, which abandoned a poll after 300 ms and started again on the next node. It now hedges (`64681c1`),
+and the next three runs had a p99 of 0.77-0.92 s. That corrects the measurement and is no gain of the product.
+
+For the acknowledgment, six variants took turns every 4 s within one run, on two hosts. Accepted messages per second, and
+the acknowledgment p99 in ms:
+
+| Variant | Host 1 | Host 2 |
+|---|---|---|
+| Target of 300 ms | 3,792; 345 | 2,465; 264 |
+| Large messages do not linger | 3,489; 330 | 2,622; 260 |
+| Target of 240 ms | 3,925; 194 | 2,286; 210 |
+| Both | 3,565; 201 | 2,350; 203 |
+| At most 29% of the window unacknowledged | 3,726; 225 | 2,471; 314 |
+| That, and large messages do not linger | 3,849; 242 | 2,470; 244 |
+
+Attachments were a wrong guess: messages over 256 KiB add only 10-30 ms to the p99. The shorter target applies for 10 s after a
+full window refused a request. Otherwise it stays at 300 ms, because batching alone takes about 180 ms near the peak, which
+would reach the thresholds of the lower sender classes.
+
+## A flooded key
+
+Only committed requests counted against a key's share. Whenever the count fell below the limit, every RCPT until the next
+commit passed, so a flooded mailbox got about a fifth of peak against a limit of 3% of the window. The admissions of each
+50 ms now have the same limit (`94c5728`). At four times peak, 94% of other attempts were then accepted, against 84%, in one
+run each on different hosts.

@@ -69,3 +69,4 @@ byte to index; its messages are longer and more often HTML, and both have fewer 
 | CPU limits applied from the start | A one-core node spent the measurement in the JIT compiler | Warm up first, then limit |
 | The IMAP client had no STARTTLS, which servers require off loopback | Probes reconnected for a minute each, adding load, and the check could not log in | STARTTLS |
 | A refused connection kept taking its arrivals, for up to 100 s, after the rate had fallen | Found by reading; the servers saw a fraction of the offered load after a surge | A change of rate ends refused connections |
+| A falling rate dropped open connections and opened new ones at once, while the nodes still refused | Each refused `corpus` connection took its arrivals for a minute, so goodput stayed at 72% of the offered rate while the nodes refused nothing | A falling rate keeps open connections first |

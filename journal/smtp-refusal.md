@@ -65,6 +65,20 @@ A latency spike of 3 s, as at a node start, still closed most connections, and g
 refusals must last 10 s. After two of three nodes were stopped for 3 s, goodput was back within 2 s. The cost is the start
 of a surge: its first 20 s ran at 87% of peak, against 120% before.
 
+Shedding and admission then worked against each other. In one `corpus` run a node shed 3,311 connections and refused only 618,
+and at the index cap it sent about 1.5 refusals per accepted message. SMTP took 14.7% of the CPU, against 12.1% at the peak with
+far more accepted mail. These changes were measured together:
+
+| Cause | Change |
+|---|---|
+| The share of unknown senders counted connections, and each had 600 messages | It counts messages |
+| Deliveries complete in batches, so the load dips below any threshold several times a second | A class gets no connection while a tenth of its messages are refused |
+| A step admitted 1,200 connections per node, each counted as one request | A burst of connections counts up to three times, by their messages per connection |
+| Shedding waited 10 s, to ignore a stall | It also starts once refusals outnumber the previous 10 s of admissions, which no shorter stall causes |
+| That shed too many: 115 connections were left, and 13% of the CPU was idle | One refusal per two admissions is tolerated |
+
+Refusals at the cap fell to about 0.3 per accepted message. A step up takes 1-4 s instead of 15 s.
+
 ## What remains is the kernel
 
 In a profile of an `inbound` surge, refusal at connect was 12.9% of CPU: `close` 7.6, `accept4` 2.6, `send` 1.4 and our
@@ -79,3 +93,6 @@ decision about 1.3. Of the close, 5.1 points are the client's receive path, whic
 
 Session resumption was not measured: the benchmark's senders never resume, and the senders that overload admits share
 a handshake among 37 messages.
+
+Netty compresses the certificate with zlib in every handshake, which was 0.7 of the 5.2 points that handshakes took in a
+`flood`. That is now off.

@@ -24,6 +24,9 @@ final class AdmissionWindow {
     /** Includes about 100 ms that a request lingers in the batches of a saturated node. */
     private static final Duration MIN_TARGET_DELAY = Duration.ofMillis(300);
 
+    /** A window that stays full is a standing queue, which needs no headroom for bursts. */
+    private static final Duration FULL_MIN_TARGET_DELAY = Duration.ofMillis(240);
+
     private static final int KEY_BUCKET_COUNT = 4096;
 
     /** One key may use this share of the window while the node is busy. */
@@ -116,6 +119,7 @@ final class AdmissionWindow {
     private volatile boolean isDelayed;
 
     private volatile long lastRefusalNanos;
+    private volatile long lastOverflowNanos;
     private volatile boolean isContended;
 
     AdmissionWindow(NodeEnvironment environment) {
@@ -124,6 +128,7 @@ final class AdmissionWindow {
         this.controller = new AdmissionController(clock.getNanoTime(), MIN_TARGET_DELAY);
         this.size = controller.getWindowSize();
         this.lastRefusalNanos = clock.getNanoTime() - CONTENTION_NANOS;
+        this.lastOverflowNanos = lastRefusalNanos;
         Metrics metrics = environment.getMetrics();
         metrics.registerGauge("admission_window_requests", "Size of the admission window", () -> size);
         metrics.registerGauge(
@@ -167,6 +172,11 @@ final class AdmissionWindow {
     /** Records that a front end refused a client. Thread-safe. */
     void recordRefusal() {
         lastRefusalNanos = clock.getNanoTime();
+    }
+
+    /** Records that a request was refused because the window was full. Thread-safe. */
+    void recordOverflow() {
+        lastOverflowNanos = clock.getNanoTime();
     }
 
     long getNanosSinceRefusal() {
@@ -215,6 +225,10 @@ final class AdmissionWindow {
             }
         }
         isContended = getNanosSinceRefusal() < CONTENTION_NANOS;
+        controller.setMinTargetDelay(
+                isContended && nowNanos - lastOverflowNanos < CONTENTION_NANOS
+                        ? FULL_MIN_TARGET_DELAY
+                        : MIN_TARGET_DELAY);
         // While refusing a flooded key drains the delay, a smaller window would only refuse the other keys.
         isDelayed = slots.size() > size / 4
                 && nowNanos - slots.iterator().next().startNanos > controller.getTargetDelayNanos();

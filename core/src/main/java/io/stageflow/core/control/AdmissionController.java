@@ -58,7 +58,7 @@ public final class AdmissionController {
      */
     private long unqueuedBalance;
 
-    private final long minTargetDelayNanos;
+    private long minTargetDelayNanos;
 
     public AdmissionController(long nowNanos, Duration minTargetDelay) {
         minTargetDelayNanos = minTargetDelay.toNanos();
@@ -68,6 +68,10 @@ public final class AdmissionController {
 
     public int getWindowSize() {
         return (int) windowSize;
+    }
+
+    public void setMinTargetDelay(Duration minTargetDelay) {
+        minTargetDelayNanos = minTargetDelay.toNanos();
     }
 
     public long getTargetDelayNanos() {
