@@ -34,11 +34,35 @@ The two runs with nothing disabled differ by up to 18% in goodput, and group 3 h
   4,494/s are the same bytes as the 1,827/s of the complete one.
 - **Deferral** is worth 22-40% of the goodput at the start of a surge, and **partition refusal** a third to a half of
   the other mail in a flood. Without **batching**, a surge had the highest latencies of its group.
-- **The distributed queue, graduated declustering and leadership transfer showed no gain above the noise.** The queue
-  can move only scoring, about 7% of the CPU, while SMTP, TLS and compression stay on the entry node. The simulation below
-  has an expensive stage, and there it matters.
+- **The distributed queue, graduated declustering and leadership transfer showed no gain above the noise** here. The
+  next section measures each in the case that it exists for.
 - **SEDA's controller** (added in `7d4aa1d`, removed in `f057a9a`) started at 350/s per node with a target of 1 s. It
   had fallen to about a quarter of that by the first phase and kept falling.
+
+## Three mechanisms in their own cases
+
+Commit `faed024`, one node and its generator per one-core virtual machine. The two configurations ran at the same time
+on different machines, whose speed differs by up to a factor of 2. Each figure is one of consecutive periods of one cluster.
+
+| Mechanism | Case | Figure | With | Without |
+|---|---|---|---|---|
+| Distributed queue | 4 nodes, 400/s offered to one; each has a mock Rspamd that takes 5 ms of CPU | Goodput/s, 20 s | 334, 281, 359 | 54, 83, 73 |
+| | The same with the built-in scorer alone, 1,500/s offered | Goodput/s | 586, 711, 745 | 476, 514, 496 |
+| | | MB/s | 11, 16, 16 | 17, 18, 18 |
+| Graduated declustering | About 50 IMAP clients fetch random 33 KB messages through a third node. The copies' disks allow 400 and 100 operations/s, with empty page caches | Fetches/s, 10 s | 48, 51, 51, 48 | 37, 41, 31, 37 |
+| | | The slow copy's share of sent bytes | 17-19% | 25-27% |
+| Leadership transfer | 5 nodes, 400/s; one sends with 100 ms of delay | Delivery p99, s, 20 s | 1.11, 0.84, 0.61 | 1.29, 1.11, 1.13 |
+| | 8 saturated half-core nodes; one at 10% CPU for 40 s | Delivery p99, s | 1.9, 1.6, 1.1 | 1.6, 2.9, 1.2 |
+| | | Delivery p99.9, s | 4.2, 3.9, 7.6 | 9.7, 6.7, 9.5 |
+| | The same; one paused for 450 ms of every 500 | Delivery p99; p99.9, s | 2.0; 3.5 | 3.0; 5.9 |
+
+- **The queue** gives a node the scanners of its partners. With the built-in scorer it moved 0.2% of the items, because
+  the local queue stays short: SMTP, TLS and the log are the limit, and they cannot move. The difference in that row
+  comes from the machines and the accepted mix.
+- **Declustering** gains a third, and splits reads close to the ratio of the disks (20%). The total was not compared
+  with each disk's capacity alone; `DeclusteringTest` does that in the simulation.
+- **Transfer** shortens the tail by a third to a half. It gains little beside a slow CPU, because without it such a
+  leader misses heartbeats and loses an election: it led 0, 0 and 1 partitions after 10 s.
 
 ## Simulated
 

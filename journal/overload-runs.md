@@ -35,11 +35,3 @@ After a `corpus` surge of 170 s, a backlog of 755,000 deliveries was gone within
 later filled its disk and has no read-back. Goodput during the drain was only 44-78% of the offered rate. The sampled node
 refused 40 connections in that phase, and the generator counts each one's messages as refused for up to 100 s. When those
 refusals happened was not recorded.
-
-## A partition that commits slowly
-
-In the 10-minute bad day on 0350370, delivery p99 was 23-45 s. In samples of the logs of two healthy writers, the oldest
-undelivered request was under 10 s old after the onset, while probes took up to 70 s. Much of the delay may therefore be
-the IMAP read of a partition with two slow members. Such a partition also admits mail again as soon as one request
-completes, so over 1% of mail can go there; while it had no leader it admitted none. Not tried yet: refusing for several
-times the last request's age, and a commit timeout that backs off to less than 24 s.
