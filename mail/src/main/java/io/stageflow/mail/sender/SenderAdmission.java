@@ -37,29 +37,18 @@ public final class SenderAdmission {
         final LongAdder admittedMessages = new LongAdder();
         final LongAdder refusedMessages = new LongAdder();
 
-        /** The share of about the last window of messages that the load refused, without senders above their share. */
-        double refusedShare;
+        private final SurplusDetector withinShareSurplus = new SurplusDetector();
+        private final SurplusDetector overShareSurplus = new SurplusDetector();
 
-        long lastRefusalNanos;
-
-        void recordMessage(boolean isRefused, int windowSize, long nowNanos) {
-            refusedShare += ((isRefused ? 1 : 0) - refusedShare) / windowSize;
-            lastRefusalNanos = isRefused ? nowNanos : lastRefusalNanos;
-        }
-
-        /**
-         * Whether the open connections offer more than the node admits, so that a further one would only add refusals.
-         */
-        boolean hasSurplus(long nowNanos) {
-            return refusedShare > MAX_REFUSED_SHARE && nowNanos - lastRefusalNanos < SURPLUS_NANOS;
+        /** The surplus of senders above their share does not count against the others. */
+        SurplusDetector getSurplusDetector(boolean isOverShare) {
+            return isOverShare ? overShareSurplus : withinShareSurplus;
         }
     }
 
-    private static final double OVER_SHARE_CONNECT_MARGIN = 0.08;
+    private static final double OVER_SHARE_CONNECT_MARGIN = 0.12;
     private static final double OVER_SHARE_MESSAGE_MARGIN = 0.03;
     private static final int MIN_FAIR_SHARE = 2;
-    private static final double MAX_REFUSED_SHARE = 0.1;
-    private static final long SURPLUS_NANOS = 150_000_000;
 
     /** The threshold for connections within the guaranteed share of the lower classes. */
     private static final double GUARANTEED_CONNECT_LOAD = 1.7;
@@ -145,7 +134,10 @@ public final class SenderAdmission {
         double currentLoad = load.estimateLoad(nowNanos, shares.getMessagesPerConnection(nowNanos));
         load.recordLoad(currentLoad, nowNanos);
         boolean isOverloaded = currentLoad >= computeLoadLimit(senderClass, maxLoad, nowNanos)
-                || (!isGuaranteed && getCounts(senderClass).hasSurplus(nowNanos));
+                || (!isGuaranteed
+                        && getCounts(senderClass)
+                                .getSurplusDetector(isOverShare)
+                                .hasSurplus(nowNanos));
         if (isOverloaded && senderClass != SenderClass.BLOCKED) {
             load.reportRefusal();
         }
@@ -219,14 +211,13 @@ public final class SenderAdmission {
 
                 hasRequestedMessage = true;
                 boolean isAdmitted = admission instanceof Admission.Admitted;
-                if (!isOverShare(senderClass)) {
-                    getCounts(senderClass)
-                            .recordMessage(
-                                    admission instanceof Admission.Refused(OverloadReason reason)
-                                            && reason == OverloadReason.WINDOW_FULL,
-                                    load.getWindowSize(),
-                                    nowNanos);
-                }
+                getCounts(senderClass)
+                        .getSurplusDetector(isOverShare(senderClass))
+                        .recordMessage(
+                                admission instanceof Admission.Refused(OverloadReason reason)
+                                        && reason == OverloadReason.WINDOW_FULL,
+                                load.getWindowSize(),
+                                nowNanos);
                 registry.countAttempt(senderKey, isAdmitted);
                 (isAdmitted ? getCounts(senderClass).admittedMessages : getCounts(senderClass).refusedMessages)
                         .increment();

@@ -195,6 +195,18 @@ class SenderAdmissionTest {
         assertThat(countAdmitted(500, this::createUnknownAddress)).isEqualTo(28);
     }
 
+    @Test
+    void refusesOnlyItsOwnConnectionsForTheSurplusOfASenderAboveItsShare() {
+        source.setWindowSize(100);
+        SenderAdmission.Permit heavy = openConnection("10.9.0.1").orElseThrow();
+        assertThat(countAdmitted(10, () -> "10.9.0.1")).isEqualTo(10);
+        source.setLoad(4);
+        IntStream.range(0, 20).forEach(_ -> assertThat(sendMessage(heavy)).isFalse());
+        source.setLoad(0);
+        assertThat(openConnection("10.9.0.1")).isEmpty();
+        assertThat(openConnection("10.9.0.2")).isPresent();
+    }
+
     private void holdLoad(double load) {
         for (int step = 0; step < 100; step++) {
             nowNanos += 100_000_000;
