@@ -24,10 +24,14 @@ final class StreamOpener {
     private static final int RANDOM_BIT_COUNT = 16;
     private static final Duration FORMER_PARTNER_TIMEOUT = Duration.ofSeconds(2);
 
-    private final LogContext context;
+    /** Sessions pause at a change of stream. After gaining a copyset, nodes therefore change at different times, and after the leaders have moved. */
+private static final long MIN_GROWTH_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
+
+private final LogContext context;
     private final PeerTable.Peer self;
     private @Nullable KnownStream currentStream;
     private boolean isOpening;
+private @Nullable Long growthDeadlineNanos;
 
     StreamOpener(LogContext context) {
         this.context = context;
@@ -40,16 +44,17 @@ final class StreamOpener {
         return currentStream == null || currentStream.isFenced ? null : currentStream;
     }
 
-    /** Opens a stream unless the current one has exactly {@code copysetIds}. */
+    /** Opens a stream, at once or at a later call, unless the current one has exactly {@code copysetIds}. */
     void ensureStream(List<Integer> copysetIds) {
         KnownStream stream = getCurrentStream();
         if (isOpening
                 || self.readyCopysetIds.isEmpty()
                 || (stream != null
                         && stream.streamId.epoch() == self.currentEpoch
-                        && stream.copysetIds.equals(copysetIds))) {
-            return;
-        }
+                        && canKeepStream(stream, copysetIds))) {
+return;
+}
+growthDeadlineNanos = null;
         isOpening = true;
         CompletableFuture<KnownStream> opened = askFormerPartners()
                 .thenCompose(_ -> exchangeWithMajority(List.of()))
@@ -65,7 +70,17 @@ final class StreamOpener {
                 _ -> {});
     }
 
-    private KnownStream createStream(List<Integer> copysetIds) {
+    private boolean canKeepStream(KnownStream stream, List<Integer> copysetIds) {
+if (stream.copysetIds.equals(copysetIds)) {
+return true;
+}
+if (growthDeadlineNanos == null) {
+growthDeadlineNanos = context.getNanoTime() + context.environment().getRandom().nextLong(MIN_GROWTH_DELAY_NANOS, 4 * MIN_GROWTH_DELAY_NANOS);
+}
+return copysetIds.containsAll(stream.copysetIds) && context.getNanoTime() - growthDeadlineNanos < 0;
+}
+
+private KnownStream createStream(List<Integer> copysetIds) {
         List<KnownStream> earlierStreams =
                 context.streams().listStreams(stream -> stream.streamId.nodeId() == context.getNodeId());
         long lastEpoch =
