@@ -34,7 +34,10 @@ final class LogStore {
     /** The result of reading a record that is missing or corrupt. */
     static final byte[] NO_RECORD = {};
 
-    /** The result of reading a dead record. */
+    /** The result of reading a dead record that its keys have not released. */
+    static final byte[] DISCARDED_RECORD = {0, 0};
+
+    /** The result of reading a released record. */
     static final byte[] RECLAIMED_RECORD = {0};
 
     private static final int MIN_RECLAIMED_BYTES = 256 << 10;
@@ -205,7 +208,9 @@ final class LogStore {
         return readExecutor.submit(priority, () -> query.apply(index));
     }
 
-    /** Returns the record at each location, {@link #RECLAIMED_RECORD} or {@link #NO_RECORD}. */
+    /**
+     * Returns the record at each location, {@link #RECLAIMED_RECORD}, {@link #DISCARDED_RECORD} or {@link #NO_RECORD}.
+     */
     CompletableFuture<List<byte[]>> readRecords(List<RecordLocation> locations, Priority priority) {
         return readExecutor.submit(priority, () -> reader.readRecords(locations));
     }

@@ -49,6 +49,11 @@ final class ReplicaSelector {
         boolean hasUnansweredCopy;
         boolean isReclaimed;
 
+        /**
+         * After a partition has lost two members, its keys can refer to a discarded copy, which then counts as missing.
+         */
+        boolean isReferenced;
+
         Read(RecordLocation location, Priority priority, long mapEpoch, List<Integer> nodeIds) {
             this.mapEpoch = mapEpoch;
             this.location = location;
@@ -82,7 +87,7 @@ final class ReplicaSelector {
      * on another pair.
      */
     CompletableFuture<byte[]> readAnyCopy(RecordLocation location, Priority priority) {
-        return readRecord(location, priority)
+        return readRecord(location, priority, /* isReferenced= */ true)
                 .exceptionallyCompose(failure -> Futures.unwrapFailure(failure) instanceof RecordLostException lost
                         ? findCopies(location).thenCompose(copies -> readFirstIntactCopy(copies, priority, lost))
                         : CompletableFuture.failedFuture(failure));
@@ -120,6 +125,10 @@ final class ReplicaSelector {
     }
 
     CompletableFuture<byte[]> readRecord(RecordLocation location, Priority priority) {
+        return readRecord(location, priority, /* isReferenced= */ false);
+    }
+
+    private CompletableFuture<byte[]> readRecord(RecordLocation location, Priority priority, boolean isReferenced) {
         // Deferred stages read at these priorities. Repair and the search for lost bodies must see the disks.
         byte[] pushedRecord = priority == Priority.DEFERRED || priority == Priority.ACCEPTED
                 ? recordPush.takeReceivedRecord(location)
@@ -132,6 +141,7 @@ final class ReplicaSelector {
                     new UnavailableException("this node's map lacks copysetId=" + location.copysetId()));
         }
         Read read = new Read(location, priority, context.getMap().epoch(), location.listNodeIds(context.getMap()));
+        read.isReferenced = isReferenced;
         read.untriedNodeIds.addAll(
                 context.getMap().copysets().get(location.copysetId()).listPairSources(location.excludedSlot()));
         tryNextCopy(read);
@@ -234,7 +244,8 @@ final class ReplicaSelector {
             for (int index = 0; index < reads.size(); index++) {
                 Read read = reads.get(index);
                 read.outstandingCount--;
-                read.isReclaimed |= records.get(index).length == LogStore.RECLAIMED_RECORD.length;
+                read.isReclaimed |= records.get(index).length == LogStore.RECLAIMED_RECORD.length
+                        || (!read.isReferenced && records.get(index).length == LogStore.DISCARDED_RECORD.length);
                 if (RecordCodec.isIntact(read.location.messageId(), records.get(index))) {
                     read.record.complete(records.get(index));
                 }

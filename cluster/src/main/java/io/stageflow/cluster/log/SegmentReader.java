@@ -31,7 +31,7 @@ final class SegmentReader {
         this.corruptionListener = corruptionListener;
     }
 
-    /** Returns the record at each location, {@link LogStore#RECLAIMED_RECORD} or {@link LogStore#NO_RECORD}. */
+    /** See {@link LogStore#readRecords}. */
     List<byte[]> readRecords(List<RecordLocation> locations) throws IOException {
         deletionLock.readLock().lock();
         try (RecordCursor cursor = new RecordCursor()) {
@@ -115,7 +115,9 @@ final class SegmentReader {
             BatchHeader header = batch.getHeader();
             int recordIndex = location.getIndexIn(header);
             if (Releases.isDead(header, recordIndex)) {
-                return LogStore.RECLAIMED_RECORD;
+                return Releases.getReleases(header, recordIndex).getIsReleased()
+                        ? LogStore.RECLAIMED_RECORD
+                        : LogStore.DISCARDED_RECORD;
             }
             long position = batch.getPosition();
             for (int earlierIndex = 0; earlierIndex < recordIndex; earlierIndex++) {

@@ -24,14 +24,17 @@ final class StreamOpener {
     private static final int RANDOM_BIT_COUNT = 16;
     private static final Duration FORMER_PARTNER_TIMEOUT = Duration.ofSeconds(2);
 
-    /** Sessions pause at a change of stream. After gaining a copyset, nodes therefore change at different times, and after the leaders have moved. */
-private static final long MIN_GROWTH_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
+    /**
+     * Sessions pause at a change of stream. After gaining a copyset, nodes therefore change at different times, and
+     * after the leaders have moved.
+     */
+    private static final long MIN_GROWTH_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
 
-private final LogContext context;
+    private final LogContext context;
     private final PeerTable.Peer self;
     private @Nullable KnownStream currentStream;
     private boolean isOpening;
-private @Nullable Long growthDeadlineNanos;
+    private @Nullable Long growthDeadlineNanos;
 
     StreamOpener(LogContext context) {
         this.context = context;
@@ -52,9 +55,9 @@ private @Nullable Long growthDeadlineNanos;
                 || (stream != null
                         && stream.streamId.epoch() == self.currentEpoch
                         && canKeepStream(stream, copysetIds))) {
-return;
-}
-growthDeadlineNanos = null;
+            return;
+        }
+        growthDeadlineNanos = null;
         isOpening = true;
         CompletableFuture<KnownStream> opened = askFormerPartners()
                 .thenCompose(_ -> exchangeWithMajority(List.of()))
@@ -71,16 +74,17 @@ growthDeadlineNanos = null;
     }
 
     private boolean canKeepStream(KnownStream stream, List<Integer> copysetIds) {
-if (stream.copysetIds.equals(copysetIds)) {
-return true;
-}
-if (growthDeadlineNanos == null) {
-growthDeadlineNanos = context.getNanoTime() + context.environment().getRandom().nextLong(MIN_GROWTH_DELAY_NANOS, 4 * MIN_GROWTH_DELAY_NANOS);
-}
-return copysetIds.containsAll(stream.copysetIds) && context.getNanoTime() - growthDeadlineNanos < 0;
-}
+        if (stream.copysetIds.equals(copysetIds)) {
+            return true;
+        }
+        if (growthDeadlineNanos == null) {
+            growthDeadlineNanos = context.getNanoTime()
+                    + context.environment().getRandom().nextLong(MIN_GROWTH_DELAY_NANOS, 4 * MIN_GROWTH_DELAY_NANOS);
+        }
+        return copysetIds.containsAll(stream.copysetIds) && context.getNanoTime() - growthDeadlineNanos < 0;
+    }
 
-private KnownStream createStream(List<Integer> copysetIds) {
+    private KnownStream createStream(List<Integer> copysetIds) {
         List<KnownStream> earlierStreams =
                 context.streams().listStreams(stream -> stream.streamId.nodeId() == context.getNodeId());
         long lastEpoch =

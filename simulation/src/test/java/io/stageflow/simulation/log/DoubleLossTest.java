@@ -35,7 +35,8 @@ class DoubleLossTest {
     private final Map<ClusterNode<Integer>, SourceSession<Integer>> sessions = new HashMap<>();
 
     static LongStream listSeeds() {
-        return LongStream.range(0, Long.getLong("seedCount", 4));
+        // In these seeds a record has a copy on another pair, has only a discarded copy, or is referenced at one.
+        return LongStream.concat(LongStream.of(4, 36, 196, 975), LongStream.range(0, Long.getLong("seedCount", 2)));
     }
 
     @ParameterizedTest
