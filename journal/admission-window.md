@@ -101,9 +101,10 @@ the acknowledgment p99 in ms:
 | At most 29% of the window unacknowledged | 3,726; 225 | 2,471; 314 |
 | That, and large messages do not linger | 3,849; 242 | 2,470; 244 |
 
-Attachments were a wrong guess: messages over 256 KiB add only 10-30 ms to the p99. The shorter target applies for 10 s after a
-full window refused a request. Otherwise it stays at 300 ms, because batching alone takes about 180 ms near the peak, which
-would reach the thresholds of the lower sender classes.
+Attachments were a wrong guess: messages over 256 KiB add only 10-30 ms to the p99. At first 240 ms applied for 10 s after any
+refused request. That left 10% of the CPU idle with `inbound` and 18% with `corpus`, whose unknown senders fill the window less.
+The target now falls to 250 ms as the mean load rises from 0.85 to 1. Below that it stays at 300 ms, because batching alone
+takes about 180 ms near the peak, which would reach the thresholds of the lower sender classes.
 
 ## A flooded key
 

@@ -25,7 +25,11 @@ final class AdmissionWindow {
     private static final Duration MIN_TARGET_DELAY = Duration.ofMillis(300);
 
     /** A window that stays full is a standing queue, which needs no headroom for bursts. */
-    private static final Duration FULL_MIN_TARGET_DELAY = Duration.ofMillis(240);
+    private static final double MAX_TARGET_REDUCTION_NANOS = 50e6;
+
+    private static final double REDUCTION_START_LOAD = 0.85;
+    private static final double MAX_SAMPLED_LOAD = 1.5;
+    private static final double LOAD_SMOOTHING = 0.05;
 
     private static final int KEY_BUCKET_COUNT = 4096;
 
@@ -103,6 +107,7 @@ final class AdmissionWindow {
     private final Set<Slot> slots = new LinkedHashSet<>();
     private final ArrayDeque<Slot> lingeringSlots = new ArrayDeque<>();
     private long deliveryLingerNanos;
+    private double meanLoad;
 
     // Read by any thread.
     private final AtomicIntegerArray slotCountsByKeyHash = new AtomicIntegerArray(KEY_BUCKET_COUNT);
@@ -119,7 +124,7 @@ final class AdmissionWindow {
     private volatile boolean isDelayed;
 
     private volatile long lastRefusalNanos;
-    private volatile long lastOverflowNanos;
+
     private volatile boolean isContended;
 
     AdmissionWindow(NodeEnvironment environment) {
@@ -128,7 +133,7 @@ final class AdmissionWindow {
         this.controller = new AdmissionController(clock.getNanoTime(), MIN_TARGET_DELAY);
         this.size = controller.getWindowSize();
         this.lastRefusalNanos = clock.getNanoTime() - CONTENTION_NANOS;
-        this.lastOverflowNanos = lastRefusalNanos;
+
         Metrics metrics = environment.getMetrics();
         metrics.registerGauge("admission_window_requests", "Size of the admission window", () -> size);
         metrics.registerGauge(
@@ -172,11 +177,6 @@ final class AdmissionWindow {
     /** Records that a front end refused a client. Thread-safe. */
     void recordRefusal() {
         lastRefusalNanos = clock.getNanoTime();
-    }
-
-    /** Records that a request was refused because the window was full. Thread-safe. */
-    void recordOverflow() {
-        lastOverflowNanos = clock.getNanoTime();
     }
 
     long getNanosSinceRefusal() {
@@ -225,10 +225,9 @@ final class AdmissionWindow {
             }
         }
         isContended = getNanosSinceRefusal() < CONTENTION_NANOS;
-        controller.setMinTargetDelay(
-                isContended && nowNanos - lastOverflowNanos < CONTENTION_NANOS
-                        ? FULL_MIN_TARGET_DELAY
-                        : MIN_TARGET_DELAY);
+        meanLoad += LOAD_SMOOTHING * (Math.min(getLoad(), MAX_SAMPLED_LOAD) - meanLoad);
+        double fullness = Math.clamp((meanLoad - REDUCTION_START_LOAD) / (1 - REDUCTION_START_LOAD), 0, 1);
+        controller.setMinTargetDelay(MIN_TARGET_DELAY.minusNanos((long) (fullness * MAX_TARGET_REDUCTION_NANOS)));
         // While refusing a flooded key drains the delay, a smaller window would only refuse the other keys.
         isDelayed = slots.size() > size / 4
                 && nowNanos - slots.iterator().next().startNanos > controller.getTargetDelayNanos();

@@ -183,9 +183,7 @@ final class DurableSource<I> implements Source<I> {
 
     private OverloadReason countRefusal(OverloadReason reason) {
         Objects.requireNonNull(refusalCounts.get(reason)).increment();
-        if (reason == OverloadReason.WINDOW_FULL) {
-            window.recordOverflow();
-        }
+
         return reason;
     }
 
