@@ -81,9 +81,9 @@ class TermEntry {
     /** Sets bit {@code document - baseDocument} of {@code words} for each document. */
     final void setDocumentBits(long[] words, int baseDocument) {
         int bit = firstDocument - baseDocument;
-        long word = 1L << bit;
+        words[bit >> 6] |= 1L << bit;
         for (int offset = gapsOffset, end = gapsOffset + gapsLength; offset < end; ) {
-            int wordIndex = bit >> 6;
+
             if (bytes[offset] < 0) {
                 bit += bytes[offset++] & 0x7f;
             } else {
@@ -91,13 +91,8 @@ class TermEntry {
                 offset += varint & 7;
                 bit += varint >>> 3;
             }
-            if (bit >> 6 != wordIndex) {
-                words[wordIndex] |= word;
-                word = 0;
-            }
-            word |= 1L << bit;
+            words[bit >> 6] |= 1L << bit;
         }
-        words[bit >> 6] |= word;
     }
 
     final int compareTerms(TermEntry other) {
