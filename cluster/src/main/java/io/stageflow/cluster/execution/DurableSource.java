@@ -42,6 +42,7 @@ final class DurableSource<I> implements Source<I> {
     /** A saturated node serves several sockets per wake-up, with warm caches. */
     private static final long MAX_POLL_INTERVAL_NANOS = 3_000_000;
 
+    final BacklogAges backlogAges = new BacklogAges();
     private final ExecutionContext<I> context;
     private final AdmissionWindow window;
     private final BodyMemory memory;
@@ -77,6 +78,7 @@ final class DurableSource<I> implements Source<I> {
     }
 
     void start(DeferredRunner deferredRunner, Membership membership) {
+        membership.addMapListener(_ -> backlogAges.clearPartnerAges());
         context.environment().getEventLoop().scheduleRepeatedly(AdmissionController.UPDATE_INTERVAL, () -> {
             window.setDeliveryLingerNanos(context.router().getExtraLingerNanos());
             window.updateSize(
@@ -90,7 +92,9 @@ final class DurableSource<I> implements Source<I> {
             isSheddingAll = isAdmissionControlEnabled
                     && membership.isCpuStarved(context.environment().getNodeId())
                     && window.getNanosSinceRefusal() < STARVED_OVERLOAD_NANOS;
-            double load = BatchController.computeLoad(window.getLoad(), deferredRunner.getBacklogAgeNanos());
+            backlogAges.setOwnAgeNanos(deferredRunner.getBacklogAgeNanos());
+            double load = BatchController.computeLoad(
+                    window.getLoad(), backlogAges.computeSharedAgeNanos(nodeId -> !membership.isSuspected(nodeId)));
             context.environment()
                     .getEventLoop()
                     .setPollIntervalNanos(BatchController.scaleInterval(0, MAX_POLL_INTERVAL_NANOS, load));

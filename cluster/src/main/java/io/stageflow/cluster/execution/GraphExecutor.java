@@ -48,6 +48,7 @@ public final class GraphExecutor<I> {
             public ByteString createPayload(int partnerNodeId) {
                 return ExecutionHeartbeat.newBuilder()
                         .setVersion(1)
+                        .setBacklogAgeNanos(source.backlogAges.getOwnAgeNanos())
                         .addAllReports(pipeline.createReports())
                         .addAllStalledPartitionIds(router.listStalledPartitions(MAX_REPORTED_PARTITION_COUNT))
                         .build()
@@ -58,6 +59,7 @@ public final class GraphExecutor<I> {
             public void onPayload(int partnerNodeId, ByteString payload) throws InvalidProtocolBufferException {
                 ExecutionHeartbeat heartbeat = ExecutionHeartbeat.parseFrom(payload);
                 pipeline.updateReports(partnerNodeId, heartbeat.getReportsList());
+                source.backlogAges.setPartnerAgeNanos(partnerNodeId, heartbeat.getBacklogAgeNanos());
                 takeovers.setStalledPartitions(partnerNodeId, heartbeat.getStalledPartitionIdsList());
             }
         });
