@@ -31,8 +31,14 @@ final class DeferralController {
 
     private static final double MIN_CAP_COUNT = 1000;
     private static final double INTAKE_TIME_CONSTANT_NANOS = 20e9;
-    private static final double OVERLOAD_START_LOAD = 0.5;
-    private static final double OVERLOAD_END_LOAD = 0.35;
+    private static final double OVERLOAD_START_LOAD = 0.75;
+
+    /**
+     * Above the load that batching alone causes. An old backlog lengthens the batches, and would otherwise stay
+     * deferred.
+     */
+    private static final double OVERLOAD_END_LOAD = 0.65;
+
     private static final double LOAD_SMOOTHING = 0.3;
 
     /** The cost is a mean over about this many outputs. */

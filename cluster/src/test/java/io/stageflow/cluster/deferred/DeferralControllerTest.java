@@ -36,6 +36,17 @@ class DeferralControllerTest {
         assertThat(deferredCount).isEqualTo(50_000);
     }
 
+    @Test
+    void endsTheOverloadAtTheLoadOfBatchingAlone() {
+        runOverload(5, 500_000, true);
+        assertThat(controller.isOverloaded()).isTrue();
+        for (int tick = 0; tick < 10; tick++) {
+            controller.updateState(
+                    TICK_NANOS, 0.6, new DeferralController.Backlog(deferredCount, deferredCount, 0), OUTPUTS_PER_TICK);
+        }
+        assertThat(controller.isOverloaded()).isFalse();
+    }
+
     private void runOverload(int seconds, long costNanos, boolean isProcessing) {
         for (int tick = 0; tick < 5 * seconds; tick++) {
             long totalCount = deferredCount + excessCount;
