@@ -49,6 +49,7 @@ public final class SenderAdmission {
     private static final double OVER_SHARE_CONNECT_MARGIN = 0.12;
     private static final double OVER_SHARE_MESSAGE_MARGIN = 0.03;
     private static final int MIN_FAIR_SHARE = 2;
+    private static final int MIN_DOMINANT_CONNECTION_COUNT = 8;
 
     /** The threshold for connections within the guaranteed share of the lower classes. */
     private static final double GUARANTEED_CONNECT_LOAD = 1.7;
@@ -124,7 +125,7 @@ public final class SenderAdmission {
     public synchronized Decision admitConnection(long addressHigh, long addressLow) {
         long nowNanos = nanoClock.getAsLong();
         long senderKey = SenderKeys.createKey(addressHigh, addressLow);
-        SenderClass senderClass = registry.classifySender(addressHigh, addressLow);
+        SenderClass senderClass = classifySender(addressHigh, addressLow);
         boolean isOverShare = exceedsFairShare(senderClass, connectionCountsBySender.get(senderKey) + 1);
         double maxLoad = senderClass.connectLoad - (isOverShare ? OVER_SHARE_CONNECT_MARGIN : 0);
         boolean isGuaranteed = !isOverShare && shares.isGuaranteed(senderClass);
@@ -158,6 +159,19 @@ public final class SenderAdmission {
 
     public synchronized int getConnectionCount() {
         return connectionCount;
+    }
+
+    /**
+     * A sender with most of the connections counts as unknown. It is usually a relay of mixed mail, whose history would
+     * otherwise oscillate with the mail that its class admits.
+     */
+    private SenderClass classifySender(long addressHigh, long addressLow) {
+        SenderClass senderClass = registry.classifySender(addressHigh, addressLow);
+        boolean isDominant = connectionCountsBySender.get(SenderKeys.createKey(addressHigh, addressLow))
+                > Math.max(MIN_DOMINANT_CONNECTION_COUNT, connectionCount / 2);
+        return isDominant && (senderClass == SenderClass.GOOD || senderClass == SenderClass.SPAM)
+                ? SenderClass.UNKNOWN
+                : senderClass;
     }
 
     /** The share leaves room for one more sender, so that a single sender cannot define it. */
@@ -203,7 +217,7 @@ public final class SenderAdmission {
 
         public <I> Admission<I> admitMessage(SourceSession<I> session, long declaredSizeBytes) {
             synchronized (SenderAdmission.this) {
-                SenderClass senderClass = registry.classifySender(addressHigh, addressLow);
+                SenderClass senderClass = classifySender(addressHigh, addressLow);
                 long nowNanos = nanoClock.getAsLong();
                 load.recordLoad(load.estimateLoad(nowNanos, shares.getMessagesPerConnection(nowNanos)), nowNanos);
                 Admission<I> admission = session.admitRequest(
@@ -246,7 +260,7 @@ public final class SenderAdmission {
         public void recordCommit() {
             synchronized (SenderAdmission.this) {
                 shares.recordMessage(
-                        registry.classifySender(addressHigh, addressLow), !hasCommittedMessage, nanoClock.getAsLong());
+                        classifySender(addressHigh, addressLow), !hasCommittedMessage, nanoClock.getAsLong());
                 hasCommittedMessage = true;
             }
         }
@@ -291,7 +305,7 @@ public final class SenderAdmission {
 
         public int getMinContentBytesPerSecond() {
             synchronized (SenderAdmission.this) {
-                return isOverShare(registry.classifySender(addressHigh, addressLow))
+                return isOverShare(classifySender(addressHigh, addressLow))
                         ? OVER_SHARE_MIN_CONTENT_BYTES_PER_SECOND
                         : MIN_CONTENT_BYTES_PER_SECOND;
             }

@@ -207,6 +207,14 @@ class SenderAdmissionTest {
         assertThat(openConnection("10.9.0.2")).isPresent();
     }
 
+    @Test
+    void ignoresTheHistoryOfASenderWithMostOfTheConnections() {
+        assertThat(countAdmitted(20, () -> GOOD)).isEqualTo(20);
+        assertThat(listAdmitted(0.8)).containsExactly("10.0.0.1", RELAY);
+        assertThat(countAdmitted(30, this::createUnknownAddress)).isEqualTo(30);
+        assertThat(listAdmitted(0.8)).containsExactly("10.0.0.1", GOOD, RELAY);
+    }
+
     private void holdLoad(double load) {
         for (int step = 0; step < 100; step++) {
             nowNanos += 100_000_000;
