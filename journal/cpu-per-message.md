@@ -73,24 +73,61 @@ Four 3-node clusters side by side on one saturated host, twice, in the first 135
 
 Each saves start-up time and costs 5-37% for good. Nodes run for months, so the default stays.
 
+## Measuring small changes
+
+One virtual machine's speed varied by 1.6x within an hour, and two clusters side by side starved each other's JIT
+compilers. What worked was a temporary build that switches a change on and off every 2, 4 or 8 s during one
+`bench peak`, while a script sums each thread's CPU time by window. Several changes share a run with different periods.
+Figures are µs per message from one run each.
+
+| Change | Without | With |
+|---|---|---|
+| The index reads up to 256 bodies per step, by size, instead of 29. `corpus`: read threads per indexed delivery | 10.8 | 7.0 |
+| The same: index worker per delivery; deliveries indexed per accepted message | 70; 1.20 | 64; 1.87 |
+| A saturated loop [polls its sockets](threads-and-batches.md#polling) every 3 ms. Event loop, `corpus`; `inbound` | 223; 509 | 207; 478 |
+| Lingering [follows the partners' backlog](threads-and-batches.md#when-to-linger). `inbound`, without the compiler | 655 | 628 |
+
+These were judged by their share of the profile before the change, or in isolation:
+
+| Finding | Change |
+|---|---|
+| On heaps up to 512 MiB, Netty allocated and cleared each 32 KiB receive buffer: 0.9-1.1% | `io.netty.allocator.lowMemory=false` |
+| The log read RocksDB before each fsync, for an earlier copy of the batch: 0.7-0.9% | The highest sequence per stream and pair proves a batch new |
+| Dot unstuffing made three buffer calls per line: 0.7-0.9% | It searches the array for a line feed and a dot |
+| A small body was copied to trim its buffer: 2-3% of allocation | The first buffer has the exact size |
+| Each chunk forced a batch, also on a saturated node | Chunks linger there. Not measured by itself |
+| The index read and decompressed attachments to find their end | [Scoring tells it where to stop](large-bodies.md#measured) |
+| Compaction took 5% for `corpus` | See below |
+
+Eight million mailbox entries in a single-purpose benchmark, with 12.8 MB memtables:
+
+| Compaction | µs per entry | Written, GB | Seek, µs |
+|---|---|---|---|
+| Leveled: 4 files in level 0, multiplier 10 | 5.7 | 3.2 | 102 |
+| Leveled: 8 files, multiplier 4 (chosen) | 3.5 | 2.2 | 125 |
+| Universal | 2.0 | 1.4 | 127 |
+
+Universal compaction can need free space as large as the store, which the disk reserve does not cover.
+
+## The page cache of a virtual machine
+
+Our hosts take free memory back, so each new page of the page cache costs a fault in the hypervisor, even on a machine that has
+used all its memory before. A server's page cache is always full, and reuses its pages. Reading sparse files as large as the
+memory before a run reproduces that. The log's write thread fell from 14% to 7% of the CPU for `inbound`. This is a
+change of method, not a gain, so the baseline and Postfix get it too.
+
 ## Largest remaining gaps
 
-Shares of all CPU in the last profiles of saturated one-core nodes, one run each. The `inbound` one precedes the longer
-batch intervals.
+CPU µs per message by thread on saturated one-core nodes, one run each.
 
-| Part | `corpus` (19daa67) | Its share of the roofline | `inbound` (599219d) | Its share of the roofline |
-|---|---|---|---|---|
-| Index | 30%; analysis is 19% | 33% | 16% | 25% |
-| SMTP, sockets and TLS | 15.5% | 11% | 21% | 21% |
-| Log writes | 6.8% | 14% | 15% | 13% |
-| Scoring | 7.8% | 13% | 8.3% | 16% |
-| Raft and mailbox state | 10.4% | 20% | 9% | 10% |
-| JIT compiler | 9.6% | None | 10% | None |
+| Threads | `corpus` | `inbound` |
+|---|---|---|
+| Event loop: SMTP, TLS, zstd, transport, Raft and mailbox state | 161 | 321 |
+| Index: reads, inversion, commits and merges | 93 | 149 |
+| Scoring | 30 | 69 |
+| Writes and fsyncs of both logs | 26 | 51 |
+| JIT compiler | 21 | 44 |
+| Garbage collection, RocksDB flushes and compactions | 19 | 28 |
 
-No part dominates any more. In order of what they cost a deployment:
-
-1. Overload. Refusals and the shift to larger messages take a quarter to a third of the goodput once the index is at its cap.
-2. Small nodes and larger clusters, whose batches are smaller. An `inbound` message cost 1,220 µs on 25 half-core nodes,
-   against 900 on 5 one-core nodes.
-3. Tokenizing for the index, which repeats a parse that scoring has done.
-4. The JIT compiler in a node's first minutes.
+No function has more than 4% of a profile. zstd is the largest single part, at about a tenth for `inbound`, and
+[its alternatives cost disk space](body-compression.md). Small nodes and large clusters pay more, because their batches are smaller.

@@ -34,19 +34,29 @@ still refused late once waiting bodies fill 40% of the body memory.
 ## Measured
 
 Five local nodes on 8 cores took 25 MB messages with an incompressible attachment from 10 connections, with 10,000
-signatures. After 20 s of warm-up they accepted 325-344 MB/s for 456-470 ms of CPU per message. One connection got 125 MB/s.
-With 40 connections to one node, `source_memory_bytes` peaked at 0.64 MB per connection; that excludes socket buffers.
+signatures. With 40 connections to one node, `source_memory_bytes` peaked at 0.64 MB per connection in the first
+measurement; that excludes socket buffers.
 
-Decoding and scanning the message in memory takes 24 ms, so the cost is 19 times that, and the target of twice is missed.
-No single step dominates:
+| Conditions | MB/s | CPU ms per message | One connection, MB/s |
+|---|---|---|---|
+| First measurement, after 20 s of warm-up | 325-344 | 456-470 | 125 |
+| Shortly before 6222526, new nodes and an empty page cache, five rounds | 233-399 | 476-707 | 116 |
+| 6222526, after 75 s of `inbound` load and with a [full page cache](cpu-per-message.md#the-page-cache-of-a-virtual-machine), six rounds | 677-751 | 204-235 | 245 |
+
+The rows differ mainly by method and host speed: the JIT compiler had a third of the CPU in the second. One change was
+to the product. Scoring now notes that a message ends with an attachment, so the index no longer reads, transfers and
+decompresses it, and takes 0.5% of the CPU.
+
+Decoding and scanning the message in memory takes 24 ms, so the cost is 9 times that, and the target of twice is missed.
 
 | Step | Share of CPU |
 |---|---|
-| Event loop without zstd: SMTP, and transport for the copy and remote reads | 26% |
-| Writing and syncing two copies | 20% |
-| zstd: once to compress and twice to decompress, with unresolved native frames | 19% |
-| Scoring | 15% |
-| JIT compiler | 12% |
-| Reading chunks, and indexing | 8% |
+| Event loop without zstd: SMTP, and transport for the copy | 25% |
+| zstd, once each way, with unresolved native frames | 22% |
+| Scoring | 21% |
+| Writing and syncing two copies | 14% |
+| JIT compiler | 11% |
+| Reading chunks | 4% |
 
-Writing 50 MB through the page cache alone costs about 50 ms, so no design with two buffered copies reaches the target.
+Receiving the bytes, sending one copy and writing two cost about 80 ms, so no design with two copies through the kernel's
+buffers reaches 48 ms. Storing base64 uncompressed would save about 45 ms and cost a third more disk space.

@@ -13,8 +13,8 @@ shares of one profile of `bench peak --nodes 5 --pin`, one run each.
 | The newest index entries in memory, instead of a RocksDB seek per read | 2.5% to 0.5% | 2.4% to 0.4% |
 | Segments stay open between reads (the rest of the read threads) | 1.8% to 1.7% | 2.2% to 1.6% |
 
-The index already had one entry per batch. The point read that merges releases into a new batch costs 0.5% to 1.2%. It
-stays: skipping it needs proof that the batch is new, and a wrong proof loses a release.
+The index already had one entry per batch. The point read that merges releases into a new batch costs 0.5% to 1.2%. It is
+now skipped for a batch beyond the highest stored sequence of its stream and pair.
 
 ## Writes: no change
 

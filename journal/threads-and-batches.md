@@ -27,6 +27,17 @@ CPU at half of peak.
 | 16 ms per append, 30 ms per delivery hop | 1,132 | 440 |
 | Twice that | 1,022 | 414 |
 
+At the peak, some nodes had no backlog of their own and kept sending small batches to saturated partners. The signal is
+now the larger of a node's own age and its partners' mean (0c06a3f), which saves a fifth of the fsyncs. Tripling the age
+saved as many, but made nodes linger at half of peak.
+
+## Polling
+
+Trivial functions of the event loop were expensive in profiles, which suggested cold caches: every packet woke the loop and
+displaced the index worker. A saturated loop now sleeps until 3 ms after its last poll. The guess was a gain of 10%. Thread
+switches fell by 11-24%, and the loop's CPU time by 7%, 6%, 3% and nothing in four runs; in the last two it also served more
+index work. The first version slept through completed tasks too, which left the index worker idle, so tasks wake it.
+
 ## JVM options
 
 | Option | With | Without | Decision |
@@ -54,3 +65,24 @@ Short slices gain about 4 ms, cost 3-4% more CPU and need Linux 6.12, so they we
 collection, about once a second on each node. It lasts 4-6 ms, or 13-27 ms when it promotes objects. The steps of 10 ms
 suggest the virtual machine's first touch of each huge page. `AlwaysPreTouch` was not tried, because it would move that
 cost into one long pause whenever the heap grows.
+
+A second attempt [switched options during one run](cpu-per-message.md#measuring-small-changes) of 5 nodes. Same statistic:
+
+| Option | Off | On | CPU busy |
+|---|---|---|---|
+| `SCHED_IDLE` for the compiler, the index and RocksDB | 31.4 | 18.9 | 84% |
+| 0.3 ms slices for the event loop and the log's thread | 24.6 | 23.2 | 84% |
+| Never lingering beyond the shortest intervals | 22.6 | 25.1 | 84% |
+| 8 ms between Raft fsyncs | 23.1 | 25.0 | 84% |
+| After the changes below: 5 ms between appends instead of 2 (saves 10% of the CPU) | 15.2 | 18.2 | 66% |
+| 27 ms per delivery hop instead of 15 (saves 4%) | 17.3 | 16.6 | 66% |
+| Polling every 0.7 ms (saves 5%) | 15.4 | 18.4 | 66% |
+
+So CPU weights matter, not wake-up order. Small batches keep a node 65-90% busy at half of peak, and a compilation or an
+index commit at nice 0 then took half of its core. The compiler now has nice 4 and index commits nice 10. `SCHED_IDLE` would
+starve both under overload.
+
+About 5 MB survived each young collection and died two to four seconds later, which matches the index ranges that await
+their commit. They overflowed the survivor space, and a full collection of 190 ms followed every few minutes. With
+`SurvivorRatio=4` and `TargetSurvivorRatio=90`, young collections take 4-12 ms at the `inbound` peak and promote about 1 MB/s. Full
+collections of 125-165 ms remain, twice per node in a run of 230 s. Holding the ranges outside the heap was not tried.
