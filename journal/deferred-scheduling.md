@@ -62,3 +62,20 @@ Its cost is that the deferred mail stays unindexed for the whole overload, durin
 
 At the cap, the second that a range waits to fill counted as pressure (1.03-1.09) and narrowed the window by up to 17%.
 Two seconds of intake are now exempt.
+
+## Priority at the cap
+
+At the cap, new outputs ran at the priority of scoring, in 2 ms tasks. Each task waited for the saturated event loop, so the
+index fell behind and narrowed the window while 4-8% of the CPU was idle. Ranges also had only a second to fill: in a `corpus`
+profile, merges cost 1.2 times as much as analysis, against 0.33 times at the peak.
+
+Those outputs now run at low priority, in tasks of up to 100 ms. About 10 s of them wait, and the pressure of 1.3-1.5 narrows
+the window until the index keeps up. That is the regime of the peak. Idle time fell to 0-5%, and the median time from the 250
+to the mailbox was 137 ms, against 249 ms before the cap. With the changes to
+[surplus connections](smtp-refusal.md#surplus-connections), `corpus` at the cap rose from 73% to 86% of peak, in one run each.
+
+The cap rose from 90 s to 140 s of intake. A full `corpus` backlog then drained in 120 s at half of peak, against a target of
+5 minutes. That postpones the cap and does not raise goodput at it.
+
+Overload used to end below a load of 0.35. An old backlog lengthens the batches, whose latency alone held the load at
+0.36-0.45, so one spike stopped the index for 30 s with idle CPU. Overload now ends below 0.65, two seconds after the last refusal.

@@ -42,7 +42,7 @@ no class or share can order. These changes were measured together, not one by on
 What remains: new addresses cannot be told apart until they have stalled. An unknown sender's 400 KB message, sent 4 s
 into either many-address flood, got 421.
 
-## Why accepted mail is 1.7 times larger than offered mail
+## Why accepted mail was 1.7 times larger than offered mail
 
 It is the class order, not a preference by size. In a 10x `inbound` surge, good senders alone offer five times the peak,
 so spam falls from 50% of the messages to the 11-14% that unknown senders are guaranteed. Legitimate mail averages 38 KB.
@@ -55,7 +55,19 @@ Three one-core nodes, one run each:
 | Every sender a trusted relay, so no class order, 150 s, an earlier commit | 18 KB | 119%; 105% |
 
 Those shares include the deferral. Once the backlog was level, the first two runs had about 72% and 79% of peak in
-messages. Dropping the class order would raise the count by deferring legitimate mail for spam, so it stays.
+messages.
+
+Cost follows bytes, and refusal takes 12% of the CPU, so no tuning reaches 80% of peak in messages with that mix. Once the idle
+time at the cap was gone, a run had 60% in messages and 101% in bytes. The promise counts messages. Since `56c7de7`, the lower
+classes therefore keep up to 0.92 messages per good one while good senders alone exceed capacity. The accepted mean size stays
+just above the offered one. This is a trade-off and no gain in efficiency: the node defers more legitimate mail, so the old order
+remains as `smtp.strict_sender_priority`. [Overload runs](overload-runs.md) has both.
+
+| Option | Outcome |
+|---|---|
+| A constant share of 48% for the lower classes | Rejected on paper: in a storm it takes the capacity that good senders need |
+| Admit lower classes with the probability of good connections | Rejected on paper: one stall in a storm would admit enough spam to refuse good senders for good |
+| Chosen: that share only while good senders offer over 75% of the admitted rate, and over a fifth of all mail | Spam is 48% of accepted mail in a surge |
 
 ## Storm and flood
 
@@ -75,5 +87,19 @@ connections took about 40% of the CPU, so spam sources were refused at connect, 
 other attempts, 87% were accepted, while the sampled node refused no good sender. At three times peak it was 94%.
 Cheaper acceptance raises the peak but not the speed of a handshake: at four times a peak of 1,136/s per core it was 70%.
 
-What remains in a storm are isolated events in which one node refuses several hundred good messages. A stall that also shrinks
-the window is the suspected cause; no trace has caught one.
+A later `storm` accepted 93%, for two reasons. One stall shrank a window from 360 to 107 and refused 762 good messages. And
+after 85 s the index reached its cap, where legitimate mail at half of peak and the refusals need more than the whole CPU. Good
+senders now have the highest threshold while they offer less than the node has been admitting (`d00247d`), and the cap is
+140 s away. The next run accepted 99.7%. A longer storm still reaches the cap.
+
+## One address for all mail
+
+That protection made a single address worse. Its history changed between good, unknown and spam with the last 32 verdicts. While
+it was good every connection was admitted, of which 97% carry one spam message, and while it was spam the long connections got
+451. A sender with most of the connections now counts as unknown (`9299120`). Three cold one-core nodes, 15,000/s offered for
+a minute, one run each:
+
+| | Goodput | Legitimate messages/s | Spam share |
+|---|---|---|---|
+| Before | 1,538 | 463 | 70% |
+| After | 1,633 | 745 | 55% |
