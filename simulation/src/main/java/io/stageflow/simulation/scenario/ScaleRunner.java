@@ -1,7 +1,6 @@
 package io.stageflow.simulation.scenario;
 
 import io.stageflow.cluster.ClusterNode;
-import io.stageflow.cluster.keyed.DeliveryForwarder;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.simulation.SimulatedCluster;
 import io.stageflow.simulation.SimulatedNetwork;
@@ -13,8 +12,8 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Measures how the counts of socket writes, syncs and Raft operations grow with the cluster size, with direct delivery,
- * with relays, and with two members of the map group down.
+ * Measures how the counts of socket writes, syncs and Raft operations grow with the cluster size, with direct delivery
+ * and with relays.
  */
 public final class ScaleRunner {
     private static final Duration REQUEST_INTERVAL = Duration.ofMillis(2);
@@ -58,11 +57,6 @@ public final class ScaleRunner {
                 idle.writes() / nodeCount / (double) MEASUREMENT_DURATION.toSeconds()));
         System.out.println(measureLoad("direct", Integer.MAX_VALUE));
         System.out.println(measureLoad("relayed", 0));
-        map.getGroupCopyset(ClusterMap.MAP_GROUP_ID).nodeIds().stream()
-                .limit(2)
-                .forEach(nodeId -> cluster.machines.getMachine(nodeId).cutPower());
-        simulation.advanceTime(WARMUP_DURATION);
-        System.out.println(measureLoad("map group down", DeliveryForwarder.DEFAULT_MIN_RELAY_NODE_COUNT));
     }
 
     private String measureLoad(String phaseName, int minRelayNodeCount) {
@@ -70,16 +64,18 @@ public final class ScaleRunner {
         clients.forEach(client -> client.node.getDeliveryForwarder().setMinRelayNodeCount(minRelayNodeCount));
         simulation.advanceTime(WARMUP_DURATION);
         Counts loaded = measureCounts();
+        // Deliveries complete in rounds, so their count varies with the phase of the measurement.
+        double requestCount = (double) clients.size() * (double) MEASUREMENT_DURATION.dividedBy(REQUEST_INTERVAL);
         return String.format(
                 Locale.ROOT,
-                "%s: deliveriesPerNodeSecond=%.0f; per delivery: socketWrites=%.2f hopRequests=%.2f bytes=%.0f syncs=%.2f raftOperations=%.2f",
+                "%s: deliveriesPerNodeSecond=%.0f; per request: socketWrites=%.2f hopRequests=%.2f bytes=%.0f syncs=%.2f raftOperations=%.2f",
                 phaseName,
                 loaded.deliveries() / clients.size() / (double) MEASUREMENT_DURATION.toSeconds(),
-                loaded.writes() / loaded.deliveries(),
-                loaded.hopRequests() / loaded.deliveries(),
-                loaded.sentBytes() / loaded.deliveries(),
-                loaded.syncs() / loaded.deliveries(),
-                loaded.operations() / loaded.deliveries());
+                loaded.writes() / requestCount,
+                loaded.hopRequests() / requestCount,
+                loaded.sentBytes() / requestCount,
+                loaded.syncs() / requestCount,
+                loaded.operations() / requestCount);
     }
 
     private void sendRequest(Client client) {
