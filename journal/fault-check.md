@@ -147,3 +147,29 @@ Findings of the fourth round:
 - **The second overload history fails `missing_uid`** once, in 11,281 accepted messages. A command on the isolated node
   returned OK after 16 s without a UID; APPEND omits it when its follow-up query fails. No message was lost or duplicated.
   A single faulted node's mail took 3.0 to 6.9 s in that run.
+
+## Checking the loss report
+
+`cluster list-lost` now also prints ranges of ids, and a range that covered everything would excuse any loss. The checker
+therefore rejects a range that holds a readable message, and one that stands in for a delivery record that survived.
+Before, any list excused every unreadable APPEND; now each needs its own entry. In the fourth round's history, each of the
+20 entries without a queue id matched exactly one APPEND. The five false findings are gone and the 11 real ones remain.
+
+That history's p99 time to mailbox falls from 144 s to 38 s once UIDs keep their times across a new UIDVALIDITY. The rest
+is real: more than 1% of the mail waited for partitions without a majority. The limit was left as it is.
+
+Two promises had no rule, and now have `wrong_folder` (spam reaches Junk) and `missing_reply` (a healthy node answers
+every body). Quotas, aliases, IDLE, RENAME and a COPY of several messages were tried once with a killed node, without load.
+
+Three histories ran on seven 1-core nodes before the fifth round:
+
+- **Two lost nodes (1e91091), 42,352 accepted.** Clients cannot see whether a copy survives, so bodies were stored
+  uncompressed and the surviving disks searched for each key. Four missing deliveries were in ranges, and no range held a
+  message that was on those disks. But **83 of the 544 listed deliveries had their body on a survivor**, apparently as the
+  loser of a hedged append. Reads now fall back to a live copy on any pair. One `wrong_count` was the checker's error: a
+  SELECT had counted UIDs that no list reached before the loss. `slow_delivery` failed with 38 s, as above.
+- **Overload (1e91091) passed**, but 79% of the accepted mail was spam, against 33% in the fourth round. All load comes
+  from one address, whose class kept changing. A sender with most of the connections now counts as unknown. The p99 time
+  to mailbox of 24 s first looked like slow delivery, but the pollers were timing out: in the first 100 s, no read missed
+  a message later than 1.6 s after its 250.
+- **Growth and a declared loss (fec1eb4) passed**, with 126,598 accepted.
