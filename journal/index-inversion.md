@@ -48,8 +48,8 @@ times (to remove duplicates, and on each holder), encoded twice and decoded agai
 
 Now the processor inverts a whole range with one lookup per word, and ships a sorted segment. Holders only merge
 segments, and copy postings without decoding them, so they pay per term and range. Lucene's merges cannot do that, so the
-format is ours. The price is our own manifest, merge policy and deletions; a Lucene codec would keep those in the library,
-and has not been tried. One writer and one reader serve ranges, flushes, merges and queries. Words with digits are ordinary terms again.
+format is ours. The price was our own manifest, merge policy and deletions, until [a Lucene codec](index-on-lucene.md) replaced
+them. One writer and one reader serve ranges, flushes, merges and queries. Words with digits are ordinary terms again.
 
 Estimated roofline per corpus delivery: MIME 10 µs, splitting 5 KB 5, 750 lookups at 8 ns 6, header fields 5, sorting 2,
 and 10 per copy. That is 62 µs per message at 1.3 recipients, without body reads.
