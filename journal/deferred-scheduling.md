@@ -63,7 +63,6 @@ Its cost is that the deferred mail stays unindexed for the whole overload, durin
 At the cap, the second that a range waits to fill counted as pressure (1.03-1.09) and narrowed the window by up to 17%.
 Two seconds of intake are now exempt.
 
-<<<<<<< Updated upstream
 ## Priority at the cap
 
 At the cap, new outputs ran at the priority of scoring, in 2 ms tasks. Each task waited for the saturated event loop, so the
@@ -80,7 +79,7 @@ The cap rose from 90 s to 140 s of intake. A full `corpus` backlog then drained 
 
 Overload used to end below a load of 0.35. An old backlog lengthens the batches, whose latency alone held the load at
 0.36-0.45, so one spike stopped the index for 30 s with idle CPU. Overload now ends below 0.65, two seconds after the last refusal.
-=======
+
 ## Waiting for a range to fill
 
 On small nodes a partition gets tens of deliveries per second, so ranges of one second were short. In `IndexBenchmark` on
@@ -96,4 +95,3 @@ Five one-core nodes at 800 `inbound` messages/s, three alternating runs, CPU µs
 
 The gain is about 1% of the nodes' CPU at that load, and within the spread of their total. The longer wait at the cap was not
 measured by itself. The price is that a search scans up to 3 s of the mailbox's newest mail.
->>>>>>> Stashed changes
