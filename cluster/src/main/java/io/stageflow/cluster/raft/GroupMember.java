@@ -43,6 +43,9 @@ final class GroupMember {
     private static final int MAX_VOTING_BACKOFF_EXPONENT = 6;
     private static final int SLOW_VOTER_BACKOFF_EXPONENT = 3;
 
+    /** A new term would discard the votes of members that have just become slow. */
+    private static final int MIN_CANDIDACY_TICKS = 40;
+
     private final RaftContext context;
     private final int groupId;
     private final GroupLog log;
@@ -172,6 +175,7 @@ final class GroupMember {
         if (message.hasVote()) {
             restriction.raiseLossSuspicion(message.getVote().getLossSuspicion());
         }
+        shortenElectionTimeout(message);
         Leadership leader = getLeadership();
         if (message.hasQueryCheck()) {
             context.sendMessage(
@@ -188,6 +192,20 @@ final class GroupMember {
             resetElectionTimeout();
         }
         releaseMemory();
+    }
+
+    /** Stops waiting when {@code message} shows that the vote is split, or that another campaign lacks entries. */
+    private void shortenElectionTimeout(GroupMessage message) {
+        if (message.hasVoteRequest()
+                && message.getTerm() == log.getCurrentTerm()
+                && node.state().role() == RaftRole.CANDIDATE) {
+            ticksUntilElection = Math.min(ticksUntilElection, drawVotingTicks());
+        } else if (message.hasPreVoteRequest()
+                && getLeaderId() == null
+                && node.state().votedEndpoint() == null
+                && GroupLog.RECENCY_ORDER.compare(message.getPreVoteRequest(), log.getLastPosition()) < 0) {
+            ticksUntilElection = 0;
+        }
     }
 
     /** Advances the timeouts. A member that cannot write its log neither leads nor campaigns. */
@@ -332,7 +350,7 @@ final class GroupMember {
                 ticksUntilElection = Math.max(ticksUntilElection, drawElectionTimeoutTicks() + drawVotingTicks());
             }
         } else if (message.hasVoteRequest()) {
-            ticksUntilElection = Math.max(ticksUntilElection, drawVotingTicks());
+            ticksUntilElection = Math.max(MIN_CANDIDACY_TICKS, drawVotingTicks());
         } else if (message.hasAppendResult()) {
             boolean isLogShorter =
                     log.getLastIndex() + 1 < message.getAppendResult().getIndex();

@@ -376,6 +376,8 @@ final class Leadership {
         }
         FollowerState target = findFollower(transferTargetId);
         if (target != null && target.matchIndex() == log.getLastIndex()) {
+            // A follower that has timed out ignores the trigger until it hears from its leader again.
+            context.sendMessage(transferTargetId, Objects.requireNonNull(createHeartbeat(transferTargetId)));
             context.sendMessage(
                     transferTargetId,
                     createMessage().setElectionTrigger(log.getLastPosition()).build());

@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.cluster.io.Mechanism;
 import io.stageflow.cluster.membership.Membership;
+import io.stageflow.cluster.raft.ReplicaStatus;
 import io.stageflow.simulation.SimulatedMachine;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -68,6 +71,29 @@ class RaftLeadershipTest {
                 .forEach(nodeId -> cluster.nodes.getMachine(nodeId).setCpuSlowdown(12));
         cluster.simulation.advanceTime(Duration.ofSeconds(12));
         assertThat(cluster.measureLatency(Duration.ofSeconds(10), 0.99)).isLessThan(Duration.ofSeconds(1));
+    }
+
+    @Test
+    void candidateWaitsForVotesThatAreUnexpectedlyLate() {
+        RaftCluster cluster = startCluster(_ -> {});
+        int leaderId = cluster.nodes.getNode(0).groups().getLeaderHint(0);
+        List<Integer> followerIds = cluster.initialMap.getGroupCopyset(0).nodeIds().stream()
+                .filter(nodeId -> nodeId != leaderId)
+                .toList();
+        Supplier<Stream<ReplicaStatus>> statuses = () -> followerIds.stream()
+                .flatMap(nodeId -> cluster.nodes.getNode(nodeId).groups().listReplicaStatuses().stream())
+                .filter(status -> status.groupId() == 0);
+        int nextTerm = statuses.get().findFirst().orElseThrow().term() + 1;
+        cluster.nodes.getMachine(leaderId).pause();
+        cluster.simulation.runUntil(
+                () -> statuses.get().anyMatch(status -> status.term() == nextTerm), Duration.ofSeconds(2));
+
+        cluster.nodes.getNetwork().setNodeDelay(followerIds.getFirst(), Duration.ofSeconds(1));
+        cluster.simulation.runUntil(
+                () -> statuses.get().anyMatch(status -> status.phase() == ReplicaStatus.Phase.LEADER),
+                Duration.ofSeconds(30));
+
+        assertThat(statuses.get()).allMatch(status -> status.term() == nextTerm);
     }
 
     @Test
