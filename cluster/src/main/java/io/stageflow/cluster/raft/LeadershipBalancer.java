@@ -11,6 +11,9 @@ import java.util.List;
 final class LeadershipBalancer {
     private static final int RETURN_INTERVAL_TICKS = 10;
 
+/** Each transfer pauses a partition, and a slot move changes many preferred leaders at once. */
+private static final int MAX_RETURN_INTERVAL_TICKS_DURING_MOVE = 100;
+
     private final RaftContext context;
     private final boolean avoidsSlowNodes;
     private int ticksUntilReturn;
@@ -19,7 +22,10 @@ final class LeadershipBalancer {
     LeadershipBalancer(RaftContext context) {
         this.context = context;
         this.avoidsSlowNodes = context.environment.isEnabled(Mechanism.LEADERSHIP_TRANSFER);
-        Metrics metrics = context.environment.getMetrics();
+        context.membership.addMapListener(_ -> {
+if (ticksUntilReturn == 0) { delayNextReturn(); }
+});
+Metrics metrics = context.environment.getMetrics();
         metrics.registerCounter("raft_leadership_transfers", "Leadership transfers that this node started", () ->
                 (double) transferCount);
         metrics.registerGauge(
@@ -48,12 +54,17 @@ final class LeadershipBalancer {
                                 : targetIds.get(context.environment.getRandom().nextInt(targetIds.size())));
             }
         } else if (ticksUntilReturn == 0 && leadership.canTransferTo(preferredId) && !isSlow(preferredId)) {
-            ticksUntilReturn = RETURN_INTERVAL_TICKS;
+            delayNextReturn();
             transferLeadership(leadership, preferredId);
         }
     }
 
-    private boolean isSlow(int partnerId) {
+    private void delayNextReturn() {
+ticksUntilReturn = context.membership.getMap().listCopysets(context.nodeId).stream().anyMatch(copyset -> copyset.move() != null)
+? context.environment.getRandom().nextInt(RETURN_INTERVAL_TICKS, MAX_RETURN_INTERVAL_TICKS_DURING_MOVE) : RETURN_INTERVAL_TICKS;
+}
+
+private boolean isSlow(int partnerId) {
         return avoidsSlowNodes && context.slowNodes.isPartnerSlow(partnerId);
     }
 
