@@ -110,9 +110,12 @@ under load, with an isolated survivor, a slow disk and restarts. Of its first 10
   the original of a takeover. A read of a lost record now asks every node for such a copy, and a stream with a lost pair
   discards nothing more. Reading discarded copies too was rejected: compaction would later remove a message that the list
   had not named.
-- One listed during a slot move and got a temporary error, which is allowed. The test now repeats the request.
+- One listed during a slot move and got a temporary error. The listing now retries each page.
 - After that, 3 of 150 seeds had a message that was neither delivered nor reported. The replay had found only a discarded
   copy, and took that for an expunge.
+- Then 4 of 1,000 seeds had an unreadable message that was not listed, because it referred to a discarded copy. Reads now
+  tell a discarded record from a released one. That broke seed 101746 of the fault simulation: repair had stored a record
+  as discarded if it was released during the copy. It now stores what the source says.
 
 ## Resuming after a change of the map
 

@@ -31,6 +31,8 @@ public final class LostItemFinder {
     private static final RpcMethod<LostItemsRequest, LostItemsResponse> FIND =
             new RpcMethod<>(95, "find-lost-items", LostItemsRequest.parser(), LostItemsResponse.parser());
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+    private static final int MAX_ATTEMPT_COUNT = 5;
     private static final int PAGE_SIZE = 32;
     private static final int MAX_OUTPUT_COUNT = 2048;
 
@@ -55,19 +57,32 @@ public final class LostItemFinder {
         LostItemsResponse.Builder response = LostItemsResponse.newBuilder();
         LostItemsRequest.Builder request =
                 LostItemsRequest.newBuilder().setPartitionId(partitionId).setStartSequence(startSequence);
-        // The empty query updates the leader hint.
-        return groups.runQuery(partitionId, new byte[0], TIMEOUT)
-                .thenCompose(_ -> Futures.repeatWhileTrue(
+        return Futures.repeatWhileTrue(
                         environment,
-                        () -> rpc.call(groups.getLeaderHint(partitionId), FIND, Packet.of(request.build()), TIMEOUT)
-                                .thenApply(page -> {
-                                    response.mergeFrom(page.message());
-                                    request.setStartSequence(page.message().getNextSequence());
-                                    return request.getStartSequence() != 0
-                                            && request.getStartSequence() < startSequence + MAX_OUTPUT_COUNT;
-                                })))
+                        () -> requestPage(request.build(), 1).thenApply(page -> {
+                            response.mergeFrom(page.message());
+                            request.setStartSequence(page.message().getNextSequence());
+                            return request.getStartSequence() != 0
+                                    && request.getStartSequence() < startSequence + MAX_OUTPUT_COUNT;
+                        }))
                 .thenApply(_ ->
                         response.setNextSequence(request.getStartSequence()).build());
+    }
+
+    /** Retries, because slot moves and leader changes follow a loss. */
+    private CompletableFuture<Packet<LostItemsResponse>> requestPage(LostItemsRequest request, int attempt) {
+        // The empty query updates the leader hint.
+        return groups.runQuery(request.getPartitionId(), new byte[0], TIMEOUT)
+                .thenCompose(_ -> rpc.call(
+                                groups.getLeaderHint(request.getPartitionId()), FIND, Packet.of(request), TIMEOUT)
+                        .exceptionallyCompose(failure -> attempt == MAX_ATTEMPT_COUNT
+                                ? CompletableFuture.failedFuture(failure)
+                                : CompletableFuture.runAsync(
+                                                () -> {},
+                                                task -> environment
+                                                        .getEventLoop()
+                                                        .schedule(RETRY_DELAY.toNanos(), task))
+                                        .thenCompose(_ -> requestPage(request, attempt + 1))));
     }
 
     public static List<StreamGaps> decodeGaps(LostItemsResponse response) {

@@ -164,17 +164,19 @@ final class LogMaintenance {
                         ? CompletableFuture.completedFuture(LogStore.NO_RECORD)
                         : selector.readRecord(first.addToSequence(index), Priority.REPAIR)
                                 .exceptionallyCompose(failure -> {
-                                    if (keepsLostRecords
-                                            && Futures.unwrapFailure(failure) instanceof RecordLostException) {
-                                        return CompletableFuture.completedFuture(new byte[batch.getRecordSizes(index)]);
-                                    }
-                                    if (!(Futures.unwrapFailure(failure) instanceof BodyReclaimedException)) {
-                                        return CompletableFuture.failedFuture(failure);
+                                    Throwable cause = Futures.unwrapFailure(failure);
+                                    boolean isDiscarded = cause instanceof RecordLostException lost && lost.isDiscarded;
+                                    if (!isDiscarded && !(cause instanceof BodyReclaimedException)) {
+                                        return keepsLostRecords && cause instanceof RecordLostException
+                                                ? CompletableFuture.completedFuture(
+                                                        new byte[batch.getRecordSizes(index)])
+                                                : CompletableFuture.failedFuture(failure);
                                     }
                                     header.putReleases(
                                             index,
                                             Releases.mergeReleases(
-                                                    Releases.getReleases(batch, index), Releases.DISCARDED));
+                                                    Releases.getReleases(batch, index),
+                                                    isDiscarded ? Releases.DISCARDED : Releases.RELEASED));
                                     return CompletableFuture.completedFuture(LogStore.NO_RECORD);
                                 }))
                 .toList();

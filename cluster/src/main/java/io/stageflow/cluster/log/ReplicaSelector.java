@@ -48,11 +48,7 @@ final class ReplicaSelector {
         int outstandingCount;
         boolean hasUnansweredCopy;
         boolean isReclaimed;
-
-        /**
-         * After a partition has lost two members, its keys can refer to a discarded copy, which then counts as missing.
-         */
-        boolean isReferenced;
+        boolean isDiscarded;
 
         Read(RecordLocation location, Priority priority, long mapEpoch, List<Integer> nodeIds) {
             this.mapEpoch = mapEpoch;
@@ -87,7 +83,7 @@ final class ReplicaSelector {
      * on another pair.
      */
     CompletableFuture<byte[]> readAnyCopy(RecordLocation location, Priority priority) {
-        return readRecord(location, priority, /* isReferenced= */ true)
+        return readRecord(location, priority)
                 .exceptionallyCompose(failure -> Futures.unwrapFailure(failure) instanceof RecordLostException lost
                         ? findCopies(location).thenCompose(copies -> readFirstIntactCopy(copies, priority, lost))
                         : CompletableFuture.failedFuture(failure));
@@ -125,10 +121,6 @@ final class ReplicaSelector {
     }
 
     CompletableFuture<byte[]> readRecord(RecordLocation location, Priority priority) {
-        return readRecord(location, priority, /* isReferenced= */ false);
-    }
-
-    private CompletableFuture<byte[]> readRecord(RecordLocation location, Priority priority, boolean isReferenced) {
         // Deferred stages read at these priorities. Repair and the search for lost bodies must see the disks.
         byte[] pushedRecord = priority == Priority.DEFERRED || priority == Priority.ACCEPTED
                 ? recordPush.takeReceivedRecord(location)
@@ -141,7 +133,6 @@ final class ReplicaSelector {
                     new UnavailableException("this node's map lacks copysetId=" + location.copysetId()));
         }
         Read read = new Read(location, priority, context.getMap().epoch(), location.listNodeIds(context.getMap()));
-        read.isReferenced = isReferenced;
         read.untriedNodeIds.addAll(
                 context.getMap().copysets().get(location.copysetId()).listPairSources(location.excludedSlot()));
         tryNextCopy(read);
@@ -159,11 +150,13 @@ final class ReplicaSelector {
                 read.record.completeExceptionally(
                         read.isReclaimed
                                 ? new BodyReclaimedException(message)
-                                : read.hasUnansweredCopy
-                                                || read.mapEpoch
-                                                        != context.getMap().epoch()
+                                : !read.isDiscarded
+                                                && (read.hasUnansweredCopy
+                                                        || read.mapEpoch
+                                                                != context.getMap()
+                                                                        .epoch())
                                         ? new UnavailableException(message)
-                                        : new RecordLostException(message));
+                                        : new RecordLostException(message, read.isDiscarded));
             }
             return;
         }
@@ -244,8 +237,8 @@ final class ReplicaSelector {
             for (int index = 0; index < reads.size(); index++) {
                 Read read = reads.get(index);
                 read.outstandingCount--;
-                read.isReclaimed |= records.get(index).length == LogStore.RECLAIMED_RECORD.length
-                        || (!read.isReferenced && records.get(index).length == LogStore.DISCARDED_RECORD.length);
+                read.isReclaimed |= records.get(index).length == LogStore.RECLAIMED_RECORD.length;
+                read.isDiscarded |= records.get(index).length == LogStore.DISCARDED_RECORD.length;
                 if (RecordCodec.isIntact(read.location.messageId(), records.get(index))) {
                     read.record.complete(records.get(index));
                 }

@@ -51,8 +51,8 @@ public final class StoredRecord {
      * empty if there is no such key. Fails with {@link RecordLostException} if no copy is intact.
      */
     public CompletableFuture<Optional<StreamRecovery.RecoveredRecord>> recover(Predicate<String> keyFilter) {
-        CompletableFuture<Optional<StreamRecovery.RecoveredRecord>> result =
-                CompletableFuture.failedFuture(new RecordLostException("messageId=" + messageId + " has no copy"));
+        CompletableFuture<Optional<StreamRecovery.RecoveredRecord>> result = CompletableFuture.failedFuture(
+                new RecordLostException("messageId=" + messageId + " has no copy", /* isDiscarded= */ false));
         for (RecordLocation location : locations) {
             result = result.exceptionallyCompose(failure -> RecordLostException.isPermanent(failure)
                     ? recoverFrom(location, keyFilter)

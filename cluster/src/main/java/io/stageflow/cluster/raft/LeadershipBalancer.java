@@ -11,8 +11,8 @@ import java.util.List;
 final class LeadershipBalancer {
     private static final int RETURN_INTERVAL_TICKS = 10;
 
-/** Each transfer pauses a partition, and a slot move changes many preferred leaders at once. */
-private static final int MAX_RETURN_INTERVAL_TICKS_DURING_MOVE = 100;
+    /** Each transfer pauses a partition, and a slot move changes many preferred leaders at once. */
+    private static final int MAX_RETURN_INTERVAL_TICKS_DURING_MOVE = 100;
 
     private final RaftContext context;
     private final boolean avoidsSlowNodes;
@@ -23,9 +23,11 @@ private static final int MAX_RETURN_INTERVAL_TICKS_DURING_MOVE = 100;
         this.context = context;
         this.avoidsSlowNodes = context.environment.isEnabled(Mechanism.LEADERSHIP_TRANSFER);
         context.membership.addMapListener(_ -> {
-if (ticksUntilReturn == 0) { delayNextReturn(); }
-});
-Metrics metrics = context.environment.getMetrics();
+            if (ticksUntilReturn == 0) {
+                delayNextReturn();
+            }
+        });
+        Metrics metrics = context.environment.getMetrics();
         metrics.registerCounter("raft_leadership_transfers", "Leadership transfers that this node started", () ->
                 (double) transferCount);
         metrics.registerGauge(
@@ -60,11 +62,13 @@ Metrics metrics = context.environment.getMetrics();
     }
 
     private void delayNextReturn() {
-ticksUntilReturn = context.membership.getMap().listCopysets(context.nodeId).stream().anyMatch(copyset -> copyset.move() != null)
-? context.environment.getRandom().nextInt(RETURN_INTERVAL_TICKS, MAX_RETURN_INTERVAL_TICKS_DURING_MOVE) : RETURN_INTERVAL_TICKS;
-}
+        ticksUntilReturn = context.membership.getMap().listCopysets(context.nodeId).stream()
+                        .anyMatch(copyset -> copyset.move() != null)
+                ? context.environment.getRandom().nextInt(RETURN_INTERVAL_TICKS, MAX_RETURN_INTERVAL_TICKS_DURING_MOVE)
+                : RETURN_INTERVAL_TICKS;
+    }
 
-private boolean isSlow(int partnerId) {
+    private boolean isSlow(int partnerId) {
         return avoidsSlowNodes && context.slowNodes.isPartnerSlow(partnerId);
     }
 

@@ -111,8 +111,7 @@ class DoubleLossTest {
         String key = cluster.findKey(partitionId);
         List<Element> elements = cluster.queryKey(key).elements();
         List<Integer> deliveredIds = elements.stream().map(Element::requestId).toList();
-        cluster.waitUntil(() ->
-                cluster.findFailure(node -> node.listLostItems(partitionId, 1)).isEmpty());
+
         LostItemsResponse report = cluster.runCall(node -> node.listLostItems(partitionId, 1));
         List<String> listedIds =
                 report.getItemsList().stream().map(LostItem::getMessageId).toList();
