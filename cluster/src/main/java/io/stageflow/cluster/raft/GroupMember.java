@@ -38,13 +38,6 @@ import org.jspecify.annotations.Nullable;
  * loop.
  */
 final class GroupMember {
-    private static final int ELECTION_TIMEOUT_TICKS = 7;
-    private static final int MAX_ELECTION_BACKOFF_EXPONENT = 3;
-    private static final int MAX_VOTING_BACKOFF_EXPONENT = 6;
-    private static final int SLOW_VOTER_BACKOFF_EXPONENT = 3;
-
-    /** A new term would discard the votes of members that have just become slow. */
-    private static final int MIN_CANDIDACY_TICKS = 40;
 
     private final RaftContext context;
     private final int groupId;
@@ -53,11 +46,10 @@ final class GroupMember {
     private final VoteRestriction restriction;
     private final MicroRaftScheduler scheduler;
     private final RaftNodeImpl node;
+    private final ElectionTimer electionTimer;
     private @Nullable Leadership leadership;
     private @Nullable UncheckedIOException storageFailure;
     private boolean isRunning;
-    private int ticksUntilElection;
-    private int electionCount;
     private int startTerm;
 
     GroupMember(RaftContext context, int groupId, GroupLog log, GroupState state, VoteRestriction restriction) {
@@ -66,6 +58,7 @@ final class GroupMember {
         this.log = log;
         this.state = state;
         this.restriction = restriction;
+        this.electionTimer = new ElectionTimer(context);
         List<RaftEntry> entries = log.listUnappliedEntries();
         this.scheduler = new MicroRaftScheduler(context.environment.getEventLoop());
         Callbacks callbacks = new Callbacks();
@@ -88,7 +81,7 @@ final class GroupMember {
         node.start().join();
         isRunning = true;
         startTerm = log.getCurrentTerm();
-        ticksUntilElection = isPreferredLeader ? 3 : drawElectionTimeoutTicks();
+        electionTimer.startTimeout(isPreferredLeader);
     }
 
     /** Fails the pending requests. The member sends and stores nothing afterwards. */
@@ -189,7 +182,7 @@ final class GroupMember {
             leader.handleResponse(senderId, message);
         }
         if (message.hasAppend() && message.getTerm() == log.getCurrentTerm()) {
-            resetElectionTimeout();
+            electionTimer.resetTimeout();
         }
         releaseMemory();
     }
@@ -199,12 +192,12 @@ final class GroupMember {
         if (message.hasVoteRequest()
                 && message.getTerm() == log.getCurrentTerm()
                 && node.state().role() == RaftRole.CANDIDATE) {
-            ticksUntilElection = Math.min(ticksUntilElection, drawVotingTicks());
+            electionTimer.shortenTimeout(drawVotingTicks());
         } else if (message.hasPreVoteRequest()
                 && getLeaderId() == null
                 && node.state().votedEndpoint() == null
                 && GroupLog.RECENCY_ORDER.compare(message.getPreVoteRequest(), log.getLastPosition()) < 0) {
-            ticksUntilElection = 0;
+            electionTimer.shortenTimeout(0);
         }
     }
 
@@ -212,17 +205,15 @@ final class GroupMember {
     void onTick(boolean isLogFailing) {
         Leadership leader = getLeadership();
         if (leader != null) {
-            resetElectionTimeout();
+            electionTimer.resetTimeout();
             if (isLogFailing || !leader.hasQuorum()) {
                 node.toFollower(log.getCurrentTerm());
             } else {
                 leader.onTick();
             }
-        } else if (--ticksUntilElection <= 0) {
+        } else if (electionTimer.advanceTick()) {
             node.toFollower(log.getCurrentTerm());
 
-            int minTicks = 1 << Math.min(electionCount++ / 2, MAX_ELECTION_BACKOFF_EXPONENT);
-            ticksUntilElection = 1 + minTicks + context.environment.getRandom().nextInt(minTicks + 1);
             if (!isLogFailing) {
                 scheduleElection();
             }
@@ -237,7 +228,7 @@ final class GroupMember {
     void expireLeader() {
         scheduler.skipHeartbeatTimeout();
         node.toFollower(log.getCurrentTerm());
-        ticksUntilElection = 0;
+        electionTimer.shortenTimeout(0);
     }
 
     /** Members whose ticks coincide would split their votes, so each waits for a random part of a tick. */
@@ -278,34 +269,12 @@ final class GroupMember {
         return node.state().isVotingMember(node.getLocalEndpoint()) && restriction.allowsVoteFor(log.getLastPosition());
     }
 
-    private void resetElectionTimeout() {
-        ticksUntilElection = drawElectionTimeoutTicks();
-        electionCount = 0;
-    }
-
-    /**
-     * Doubles with each term that committed nothing, so that an election can outlast the round trip of slow members.
-     */
     private int drawVotingTicks() {
-        int failedTermCount =
-                log.getCurrentTerm() - Math.max(startTerm, state.getApplied().getTerm());
-        int minTicks = 1
-                << Math.min(
-                        failedTermCount
-                                + (node.state().remoteVotingMembers().stream()
-                                                .map(MicroRaftCodec::getNodeId)
-                                                .anyMatch(id -> context.slowNodes.isPartnerSlow(id)
-                                                        && !context.membership.isSuspected(id))
-                                        ? SLOW_VOTER_BACKOFF_EXPONENT
-                                        : 0),
-                        MAX_VOTING_BACKOFF_EXPONENT);
-        return minTicks + context.environment.getRandom().nextInt(2 * minTicks);
-    }
-
-    /** A slow node reads heartbeats late, and would be a poor leader. */
-    private int drawElectionTimeoutTicks() {
-        return (context.slowNodes.isLocalNodeSlow() ? 2 : 1) * ELECTION_TIMEOUT_TICKS
-                + context.environment.getRandom().nextInt(3);
+        return electionTimer.drawVotingTicks(
+                log.getCurrentTerm() - Math.max(startTerm, state.getApplied().getTerm()),
+                node.state().remoteVotingMembers().stream()
+                        .map(MicroRaftCodec::getNodeId)
+                        .toList());
     }
 
     private void releaseMemory() {
@@ -347,10 +316,10 @@ final class GroupMember {
         if (message.hasVote()) {
             message.getVoteBuilder().setLossSuspicion(restriction.getLossSuspicion());
             if (message.getVote().getIsGranted()) {
-                ticksUntilElection = Math.max(ticksUntilElection, drawElectionTimeoutTicks() + drawVotingTicks());
+                electionTimer.onVoteGranted(this::drawVotingTicks);
             }
         } else if (message.hasVoteRequest()) {
-            ticksUntilElection = Math.max(MIN_CANDIDACY_TICKS, drawVotingTicks());
+            electionTimer.onCandidacy(drawVotingTicks());
         } else if (message.hasAppendResult()) {
             boolean isLogShorter =
                     log.getLastIndex() + 1 < message.getAppendResult().getIndex();
