@@ -69,7 +69,7 @@ class MailboxToolsTest {
     @Test
     void namesTheCauseOfAFailedTrace() {
         cluster.runCommand("trace 0-1-999").assertResult(1, "never accepted");
-        cluster.runCommand("trace 4F2A").assertResult(1, "expected NODE-EPOCH-SEQUENCE");
+        cluster.runCommand("trace 4F2A").assertResult(2, "expected NODE-EPOCH-SEQUENCE");
         cluster.runCommand("trace --recipient nobody@example.test --message-id a")
                 .assertResult(1, "no recipient");
         cluster.runCommand("trace --recipient user1@example.test").assertResult(2, "--message-id");
