@@ -103,8 +103,25 @@ the acknowledgment p99 in ms:
 
 Attachments were a wrong guess: messages over 256 KiB add only 10-30 ms to the p99. At first 240 ms applied for 10 s after any
 refused request. That left 10% of the CPU idle with `inbound` and 18% with `corpus`, whose unknown senders fill the window less.
-The target now falls to 250 ms as the mean load rises from 0.85 to 1. Below that it stays at 300 ms, because batching alone
+The target then fell to 250 ms as the mean load rises from 0.85 to 1. Below that it stays at 300 ms, because batching alone
 takes about 180 ms near the peak, which would reach the thresholds of the lower sender classes.
+
+About 9% of the CPU is still idle before the index cap. Shorter batch intervals under a full window were tried in the same way.
+Each variant had 20 s, and the differences are near the noise:
+
+| Variant | Host 1 | Host 2 |
+|---|---|---|
+| Default | 3,140; 215 | 2,530; 200 |
+| Half the log's interval | 3,039; 200 | 2,403; 207 |
+| Delivery intervals of 38 ms instead of 60 ms | 3,625; 262 | 2,721; 219 |
+| Both | 3,187; 210 | 2,507; 200 |
+| No interval between socket polls | 3,295; 217 | 2,557; 229 |
+| That, and half the log's interval | 3,226; 189 | 2,928; 176 |
+
+Those figures exclude the first 5 s of the surge, in which the p99 reached 1.0-1.4 s and the JIT compiler took about a quarter of the CPU in similar runs.
+
+On a faster host, goodput before the cap was only 87% of peak with 250 ms. The last variant now applies while the window is full
+and the index is below its cap, and the target falls only to 280 ms.
 
 ## A flooded key
 

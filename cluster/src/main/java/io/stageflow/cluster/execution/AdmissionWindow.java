@@ -25,7 +25,7 @@ final class AdmissionWindow {
     private static final Duration MIN_TARGET_DELAY = Duration.ofMillis(300);
 
     /** A window that stays full is a standing queue, which needs no headroom for bursts. */
-    private static final double MAX_TARGET_REDUCTION_NANOS = 50e6;
+    private static final double MAX_TARGET_REDUCTION_NANOS = 20e6;
 
     private static final double REDUCTION_START_LOAD = 0.85;
     private static final double MAX_SAMPLED_LOAD = 1.5;
@@ -177,6 +177,11 @@ final class AdmissionWindow {
     /** Records that a front end refused a client. Thread-safe. */
     void recordRefusal() {
         lastRefusalNanos = clock.getNanoTime();
+    }
+
+    /** Whether the window has been nearly full for about a second. */
+    boolean isPersistentlyFull() {
+        return meanLoad > REDUCTION_START_LOAD;
     }
 
     long getNanosSinceRefusal() {

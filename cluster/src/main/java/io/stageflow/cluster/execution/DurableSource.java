@@ -95,10 +95,13 @@ final class DurableSource<I> implements Source<I> {
             backlogAges.setOwnAgeNanos(deferredRunner.getBacklogAgeNanos());
             double load = BatchController.computeLoad(
                     window.getLoad(), backlogAges.computeSharedAgeNanos(nodeId -> !membership.isSuspected(nodeId)));
+            // No deferred work uses the CPU while requests linger, and their latency limits what the window admits.
+            boolean isLatencyBound = window.isPersistentlyFull() && deferredRunner.getBacklogPressure() < 1;
             context.environment()
                     .getEventLoop()
-                    .setPollIntervalNanos(BatchController.scaleInterval(0, MAX_POLL_INTERVAL_NANOS, load));
-            context.log().setSourceLoad(load);
+                    .setPollIntervalNanos(
+                            isLatencyBound ? 0 : BatchController.scaleInterval(0, MAX_POLL_INTERVAL_NANOS, load));
+            context.log().setSourceLoad(isLatencyBound ? BatchController.HALF_INTERVAL_LOAD : load);
             context.router().setSourceLoad(load);
             context.router().setDeferredBacklogAge(deferredRunner.getNewOutputWaitNanos());
             closedReason =

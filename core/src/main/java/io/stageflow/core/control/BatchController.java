@@ -11,6 +11,10 @@ public final class BatchController {
     static final double TIME_SLICE_NANOS = 2e6;
 
     private static final double LINGER_START_LOAD = 0.35;
+
+    /** The load at which {@link #scaleInterval} is halfway between its bounds. */
+    public static final double HALF_INTERVAL_LOAD = 1.5 * LINGER_START_LOAD;
+
     private static final double LINGER_START_BACKLOG_AGE_NANOS = 1.5e9;
     private static final double SMOOTHING_ITEM_COUNT = 64;
 

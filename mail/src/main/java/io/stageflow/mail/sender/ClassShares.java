@@ -19,7 +19,7 @@ final class ClassShares {
     /** The messages that the lower classes are guaranteed per preferred message: always, and at most in a surge. */
     private static final double MIN_CREDIT_PER_MESSAGE = 0.1;
 
-    private static final double MAX_CREDIT_PER_MESSAGE = 0.92;
+    private static final double MAX_CREDIT_PER_MESSAGE = 0.96;
 
     /** In a storm, the lower classes open more connections than this per message that preferred senders offer. */
     private static final double STORM_RATIO = 4;
