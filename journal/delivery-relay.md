@@ -56,23 +56,57 @@ So only silence counts. A dead relay costs the batches of one timeout, and is pr
   delay of 2 s. At 300 machines the same cluster delivered 83,000 messages/s with 1.0 remote reads per message, and minutes
   later 105,000 with 0.4.
 
-## Not tried
+## Rounds
 
-Outcomes could travel with the next request in the opposite direction, which halves the frames of both hops but doubles the
-time until a partition's next batch. Routing over the partner graph would add no packet at all, in three or four hops.
+With independent intervals, 300 machines peaked at 121,500 messages/s (4a053ec), with 1.4 socket writes per message. Delivery
+requests and their responses were about 40% of those, and Raft about a sixth.
+
+| Option | Verdict |
+|---|---|
+| Outcomes travel with the next request in the opposite direction | On paper it halves the writes of both hops, but a partition's next batch waits three intervals. At equal worst latency it gains nothing over rounds |
+| Routing over the partner graph | Not built. It adds no packet, but every pushed record crosses three or four links |
+| All nodes flush in rounds on the wall clock, with a phase per step | Built. A delivery waits once instead of three times, so the interval can double |
+
+At 300 machines and about 90,000 messages/s, one run each, with other changes in between:
+
+| Per message | Intervals (4a053ec) | Rounds (9299120) |
+|---|---|---|
+| Delivery requests | 0.43 | 0.21 |
+| Raft operations | 0.10 | 0.04 |
+| Remote reads | 0.11 | 0.06 |
+| Socket writes | 2.05 | 1.20 |
+| Delivery p99 | 1.7 s | 1.4 s |
+
+**The peak rose only to 128,400, where 170,000 or more was expected.** The estimate charged all CPU outside the process to
+socket writes and messages, at 0.6 ms per write. That CPU stayed near half a core at the peak of both runs. The second run also
+had 2 minutes less of JIT warm-up at its best step; in a run on 16 machines the compiler still took 29% of a node's CPU after
+four minutes.
+
+Three more changes came with the rounds:
+
+- **Pushed records follow their range.** On 16 machines, the fastest nodes indexed for the slowest, and read 270 to 300 bodies a
+  second remotely. The leader now passes its records on, and a full cache drops the newest record instead of the next one that
+  is needed. The gain of this alone was not measured, and remote reads at the peak are still 0.22 per message.
+- **Admission counts a delivery when its linger ends.** Completions arrive once per round. The controller took that burst for
+  its rate, and could shrink the window only once per round. In the first 10 s of `bin/simulate --bad-day 50`, the oldest
+  delivery went from 8.6 s to 7.0.
+- **A live writer gets 2 s after a holder's probe succeeds, not before it.** In the first run, a stall of 13 s was followed by
+  duplicates of a quarter of the applied deliveries, on every node. Holders saw the partition recover before the writers had
+  reported it, and repeated everything since the stall. `RecoveredPartitionTest` had four such takeovers and has none now.
 
 ## Open results of the large runs
 
-The peaks in `docs/scale.md` are from commits 4a053ec (300 machines) and f49e393 (1,000 nodes), the faults at 300 from
-1b83d18, the simulation from 2add604, and the 30-node runs from before the push of records.
+The figures in `docs/scale.md` are from these commits: 10 and 300 machines 9299120; growth and memory faed024; replacement
+and the map group 0cafe11 with rounds; the simulations 184d9bf and 11895c1. Those marked † are from 4a053ec and 1b83d18
+(300 machines), f49e393 (1,000 nodes), and from before the push of records (30 nodes).
 
-- With 4% of the nodes slow, some deliveries waited until the fault ended. At 40 nodes the cause was a copyset with two slow
-  members and no leader. Elections were fixed before the large runs, yet the wait remained; its cause there was not isolated.
-- The 10-minute outage of the map group showed goodput falling from 3,000 to 700/s. The node that was inspected had refused
-  only the six unavailable partitions. The generator retries within its offered rate, so their mail displaced the rest.
-- Memory of small nodes kept growing, up to 712 MiB with a 96 MiB heap. The maximum jumped whenever an index backlog drained;
-  the owner of that memory was not identified.
-- An idle node spends its CPU on about 80 heartbeats a second, in and out, and on waking up for timers. Aligning the timers
-  did not bring it near 1%. That needs slower heartbeats while idle, and with them slower failure detection.
-- A tenth of the 1,000 nodes led no partition under load without any injected fault, and leader changes caused thousands of
-  retried batches a second.
+- Above the peak, 300 machines lose efficiency. From 138,000 to 180,000/s offered, remote reads rose from 0.14 to 0.42 per
+  message, and retried batches from 100 to 1,200 a second. A spool of pushed records on the leader's disk would remove the reads.
+- The three members of the busiest partition applied 3,000 deliveries a second against a median of 1,750, while a tenth of the
+  machines were idle for 16% of the time or more. The generators offer every node the same rate.
+- With 12 slow nodes, most writers had a delivery that waited over 20 s. One slow node shared a copyset with three others. After
+  40 s the oldest delivery of the median writer was 3 s old again.
+- The storm was not repeated. The generators of the second run started before its nodes answered, and exited; that was noticed
+  only after half of the machine time was gone.
+- Ten machines peaked at about 400 messages/s each on 09de37c, in two runs, because batching alone filled half of the admission
+  window and that deferred the index. With the higher threshold of 9299120 the same machines reached 627.

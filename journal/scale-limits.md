@@ -9,7 +9,7 @@ In the order in which the limits arrive, at 500 messages/s per node.
 | Limit | Arithmetic | Remedy |
 |---|---|---|
 | The busiest mailbox | Under Zipf(0.8) it gets 0.6% of all deliveries: 40,000/s on three one-core nodes. It exceeds them from a few hundred nodes, and gets 452 | None needed if real mailboxes do not grow with the cluster |
-| Two hops stop batching | A node sends 180 deliveries per 280 ms to 100 relays, and as a relay to 100 leaders: 600 requests/s, against 120 at 300 nodes | A third hop (22 peers each), or larger nodes |
+| Two hops stop batching | A node sends to 100 relays, and as a relay to 100 leaders, in rounds of 1.2 s: 170 requests/s against 60 at 300 nodes, and a delivery waits up to 1.8 s | A third hop (22 peers each), or larger nodes |
 | Reads of bodies | IMAP and a deferred index read from any node, and connections never close: 10,000 sockets per node, one request per body | Close idle connections; relay reads |
 | Two slow members in a copyset | With 4% slow, 0.47% of 13,333 copysets: 62, with 186 partitions. Every writer retries each of them and polls its members | Let relays do that for their row |
 | Deduplication state | One entry per writer and partition: 120,000 per node, each touched every 60 s. They leave the store's cache, so a delivery costs two more reads on three replicas | A larger cache |
