@@ -1,10 +1,10 @@
 package io.stageflow.cluster.raft;
 
-import io.microraft.RaftEndpoint;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.FollowerState;
 import io.microraft.impl.state.LeaderState;
 import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.raft.FollowerContacts.Contact;
 import io.stageflow.cluster.raft.MicroRaftCodec.Endpoint;
 import io.stageflow.cluster.raft.proto.AppendEntries;
 import io.stageflow.cluster.raft.proto.AppendResult;
@@ -12,14 +12,10 @@ import io.stageflow.cluster.raft.proto.GroupMembers;
 import io.stageflow.cluster.raft.proto.GroupMessage;
 import io.stageflow.cluster.raft.proto.LogPosition;
 import io.stageflow.cluster.raft.proto.RaftEntry;
-import java.time.Duration;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,47 +24,12 @@ import org.jspecify.annotations.Nullable;
  * by the event loop.
  */
 final class Leadership {
-    private static final int QUORUM_TIMEOUT_TICKS = 12;
-    private static final int SLOW_QUORUM_TIMEOUT_TICKS = 50;
-    private static final int LIVE_FOLLOWER_TICKS = 5;
-
-    private static final int THROTTLE_TIMEOUT_TICKS = 6;
-    private static final int MAX_CREDIT_TICKS = 4;
-    private static final int CLOSE_ENTRY_COUNT = 32;
-    /** Leaves a starved follower's CPU to groups without a healthy majority. The rest keeps its speed measured. */
-    private static final int STARVED_BUDGET_DIVISOR = 10;
-
-    /** A longer round trip of a live follower counts before it ends, or the slowest nodes would be found last. */
-    private static final Duration LATE_ROUND_TRIP = Duration.ofMillis(300);
-
-    private static final Duration MAX_MEASURED_SILENCE = Duration.ofSeconds(3);
-    private static final int MAX_BATCH_SIZE_BYTES = 256 << 10;
-
-    private static final class Contact {
-        /** What the follower's {@link FollowerBudget} still allows. A batch may overdraw it. */
-        long creditBytes;
-
-        int silentTicks;
-        /**
-         * Set until the follower answers. Meanwhile requests are empty, so a paused follower costs no memory or disk
-         * reads.
-         */
-        boolean hasEntriesInFlight;
-
-        boolean isReading;
-        /** The last index of the batch whose round trip is being measured, or 0. */
-        long timedIndex;
-
-        long timedSinceNanos;
-        long sentQuerySequence;
-    }
-
     private final RaftContext context;
     private final int groupId;
     private final GroupLog log;
     private final RaftNodeImpl node;
     private final LeaderState leaderState;
-    private final Map<Integer, Contact> contacts = new HashMap<>();
+    private final FollowerContacts followers;
     private final LeadershipTransfer transfer;
     private long uncommittedBytes;
 
@@ -78,6 +39,7 @@ final class Leadership {
         this.log = log;
         this.node = node;
         this.leaderState = node.state().leaderState();
+        this.followers = new FollowerContacts(context, node);
         this.transfer = new LeadershipTransfer(context.environment.getEventLoop());
     }
 
@@ -132,7 +94,7 @@ final class Leadership {
     /** Returns the heartbeat for {@code followerId}, or null if it is not a member. */
     @Nullable
     GroupMessage createHeartbeat(int followerId) {
-        FollowerState follower = findFollower(followerId);
+        FollowerState follower = followers.findFollower(followerId);
         if (follower == null) {
             return null;
         }
@@ -145,16 +107,17 @@ final class Leadership {
     }
 
     void sendEntries(int followerId, long querySequence, long flowSequence) {
-        long nextIndex = Objects.requireNonNull(findFollower(followerId)).nextIndex();
-        Contact contact = getContact(followerId);
-        boolean isThrottled = isThrottled(followerId);
+        long nextIndex =
+                Objects.requireNonNull(followers.findFollower(followerId)).nextIndex();
+        Contact contact = followers.getContact(followerId);
+        boolean isThrottled = followers.isThrottled(followerId);
         if (isThrottled && contact.creditBytes <= 0) {
             // MicroRaft repeats the request when its backoff ends.
             return;
         }
         contact.sentQuerySequence = querySequence;
         int maxSizeBytes = Math.min(
-                isThrottled ? (int) contact.creditBytes : MAX_BATCH_SIZE_BYTES,
+                isThrottled ? (int) contact.creditBytes : FollowerContacts.MAX_BATCH_SIZE_BYTES,
                 context.slowNodes.getMaxBatchSizeBytes(followerId));
         long baseIndex = nextIndex == 1 && prefersStateTransfer(followerId)
                 ? Math.max(1, log.getBaseIndex())
@@ -187,17 +150,6 @@ final class Leadership {
     }
 
     /**
-     * Lets a congested follower lag while the other voters commit without it. Of two such followers, the one behind
-     * lags.
-     */
-    private boolean isThrottled(int followerId) {
-        return context.slowNodes.getBudgetBytesPerSecond(followerId) > 0
-                && hasMajority(id -> context.slowNodes.getBudgetBytesPerSecond(id) == 0
-                        ? getContact(id).silentTicks < THROTTLE_TIMEOUT_TICKS
-                        : getContact(id).silentTicks < SLOW_QUORUM_TIMEOUT_TICKS / 2 && isAhead(id, followerId));
-    }
-
-    /**
      * Applying a long log would occupy a new member's event loop for seconds. A state transfer is paced, and runs in
      * the background.
      */
@@ -206,28 +158,10 @@ final class Leadership {
                 && !node.state().isVotingMember(new Endpoint(followerId));
     }
 
-    private boolean isOnlyStarvedFollower(int followerId) {
-        return context.membership.isCpuStarved(followerId)
-                && listFollowerIds().stream()
-                                .filter(context.membership::isCpuStarved)
-                                .count()
-                        == 1;
-    }
-
-    /** Of two followers that are close, the one with the larger budget counts as ahead: fewer groups need it. */
-    private boolean isAhead(int followerId, int otherId) {
-        long leadCount = Objects.requireNonNull(findFollower(followerId)).matchIndex()
-                - Objects.requireNonNull(findFollower(otherId)).matchIndex();
-        return Math.abs(leadCount) > CLOSE_ENTRY_COUNT
-                ? leadCount > 0
-                : context.slowNodes.getBudgetBytesPerSecond(followerId)
-                        > context.slowNodes.getBudgetBytesPerSecond(otherId);
-    }
-
     private void sendBatch(int followerId, AppendEntries.Builder request, List<RaftEntry> entries) {
-        Contact contact = getContact(followerId);
+        Contact contact = followers.getContact(followerId);
         contact.hasEntriesInFlight = true;
-        if (isThrottled(followerId)) {
+        if (followers.isThrottled(followerId)) {
             contact.creditBytes -=
                     entries.stream().mapToInt(RaftEntry::getSerializedSize).sum();
         }
@@ -245,7 +179,7 @@ final class Leadership {
         }
         long querySequence = leaderState.queryState().querySequenceNumber();
         for (int followerId : listFollowerIds()) {
-            Contact contact = getContact(followerId);
+            Contact contact = followers.getContact(followerId);
             if (contact.sentQuerySequence < querySequence) {
                 contact.sentQuerySequence = querySequence;
                 context.sendMessage(
@@ -255,7 +189,7 @@ final class Leadership {
     }
 
     void handleResponse(int followerId, GroupMessage message) {
-        FollowerState follower = findFollower(followerId);
+        FollowerState follower = followers.findFollower(followerId);
         if (message.getTerm() > log.getCurrentTerm()) {
             node.toFollower(message.getTerm());
         } else if (follower != null && message.getTerm() == log.getCurrentTerm()) {
@@ -267,17 +201,16 @@ final class Leadership {
                 sendQueryChecks();
             } else if (getCommitIndex() == log.getLastIndex()) {
                 // Heartbeats keep only an idle leader: one whose entries do not commit steps down.
-                getContact(followerId).silentTicks = 0;
+                followers.getContact(followerId).silentTicks = 0;
             } else if (context.slowNodes.isPartnerSlow(followerId) && !context.slowNodes.isLocalNodeSlow()) {
                 // Another leader would wait for the same follower.
-                Contact contact = getContact(followerId);
-                contact.silentTicks = Math.min(contact.silentTicks, QUORUM_TIMEOUT_TICKS);
+                followers.capSilence(followerId);
             }
         }
     }
 
     private void handleResult(int followerId, FollowerState follower, GroupMessage message) {
-        Contact contact = getContact(followerId);
+        Contact contact = followers.getContact(followerId);
         contact.silentTicks = 0;
         contact.hasEntriesInFlight = false;
         AppendResult result = message.getAppendResult();
@@ -318,36 +251,11 @@ final class Leadership {
 
     /** Whether a majority of the voters has answered recently. */
     boolean hasQuorum() {
-        return hasMajority(id -> getContact(id).silentTicks
-                < (context.slowNodes.isPartnerSlow(id) || transfer.isActive()
-                        ? SLOW_QUORUM_TIMEOUT_TICKS
-                        : QUORUM_TIMEOUT_TICKS));
-    }
-
-    private boolean hasMajority(IntPredicate isLive) {
-        int liveVoterCount = 1;
-        for (RaftEndpoint voter : node.state().remoteVotingMembers()) {
-            liveVoterCount += isLive.test(MicroRaftCodec.getNodeId(voter)) ? 1 : 0;
-        }
-        return liveVoterCount >= node.state().leaderElectionQuorumSize();
+        return followers.hasQuorum(transfer.isActive());
     }
 
     void onTick() {
-        contacts.forEach((followerId, contact) -> {
-            contact.silentTicks++;
-            long pendingNanos = getNanoTime() - contact.timedSinceNanos;
-            if (contact.timedIndex != 0
-                    && pendingNanos > LATE_ROUND_TRIP.toNanos()
-                    && findFollower(followerId) != null
-                    && context.membership.getSilenceNanos(followerId) < MAX_MEASURED_SILENCE.toNanos()) {
-                context.slowNodes.recordRoundTrip(followerId, pendingNanos);
-            }
-            long tickBytes = Math.ceilDiv(
-                    context.slowNodes.getBudgetBytesPerSecond(followerId) * RaftContext.TICK_INTERVAL.toMillis(),
-                    isOnlyStarvedFollower(followerId) ? 1000 * STARVED_BUDGET_DIVISOR : 1000);
-            contact.creditBytes = Math.min(
-                    contact.creditBytes + tickBytes, Math.min(MAX_CREDIT_TICKS * tickBytes, MAX_BATCH_SIZE_BYTES));
-        });
+        followers.onTick();
         if (transfer.isActive()) {
             transfer.onTick();
         } else if (isSettled()) {
@@ -374,7 +282,7 @@ final class Leadership {
         if (transferTargetId == null || getCommitIndex() < log.getLastIndex()) {
             return;
         }
-        FollowerState target = findFollower(transferTargetId);
+        FollowerState target = followers.findFollower(transferTargetId);
         if (target != null && target.matchIndex() == log.getLastIndex()) {
             // A follower that has timed out ignores the trigger until it hears from its leader again.
             context.sendMessage(transferTargetId, Objects.requireNonNull(createHeartbeat(transferTargetId)));
@@ -399,9 +307,9 @@ final class Leadership {
                 copyset,
                 context.nodeId,
                 this::isCaughtUp,
-                Comparator.comparingInt(id -> getContact(id).silentTicks));
+                Comparator.comparingInt(id -> followers.getContact(id).silentTicks));
         if (!next.equals(members)) {
-            contacts.keySet().retainAll(listFollowerIds());
+            followers.retainContacts(listFollowerIds());
             // A change that fails is derived again from the members at a later tick.
             var _ = node.replicate(MicroRaftCodec.decodeOperation(
                     RaftEntry.newBuilder().setMembers(next).build()));
@@ -415,10 +323,10 @@ final class Leadership {
     }
 
     private boolean isCaughtUp(int followerId) {
-        FollowerState follower = findFollower(followerId);
+        FollowerState follower = followers.findFollower(followerId);
         return follower != null
                 && follower.matchIndex() > Math.max(0, getCommitIndex() - GroupLog.MAX_BATCH_ENTRY_COUNT)
-                && getContact(followerId).silentTicks < LIVE_FOLLOWER_TICKS;
+                && followers.isLive(followerId);
     }
 
     private long getNanoTime() {
@@ -427,14 +335,6 @@ final class Leadership {
 
     private long getCommitIndex() {
         return node.state().commitIndex();
-    }
-
-    private @Nullable FollowerState findFollower(int followerId) {
-        return leaderState.getFollowerStateOrNull(new Endpoint(followerId));
-    }
-
-    private Contact getContact(int followerId) {
-        return contacts.computeIfAbsent(followerId, _ -> new Contact());
     }
 
     private GroupMessage createRequest(AppendEntries.Builder request) {
