@@ -91,7 +91,7 @@ Three more changes came with the rounds:
   its rate, and could shrink the window only once per round. In the first 10 s of `bin/simulate --bad-day 50`, the oldest
   delivery went from 8.6 s to 7.0.
 - **A live writer gets 2 s after a holder's probe succeeds, not before it.** In the first run, a stall of 13 s was followed by
-  duplicates of a quarter of the applied deliveries, on every node. Holders saw the partition recover before the writers had
+  duplicates of a quarter of the applied deliveries, on every node. The likely cause: holders saw it recover before the writers had
   reported it, and repeated everything since the stall. `RecoveredPartitionTest` had four such takeovers and has none now.
 
 ## Open results of the large runs

@@ -7,7 +7,7 @@ Nodes had 42 to 45 threads, and used 2.8% of a core when idle. The targets are 3
 
 ## Memory
 
-The largest node had by far the largest index backlog, and grew only while it drained one: by 126 MiB for about 150,000
+The largest node had by far the largest index backlog, and grew fastest while it drained one: by 126 MiB for about 150,000
 documents, which is the size of their index. Index files were mapped, and the checksum pass over each new file touched all its
 pages. So this was page cache that counted as resident, not a violation of I1. Verification now leaves no page mapped, and a
 test checks that. The attribution rests on those samples and on a local node's `smaps`; the large run was not repeated.
