@@ -217,8 +217,11 @@ public final class BenchRun implements AutoCloseable {
     }
 
     private TimelinePoint recordPoint(String phase, Interval interval, Sample previous, Sample sample) {
-        double undeliveredGrowth =
-                sample.sumMetric(ClusterMonitor.UNDELIVERED) - previous.sumMetric(ClusterMonitor.UNDELIVERED);
+        // Until an overloaded node first answers, a point has only the generator's counts.
+        boolean isMissing = sample.statuses().isEmpty();
+        double undeliveredGrowth = isMissing
+                ? 0
+                : sample.sumMetric(ClusterMonitor.UNDELIVERED) - previous.sumMetric(ClusterMonitor.UNDELIVERED);
         TimelinePoint point = new TimelinePoint(
                 Math.round(System.currentTimeMillis() / 1e3),
                 phase,
@@ -229,9 +232,9 @@ public final class BenchRun implements AutoCloseable {
                 interval.getRate(Counter.UNANSWERED),
                 interval.getLatency(Latency.ACKNOWLEDGMENT).p99Millis(),
                 interval.getLatency(Latency.DELIVERY).maxMillis(),
-                sample.findMaxMetric(ClusterMonitor.OLDEST_UNDELIVERED),
-                sample.sumMetric(ClusterMonitor.INDEX_BACKLOG),
-                sample.findMaxMetric(ClusterMonitor.OLDEST_UNINDEXED),
+                isMissing ? 0 : sample.findMaxMetric(ClusterMonitor.OLDEST_UNDELIVERED),
+                isMissing ? 0 : sample.sumMetric(ClusterMonitor.INDEX_BACKLOG),
+                isMissing ? 0 : sample.findMaxMetric(ClusterMonitor.OLDEST_UNINDEXED),
                 interval.getRate(Counter.ACCEPTED_BYTES),
                 // A restart resets a node's CPU time.
                 Math.max(0, sample.sumCpuSeconds() - previous.sumCpuSeconds()) / interval.seconds(),
