@@ -77,6 +77,7 @@ A second attempt [switched options during one run](cpu-per-message.md#measuring-
 | After the changes below: 5 ms between appends instead of 2 (saves 10% of the CPU) | 15.2 | 18.2 | 66% |
 | 27 ms per delivery hop instead of 15 (saves 4%) | 17.3 | 16.6 | 66% |
 | Polling every 0.7 ms (saves 5%) | 15.4 | 18.4 | 66% |
+| An append interval of 2-6 ms that follows the append latency, on a contended host | 36 | 34 | 83% |
 
 So CPU weights matter, not wake-up order. Small batches keep a node 65-90% busy at half of peak, and a compilation or an
 index commit at nice 0 then took half of its core. The compiler now has nice 4 and index commits nice 10. `SCHED_IDLE` would
