@@ -34,4 +34,48 @@ the pause. Delivery p99 stayed at 0.4 s, and goodput was back at the offered rat
 After a `corpus` surge of 170 s, a backlog of 755,000 deliveries was gone within 75 s, with half of peak offered. The run
 later filled its disk and has no read-back. Goodput during the drain was only 44-78% of the offered rate. The sampled node
 refused 40 connections in that phase, and the generator counts each one's messages as refused for up to 100 s. When those
-refusals happened was not recorded.
+refusals happened was not recorded. It was the generator, which opened new connections at the instant of the step. Since `1736b15`,
+a backlog of 1,020,000 deliveries drained in 120 s with goodput at the offered rate.
+
+## Where the CPU goes at the index cap
+
+Shares of one node's CPU in 22 s profiles at `0d5a617`, in percent. Both surges had 73% of peak at the cap.
+
+| Part | `inbound` peak | At the cap | `corpus` peak | At the cap |
+|---|---|---|---|---|
+| Accepting and refusing connections | 3.4 | 12.7 | 0.1 | 0.7 |
+| TLS handshakes | 2.8 | 1.2 | 0 | 0 |
+| SMTP sessions and decryption | 15.4 | 9.7 | 12.1 | 14.7 |
+| Scoring | 9.2 | 9.4 | 8.0 | 3.8 |
+| Log writes | 9.7 | 9.7 | 6.1 | 4.4 |
+| Log reads | 2.6 | 3.2 | 3.9 | 2.7 |
+| Index: analysis | 6.6 | 11.0 | 13.9 | 7.3 |
+| Index: merges | 6.4 | 4.9 | 4.6 | 8.6 |
+| Raft and deliveries | 8.4 | 6.4 | 12.2 | 11.8 |
+| RocksDB compaction | 0.3 | 1.4 | 7.8 | 11.3 |
+| JIT compiler | 10.7 | 4.9 | 5.3 | 12.5 |
+| Garbage collection | 0.8 | 0.9 | 1.0 | 0.7 |
+| The delivery probe's IMAP | 0 | 0.7 | 0 | 1.3 |
+| Other, mostly compression and transport | 23.7 | 23.9 | 25.0 | 20.2 |
+
+Handshakes, cold reads and garbage collection were wrong guesses. `inbound` lost to [its mix](sender-admission.md) and to the
+kernel's refusal cost. `corpus` lost to [refusals at MAIL](smtp-refusal.md), [small ranges and idle time](deferred-scheduling.md).
+
+## Runs on the way to the current figures
+
+Three one-core nodes, one run each. [Performance](../docs/performance.md#overload) has the final runs.
+
+| Scenario | Commit | Peak/s | Before the cap | At the cap | Acknowledgment p99, ms | Other |
+|---|---|---|---|---|---|---|
+| `surge`, strict class order | Before `94c5728` | 2,647 | 98% | 60% | 258 | |
+| `surge` | `56c7de7` | 2,455 | 129% | 95% | 290 | Filled its disk |
+| `surge`, 32-core host | `ff01bde` | 4,455 | 86% | **78%** | 291 | Led to `1fde416` |
+| `surge`, `corpus`, the same host | `ff01bde` | 9,996 | 100% | 80% | 183 | |
+| `storm`, cap after 85 s | Before `94c5728` | 2,431 | 103% | **55%** | 218 | 93% of legitimate attempts accepted |
+| `storm` | `6d89884` | 2,423 | 141% | | 210 | 99.7% |
+| `flood` at 3x | Before `eb1994d` | 2,431 | | | 360 | 97.6% of other attempts; 99.5% of the legitimate ones |
+
+Shares fell as the peak rose. Refusal costs about 20 µs whatever acceptance costs, so a storm's refusals grew to a quarter of
+the CPU, and the final storms accepted 92-98%. A `flood` suffers in the same way, because a flooded mailbox is known only at RCPT.
+With `corpus`, about 1,000 connections per node stayed open and got a 452 per message. Not tried: closing a connection whose
+recipients are all flooded, and refusing its sender at connect for a while.

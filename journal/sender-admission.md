@@ -61,7 +61,7 @@ Cost follows bytes, and refusal takes 12% of the CPU, so no tuning reaches 80% o
 time at the cap was gone, a run had 60% in messages and 101% in bytes. The promise counts messages. Since `56c7de7`, the lower
 classes therefore keep up to 0.96 messages per good one while good senders alone exceed capacity. The accepted mean size stays
 just above the offered one. This is a trade-off and no gain in efficiency: the node defers more legitimate mail, so the old order
-remains as `smtp.strict_sender_priority`. [Overload runs](overload-runs.md) has both.
+remains as `smtp.strict_sender_priority`. [Performance](../docs/performance.md#overload) has both.
 
 | Option | Outcome |
 |---|---|
@@ -90,7 +90,7 @@ Cheaper acceptance raises the peak but not the speed of a handshake: at four tim
 A later `storm` accepted 93%, for two reasons. One stall shrank a window from 360 to 107 and refused 762 good messages. And
 after 85 s the index reached its cap, where legitimate mail at half of peak and the refusals need more than the whole CPU. Good
 senders now have the highest threshold while they offer less than the node has been admitting (`d00247d`), and the cap is
-140 s away. The next run accepted 99.7%. A longer storm still reaches the cap.
+140 s away. The next run accepted 99.7%, and three later ones with a higher peak 92-98%. A longer storm still reaches the cap.
 
 ## One address for all mail
 

@@ -77,7 +77,7 @@ far more accepted mail. These changes were measured together:
 | Shedding waited 10 s, to ignore a stall | It also starts once refusals outnumber the previous 10 s of admissions, which no shorter stall causes |
 | That shed too many: 115 connections were left, and 13% of the CPU was idle | One refusal per two admissions is tolerated |
 
-Refusals at the cap fell to about 0.3 per accepted message. A step up takes 1-4 s instead of 15 s.
+Refusals at the cap fell to about 0.3 per accepted message. A step up takes 2-6 s instead of 15 s.
 
 ## What remains is the kernel
 
