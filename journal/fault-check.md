@@ -173,3 +173,47 @@ Three histories ran on seven 1-core nodes before the fifth round:
   to mailbox of 24 s first looked like slow delivery, but the pollers were timing out: in the first 100 s, no read missed
   a message later than 1.6 s after its 250.
 - **Growth and a declared loss (fec1eb4) passed**, with 126,598 accepted.
+
+## Fifth round: be82753
+
+The schedule was rebuilt from the fourth round's fault intervals. Those did not give the restart delays, the node that
+was declared lost or the timing of the destroyed machine, so these may differ. Each history ran once. Five pass, with
+1,212,364 accepted messages and no refusal after a body. **The one with two lost nodes fails `slow_delivery`.**
+
+| Seven 2-core nodes | Accepted/s | No reply | Acknowledgment p99.9, other nodes (ms) | Faulted nodes' mail in the mailbox, max (s) |
+|---|---|---|---|---|
+| No fault, at the start of each history | 1,463; 1,608; 1,617 | | 284; 183; 121 | |
+| Pause, 15 s | 1,280 | 0 | 243 | 2.28 |
+| One node isolated, 15 s | 1,354 | 0 | 116 | 1.59 |
+| One node cannot send, 15 s | 1,376 | 0 | 95 | 1.35 |
+| SIGKILL | 1,375 | 3 (1) | 95 | 1.39 |
+| Power loss of one node | 1,406 | 7 (4) | 93 | 1.47 |
+| The same, restarted on an old copy | 1,400 | 4 (1) | 170 | 1.40 |
+| Machine destroyed | 1,409 | 14 (14) | 77 | 1.55 |
+| Its repair, 20 to 85 s after the empty node's start | 1,515 | 0 | 336 (all nodes) | |
+| Three nodes against four, 15 s | 800 | 0 | 149 | 16.5 |
+| One full disk, 25 s | 1,597 | 0 | 98 | 1.29 |
+| All disks full, 15 s | 0 | 0 | | 1.63 |
+| Power loss of all | 185 | 43 (32) | | 19.4 |
+
+| 1-core nodes, above their capacity, with about 10% steal time | Faulted nodes' mail in the mailbox, max (s) | Replays end after the declaration (s) |
+|---|---|---|
+| Growth from 4 to 7 nodes: power loss of a founder; of a new node | 3.0; 1.9 | |
+| Power loss of all, and one is declared lost 50 s later | 63 | 8 to 11 |
+| Seven nodes with `bench load --rate 15000`: pause, isolation, full disk, power loss | 3.6 to 4.5 | |
+| The same, power loss of all | 44 | |
+| Two of seven nodes lost, and declared lost 21 s later | 38 | 6 to 11 |
+
+- **Two lost nodes: p99 time to mailbox was 30.6 s**, down from 38 s. The 748 late deliveries (1.1%) were accepted within
+  5 s of the loss, for partitions that lost their majority. No other rule failed. Bodies were again stored uncompressed:
+  the five unlisted missing deliveries were in ranges and on no surviving disk. 21 listed deliveries of small messages
+  still had bytes on a survivor. That fits discarded hedge copies, which do not count, but their state was not inspected.
+- **Goodput during the repair was 6.3% below that before the fault**, and 8.8% below that after the repair, JIT warm-up
+  included. The repair copied 697 MB in at most 109 s.
+- **The overload case accepted little.** `bench load` had a goodput of 141 messages/s with 63% spam, and the recorder
+  42 messages/s. On 1e91091 it was 160 with 79% spam, and in the fourth round's first run about 480 with 33%. So the change
+  to sender classes recovered only part of the mix, and none of the rate. Machines differed and no peak was measured, so
+  neither the cause nor the share of peak is known. `bench load` found all its 48,447 deliveries, and the backlogs were
+  empty 27 s after the load.
+- The intervals of the two single power losses began about 0.1 s after the faults. The same history also passes with the
+  corrected intervals, which the table uses.
