@@ -88,3 +88,27 @@ The three changes were measured only together.
 Reading the code showed that repair skipped a whole batch if one of its records had no intact copy, and then reported the
 copyset as repaired. The other records kept one copy, and were lost when that holder was replaced. Repair now stores zeros
 for the lost record. It does so only for finished batches: a takeover waits for a record that two nodes list.
+
+## Repair on saturated nodes
+
+Goodput below the offered rate, over the whole repair and over its first 10 s. Each pair is one run, on three machines.
+
+| Change | 5,500/s | 7,800/s |
+|---|---|---|
+| None | 9.2%, 28% | |
+| State transfer for a new member | 0.4%, 1.3% | 2.2%, 10%; 9.1%, 45% |
+| Also: targets change their streams 2 to 8 s later, since sessions pause at that change | | -0.2%, 0.8%; 5.1%, 25% |
+| Also: leadership returns less often during a move (be82753, with unrelated changes) | 0.1%, 3.1% | 13.4%, 36%; 4.2%, 17%; 15.1%, 33% |
+
+The spread is larger than any gain of the last two changes, so neither is established. At 7,800/s the survivors have no
+idle CPU. In the worse runs deliveries wait for about a second after the map change, the admission windows shrink to between
+a half and a tenth, and thousands of messages per second are refused for several seconds. One profile shows the C2 compiler
+rising from 18% to 23% of the samples and RocksDB compaction from 0 to 6%. Each node also still transfers one leadership at
+that moment. Which of these causes the first delay was not isolated. Starting one move at a time is untried.
+
+## The acknowledgment tail during a failover
+
+In one run of `bench failover`, p99.9 on the other nodes was 174 to 270 ms. The safepoint log showed collections of 170 to
+200 ms, some caused by class loading after a restart, and several coincided with the slowest seconds. With a larger
+metaspace threshold, larger survivor spaces and the other changes of that hour, two runs gave 114 to 204 ms. Three runs on
+be82753 gave 117 to 253 ms. Full collections of about 120 ms remain.
