@@ -4,6 +4,19 @@ The tag `baseline` is commit `9699d493a710`, the first that does the main job en
 all 6,046 corpus messages byte for byte and found each by search, passed `bench kill-all` and `bench kill-one`, and
 worked with swaks, smtplib and imaplib.
 
+## Against commit be82753
+
+[Alternating runs](../docs/performance.md#peak), one pair per machine. Each cell is messages/s and CPU µs per message. The
+baseline never used all its CPU, so the ratio of CPU per message is the fairer one.
+
+| Machine | `corpus`, baseline | `corpus` | `inbound`, baseline | `inbound` | Postfix + Dovecot, µs |
+|---|---|---|---|---|---|
+| 1 | 4,114; 1,082 | 14,509; 342 | 2,153; 2,040 | 6,723; 731 | 6,364 |
+| 2 | 5,639; 798 | 14,894; 332 | 3,233; 1,416 | 6,622; 730 | 6,777 |
+
+Two earlier runs without a baseline cost 343 and 904 µs at 6222526, and 521 and 1,393 µs at d256038 with experimental
+intervals, on a host that withheld a quarter of the CPU time.
+
 ## Against commit f9d53f5
 
 `bench peak --pin --warm-up 50s` with the [steady definition of peak](load-generator.md#peak), both mixes side by side on
