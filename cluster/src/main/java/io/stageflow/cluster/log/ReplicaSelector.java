@@ -47,6 +47,7 @@ final class ReplicaSelector {
         final CompletableFuture<byte[]> record = new CompletableFuture<>();
         int outstandingCount;
         boolean hasUnansweredCopy;
+        boolean mayStillArrive;
         boolean isReclaimed;
         boolean isDiscarded;
 
@@ -55,6 +56,13 @@ final class ReplicaSelector {
             this.location = location;
             this.priority = priority;
             this.untriedNodeIds = new ArrayList<>(nodeIds);
+        }
+    }
+
+    /** Every member of the pair answered without the record, but a repair or a newer map may still provide it. */
+    private static final class RecordAbsentException extends UnavailableException {
+        RecordAbsentException(String message) {
+            super(message);
         }
     }
 
@@ -79,13 +87,14 @@ final class ReplicaSelector {
     }
 
     /**
-     * Reads a record. If its pair has lost it, asks every node for a copy that hedging, a takeover or a replay has left
-     * on another pair.
+     * Reads a record. If its pair lacks it, asks every node for a copy that hedging, a takeover or a replay has left on
+     * another pair.
      */
     CompletableFuture<byte[]> readAnyCopy(RecordLocation location, Priority priority) {
         return readRecord(location, priority)
-                .exceptionallyCompose(failure -> Futures.unwrapFailure(failure) instanceof RecordLostException lost
-                        ? findCopies(location).thenCompose(copies -> readFirstIntactCopy(copies, priority, lost))
+                .exceptionallyCompose(failure -> Futures.unwrapFailure(failure) instanceof UnavailableException absence
+                                && (absence instanceof RecordLostException || absence instanceof RecordAbsentException)
+                        ? findCopies(location).thenCompose(copies -> readFirstIntactCopy(copies, priority, absence))
                         : CompletableFuture.failedFuture(failure));
     }
 
@@ -111,12 +120,12 @@ final class ReplicaSelector {
     }
 
     private CompletableFuture<byte[]> readFirstIntactCopy(
-            List<RecordLocation> copies, Priority priority, RecordLostException lost) {
+            List<RecordLocation> copies, Priority priority, UnavailableException absence) {
         return copies.isEmpty()
-                ? CompletableFuture.failedFuture(lost)
+                ? CompletableFuture.failedFuture(absence)
                 : readRecord(copies.getFirst(), priority)
                         .exceptionallyCompose(failure -> RecordLostException.isPermanent(failure)
-                                ? readFirstIntactCopy(copies.subList(1, copies.size()), priority, lost)
+                                ? readFirstIntactCopy(copies.subList(1, copies.size()), priority, absence)
                                 : CompletableFuture.failedFuture(failure));
     }
 
@@ -145,18 +154,7 @@ final class ReplicaSelector {
         }
         if (read.untriedNodeIds.isEmpty()) {
             if (read.outstandingCount == 0) {
-                String message = "messageId=" + read.location.messageId() + " is not available on nodeIds="
-                        + read.location.listNodeIds(context.getMap());
-                read.record.completeExceptionally(
-                        read.isReclaimed
-                                ? new BodyReclaimedException(message)
-                                : !read.isDiscarded
-                                                && (read.hasUnansweredCopy
-                                                        || read.mapEpoch
-                                                                != context.getMap()
-                                                                        .epoch())
-                                        ? new UnavailableException(message)
-                                        : new RecordLostException(message, read.isDiscarded));
+                read.record.completeExceptionally(createFailure(read));
             }
             return;
         }
@@ -173,6 +171,23 @@ final class ReplicaSelector {
         pendingReads
                 .computeIfAbsent(new Destination(nodeId, read.priority), _ -> new ArrayList<>())
                 .add(read);
+    }
+
+    private UnavailableException createFailure(Read read) {
+        String message = "messageId=" + read.location.messageId() + " is not available on nodeIds="
+                + read.location.listNodeIds(context.getMap());
+        if (read.isReclaimed) {
+            return new BodyReclaimedException(message);
+        }
+        if (read.isDiscarded) {
+            return new RecordLostException(message, true);
+        }
+        if (read.hasUnansweredCopy) {
+            return new UnavailableException(message);
+        }
+        return read.mayStillArrive || read.mapEpoch != context.getMap().epoch()
+                ? new RecordAbsentException(message)
+                : new RecordLostException(message, false);
     }
 
     private double estimateCost(int nodeId, Priority priority) {
@@ -253,7 +268,7 @@ final class ReplicaSelector {
                     peer.readLatencyPerRecord.recordSample(
                             (double) (context.getNanoTime() - startNanos) / queuedCount, context.getNanoTime());
                     reads.forEach(read ->
-                            read.hasUnansweredCopy |= !isAbsenceFinal(read, destination.nodeId(), response.message()));
+                            read.mayStillArrive |= !isAbsenceFinal(read, destination.nodeId(), response.message()));
                     completeReads.accept(response.attachments());
                 },
                 _ -> {

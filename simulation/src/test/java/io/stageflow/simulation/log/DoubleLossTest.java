@@ -36,7 +36,7 @@ class DoubleLossTest {
 
     static LongStream listSeeds() {
         // In these seeds a record has a copy on another pair, has only a discarded copy, or is referenced at one.
-        return LongStream.concat(LongStream.of(4, 36, 196, 975), LongStream.range(0, Long.getLong("seedCount", 2)));
+        return LongStream.concat(LongStream.of(4, 13, 36, 196, 975), LongStream.range(0, Long.getLong("seedCount", 2)));
     }
 
     @ParameterizedTest
