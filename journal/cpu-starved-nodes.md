@@ -57,6 +57,10 @@ branches that never ran before. A trace of three onsets, two of which lasted ove
 Ordinary failovers did not get slower. In 150 simulated seeds with 10 ms of delay per node, the 90th percentile of the
 time until all groups had a leader went from 1.33 to 1.28 s after a pause, and from 1.54 to 0.90 s after a kill.
 
+With these changes, the oldest message reached 16, 15 and 32 s in three onsets on 25 nodes. In the last, two groups had
+no leader for 20 to 30 s. It was not traced; a slow member with the longest log, which must first win and then hand
+over, would explain it. One slow node then stopped for 9.7 s in a full collection that its code cache had triggered.
+
 ## Where a delivery's time goes
 
 Milliseconds on one healthy writer of 16, as median and 90th percentile over 30 s:
