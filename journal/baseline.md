@@ -13,6 +13,7 @@ baseline never used all its CPU, so the ratio of CPU per message is the fairer o
 |---|---|---|---|---|---|
 | 1 | 4,114; 1,082 | 14,509; 342 | 2,153; 2,040 | 6,723; 731 | 6,364 |
 | 2 | 5,639; 798 | 14,894; 332 | 3,233; 1,416 | 6,622; 730 | 6,777 |
+| 3 | 4,044; 1,101 | 15,626; 316 | 2,169; 2,066 | 6,699; 734 | 5,651 |
 
 Two earlier runs without a baseline cost 343 and 904 µs at 6222526, and 521 and 1,393 µs at d256038 with experimental
 intervals, on a host that withheld a quarter of the CPU time.
