@@ -116,6 +116,9 @@ under load, with an isolated survivor, a slow disk and restarts. Of its first 10
 - Then 4 of 1,000 seeds had an unreadable message that was not listed, because it referred to a discarded copy. Reads now
   tell a discarded record from a released one. That broke seed 101746 of the fault simulation: repair had stored a record
   as discarded if it was released during the copy. It now stores what the source says.
+- Seed 13 got a temporary read error for a message that another pair held. The search for other copies ran only once the
+  pair's absence was final. It now runs whenever both members answer without the record. All 1,000 seeds then passed, and
+  so did 2,000 new seeds of the fault simulation.
 
 ## Resuming after a change of the map
 
