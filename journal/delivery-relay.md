@@ -106,7 +106,50 @@ and the map group 0cafe11 with rounds; the simulations 184d9bf and 11895c1. Thos
   machines were idle for 16% of the time or more. The generators offer every node the same rate.
 - With 12 slow nodes, most writers had a delivery that waited over 20 s. One slow node shared a copyset with three others. After
   40 s the oldest delivery of the median writer was 3 s old again.
-- The storm was not repeated. The generators of the second run started before its nodes answered, and exited; that was noticed
+- The second run had no storm. Its generators started before its nodes answered, and exited; that was noticed
   only after half of the machine time was gone.
 - Ten machines peaked at about 400 messages/s each on 09de37c, in two runs, because batching alone filled half of the admission
   window and that deferred the index. With the higher threshold of 9299120 the same machines reached 627.
+
+## Storm on 300 machines
+
+One run on da6432f, with one core and a 1 GiB heap per machine. Senders have distinct addresses only on loopback, so each
+machine ran its own generator, which took 0.17 of the core:
+
+    bench load --cluster FILE --generator K --start-at EPOCH_SECONDS --spam-share 0 --rate 50,50,50,50 \
+        --spam-rate 100,0,450,0 --phase-duration 1s,15s,120s,15s --samples-per-second 1 --check-one-in 500
+
+**The run had no warm-up, by mistake.** The first phase was meant to last 45 s, but the schedule was fixed in advance and the
+nodes started a minute late. The 12 nodes became slow 24 s after the JVMs started, and the storm began 13 s later. They
+recovered 13 s before its end. One node lost power 93 s into the storm, was restarted after 10 s, and accepted mail again 33 s
+after the loss. Its generator ran on another machine, from one address, so that its history survived.
+
+| Figure | 300 machines | Rehearsal on 11 (209f588): 75 s of earlier load, one slow node, no power loss |
+|---|---|---|
+| Offered; goodput, per second | 150,000; 36,000 | 5,500; 3,600 |
+| Legitimate attempts accepted: all nodes; healthy ones | 66%; 69% | 85%; 98% |
+| Delivery p99: median generator; worst | 14 s; 61 s, the probe's timeout. 23 s over all samples | 1.2 s; 1.5 s |
+| Oldest undelivered message | 82 s; 68 s on a healthy node | 3.4 s |
+| Highest index backlog, in deliveries | 3.9 million | 250,000 |
+| Index drain after the storm | Under 60 s, of which 15 s had load | About 30 s, under load |
+| Read back, from 1 mailbox in 500 | 12,010 deliveries and 115 searches; no violation | 1,351 and 14; no violation |
+
+The run fails: 68 generators, 58 of them on healthy nodes, measured a delivery p99 over 30 s. One generator could not offer its
+load during the storm, and 172 could not in the 15 s before it.
+
+| Seconds into the storm, about | Goodput/s | Oldest undelivered | Disconnects between nodes, per second | Duplicates discarded, per second |
+|---|---|---|---|---|
+| -10 to 0, at 15,000/s | 5,000 | 14 s | 80 | 17,000 |
+| 10 to 20 | 8,000 | 34 s | 1,490 | 58,000 |
+| 30 to 40 | 30,000 | 53 s | 990 | 15,000 |
+| 60 to 70 | 53,000 | 79 s | 220 | 13,000 |
+| 90 to 100 | 41,000 | 23 s | 140 | 2,500 |
+| 110 to 120 | 44,000 | 5 s | 350 | 4,500 |
+
+The deliveries that waited longest were accepted in the first seconds of load, before the storm. The cause was not found.
+Cold JVMs opened their connections all at once, over tunnels that can delay a first packet by seconds; disconnects, retries and
+takeovers then probably prolonged the stall. Late in the storm, goodput fell as remote reads for the index rose to 1.2 per message.
+
+An earlier storm, before rounds, delivered 67,000/s with the index deferred and a delivery p99 of 4.4 s; its oldest delivery
+waited for the whole fault. It had unplanned link failures at six machines, and another setup, so the two runs neither show nor
+exclude a regression. A storm on 300 warm nodes with rounds remains unmeasured.
