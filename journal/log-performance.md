@@ -60,6 +60,10 @@ The last two average 90% of the first run and 94% of the first five, with a spre
 them (5,971/s) was disturbed by another experiment. After SIGKILL under load with 6.6 million stored, a node was ready in
 6.5 and 5.9 s.
 
+At `ce5e24f`, five pinned one-core nodes on an 8-core host were offered 9,500 `corpus` messages/s for 590 s, in one run. In the
+last minute, from 4.6 to 5.2 million stored, they delivered 9,478/s at 97% CPU with no refusal and a level index backlog. The
+backlog of the cold start had drained on the way. This shows no decline, but gives no peak of a warm, empty cluster to compare.
+
 ## Saturated reads
 
 On that cluster, 80 IMAP sessions fetched uncached bodies with every disk capped at 400 operations/s: 2,050 bodies/s. With
