@@ -150,7 +150,7 @@ final class TakeoverCoordinator<I> {
         } else {
             int partitionId = stalledPartitionIds.get(environment.getRandom().nextInt(stalledPartitionIds.size()));
             pass = probePartition(partitionId)
-                    .thenCompose(_ -> awaitWriterDelay())
+                    .thenCompose(_ -> Futures.awaitDelay(environment, STALLED_WRITER_DELAY))
                     .thenCompose(_ -> stalledPartitionIdsByWriter
                                     .getOrDefault(writerNodeId, List.of())
                                     .contains(partitionId)
@@ -172,12 +172,6 @@ final class TakeoverCoordinator<I> {
                         ? CompletableFuture.failedFuture(
                                 new UnavailableException("partitionId=" + partitionId + " is behind for this node too"))
                         : groups.replicate(partitionId, operation, PROBE_TIMEOUT));
-    }
-
-    private CompletableFuture<Void> awaitWriterDelay() {
-        CompletableFuture<Void> elapsed = new CompletableFuture<>();
-        environment.getEventLoop().schedule(STALLED_WRITER_DELAY.toNanos(), () -> elapsed.complete(null));
-        return elapsed;
     }
 
     private void scheduleNextPass(Watch watch) {

@@ -3,6 +3,7 @@ package io.stageflow.cluster.io;
 import io.stageflow.core.graph.UnavailableException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
@@ -59,6 +60,13 @@ public final class Futures {
         CompletableFuture<Void> done = new CompletableFuture<>();
         runStep(environment, step, done);
         return done;
+    }
+
+    /** Completes on the event loop after {@code delay}. */
+    public static CompletableFuture<Void> awaitDelay(NodeEnvironment environment, Duration delay) {
+        CompletableFuture<Void> elapsed = new CompletableFuture<>();
+        environment.getEventLoop().schedule(delay.toNanos(), () -> elapsed.complete(null));
+        return elapsed;
     }
 
     private static void runStep(

@@ -77,11 +77,7 @@ public final class LostItemFinder {
                                 groups.getLeaderHint(request.getPartitionId()), FIND, Packet.of(request), TIMEOUT)
                         .exceptionallyCompose(failure -> attempt == MAX_ATTEMPT_COUNT
                                 ? CompletableFuture.failedFuture(failure)
-                                : CompletableFuture.runAsync(
-                                                () -> {},
-                                                task -> environment
-                                                        .getEventLoop()
-                                                        .schedule(RETRY_DELAY.toNanos(), task))
+                                : Futures.awaitDelay(environment, RETRY_DELAY)
                                         .thenCompose(_ -> requestPage(request, attempt + 1))));
     }
 

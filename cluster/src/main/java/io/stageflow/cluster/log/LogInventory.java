@@ -11,6 +11,7 @@ import io.stageflow.cluster.membership.Copyset;
 import io.stageflow.cluster.rpc.RpcMethod;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.util.SequenceSet;
+import io.stageflow.core.util.SequenceSets;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -207,11 +208,8 @@ public final class LogInventory {
                             .forEach(response -> response.getStreamsList().forEach(context.streams()::mergeState));
                     return context.streams().listStreams(stream -> stream.hasLostPair && stream.isClosed).stream()
                             .map(stream -> {
-                                SequenceSet unfinished = new SequenceSet();
-                                unfinished.addRange(1, Long.MAX_VALUE);
-                                stream.checkpoint
-                                        .listRanges()
-                                        .forEach(range -> unfinished.removeRange(range.start(), range.end()));
+                                SequenceSet unfinished = SequenceSets.computeDifference(
+                                        SequenceSets.createRange(1, Long.MAX_VALUE), stream.checkpoint);
                                 return new StreamGaps(stream.streamId, unfinished, stream.lastAppendEpochMillis);
                             })
                             .toList();

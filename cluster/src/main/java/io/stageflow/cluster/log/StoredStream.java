@@ -1,6 +1,7 @@
 package io.stageflow.cluster.log;
 
 import io.stageflow.core.util.SequenceSet;
+import io.stageflow.core.util.SequenceSets;
 import java.util.List;
 
 /** A stream with stored records, and a cursor over them. */
@@ -50,8 +51,7 @@ public final class StoredStream {
         }
         missing.removeRange(0, startSequence);
         missing.removeRange(isLastWindow ? endSequence : windowEnd, Long.MAX_VALUE);
-        storedOrCovered.listRanges().forEach(range -> missing.removeRange(range.start(), range.end()));
-        return missing;
+        return SequenceSets.computeDifference(missing, storedOrCovered);
     }
 
     public StreamId getStreamId() {

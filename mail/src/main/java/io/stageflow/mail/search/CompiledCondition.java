@@ -43,11 +43,8 @@ sealed interface CompiledCondition {
             case HEADER_TEXT -> {
                 String text = new String(TextFolding.foldText(condition.getHeaderText()), StandardCharsets.ISO_8859_1);
                 yield new FieldValue(
-                        condition
-                                .getFieldName()
-                                .toLowerCase(
-                                        Locale.ROOT), // With one character per byte, this is a vectorized search for
-                        // bytes.
+                        condition.getFieldName().toLowerCase(Locale.ROOT),
+                        // With one character per byte, this is a vectorized search for bytes.
                         values -> new String(values.bytes, values.offset, values.length, StandardCharsets.ISO_8859_1)
                                 .contains(text));
             }
