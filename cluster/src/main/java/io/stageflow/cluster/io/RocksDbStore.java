@@ -43,6 +43,11 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
     private static final int BLOOM_BITS_PER_KEY = 10;
     private static final int CACHE_SHARD_BITS = 1;
     private static final String DAMAGE_MARKER = "DAMAGED";
+
+    /** The version of the keys and values of all tables. */
+    private static final byte[] FORMAT_VERSION = {1};
+
+    private static final byte[] FORMAT_VERSION_KEY = {(byte) 0xFF};
     private static final Logger LOGGER = LoggerFactory.getLogger(RocksDbStore.class);
 
     private final Path directory;
@@ -92,6 +97,7 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
             if (database.getLongProperty("rocksdb.live-sst-files-size") <= MAX_VERIFIED_SIZE_BYTES) {
                 database.verifyChecksum();
             }
+            checkFormatVersion();
         } catch (RocksDBException exception) {
             close();
             throw exception;
@@ -184,6 +190,16 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
         writeOptions.close();
         bloomFilter.close();
         blockCache.close();
+    }
+
+    /** The version is the first write, so it is durable before any other entry. */
+    private void checkFormatVersion() throws RocksDBException {
+        byte[] version = database.get(FORMAT_VERSION_KEY);
+        if (version == null) {
+            database.put(writeOptions, FORMAT_VERSION_KEY, FORMAT_VERSION);
+        } else if (!Arrays.equals(version, FORMAT_VERSION)) {
+            throw new RocksDBException("it has the unsupported formatVersion=" + version[0]);
+        }
     }
 
     /** A thread inherits the priority of its creator. At the normal one, a compaction halves goodput for seconds. */

@@ -1,8 +1,8 @@
 /**
  * The keyed stage on Raft partitions: the state machine that deduplicates (I6), and its clients.
  *
- * <p>Entries of a partition, format version 1. The first byte selects the table; integers are big-endian; values are
- * defined in {@code keyed.proto}. A new layout takes new table bytes.
+ * <p>Entries of a partition. The first byte selects the table; integers are big-endian; values are defined in
+ * {@code keyed.proto}. A new layout takes new table bytes.
  *
  * <pre>{@code
  * 1 keyLength(2) key entryKey          -> the stage's value

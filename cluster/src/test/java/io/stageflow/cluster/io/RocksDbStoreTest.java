@@ -1,6 +1,7 @@
 package io.stageflow.cluster.io;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import io.stageflow.core.graph.KeyValueReader;
@@ -56,6 +57,20 @@ class RocksDbStoreTest {
             assertThat(store.get(createKey(1))).isNull();
             assertThat(store.get(createKey(2))).isEqualTo(createKey(2));
         }
+    }
+
+    @Test
+    void refusesAnotherFormatVersionWithoutReplacingTheStore() throws IOException {
+        Path storeDirectory = directory.resolve("state");
+        try (RocksDbStore store = RocksDbStore.open(storeDirectory, MEMORY_BYTES)) {
+            assertThat(store.get(createKey(255))).containsExactly(1);
+            store.write(List.of(new KeyValueStore.Mutation(createKey(255), new byte[] {2})));
+            store.flush();
+        }
+        assertThatIOException()
+                .isThrownBy(() -> RocksDbStore.open(storeDirectory, MEMORY_BYTES))
+                .withMessageContaining("formatVersion=2");
+        assertThat(directory).isDirectoryNotContaining("glob:**/state.damaged-*");
     }
 
     @ParameterizedTest
