@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 
 /**
@@ -93,13 +94,14 @@ public final class SimulatedCluster<N> {
                 .toList();
     }
 
-    /** Returns the sum of a metric over the running nodes. */
-    public double sumMetric(String name) {
-        return listMachines().stream()
+    /** Returns the value of the metric {@code name} on each running node. */
+    public DoubleStream readMetric(String name) {
+        return machines.stream()
                 .filter(SimulatedMachine::isRunning)
-                .flatMap(machine -> machine.getProcess().getMetrics().listMetrics().stream())
-                .filter(metric -> metric.name().equals(name))
-                .mapToDouble(metric -> metric.supplier().getAsDouble())
-                .sum();
+                .mapToDouble(machine -> machine.getProcess().sumMetric(name));
+    }
+
+    public double sumMetric(String name) {
+        return readMetric(name).sum();
     }
 }

@@ -87,6 +87,15 @@ public final class SimulatedProcess implements NodeEnvironment, EventLoop {
         return isAlive;
     }
 
+    /** Sums the metric {@code name} over its labels. An unregistered name is an error, never 0. */
+    public double sumMetric(String name) {
+        return metrics.listMetrics().stream()
+                .filter(metric -> metric.name().equals(name))
+                .mapToDouble(metric -> metric.supplier().getAsDouble())
+                .reduce(Double::sum)
+                .orElseThrow(() -> new IllegalArgumentException("nodeId=" + getNodeId() + " has no metric=" + name));
+    }
+
     @Override
     public int getNodeId() {
         return machine.getNodeId();

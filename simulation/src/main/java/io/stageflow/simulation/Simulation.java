@@ -76,6 +76,13 @@ public final class Simulation {
         }
     }
 
+    /** Throws the first reported failure. A check that runs after the last event must be followed by this call. */
+    public void throwIfFailed() {
+        if (failure != null) {
+            throw failure;
+        }
+    }
+
     public void advanceTime(Duration duration) {
         long deadlineNanos = nowNanos + duration.toNanos();
         runEvents(() -> false, deadlineNanos);
@@ -113,7 +120,8 @@ public final class Simulation {
 
     private boolean runEvents(BooleanSupplier condition, long deadlineNanos) {
         consumedNanos = 0;
-        while (failure == null) {
+        while (true) {
+            throwIfFailed();
             if (condition.getAsBoolean()) {
                 return true;
             }
@@ -122,7 +130,6 @@ public final class Simulation {
             }
             runEvent(events.remove());
         }
-        throw failure;
     }
 
     private void runEvent(Event event) {

@@ -59,22 +59,24 @@ public final class BadDayRunner {
         for (Operation operation : cluster.history.listOperations()) {
             Invariant.I10_ACKNOWLEDGED_REQUEST_APPLIED.check(simulation, operation.isApplied(), operation::toString);
         }
+        simulation.throwIfFailed();
         System.out.println("All accepted requests were applied once: requestCount="
                 + cluster.history.listOperations().size());
     }
 
     private void runInterval(List<SimulatedMachine<Client>> slowMachines, int nodeCount) {
-        double startCount = cluster.readMetric("source_delivered_requests").sum();
+        double startCount = cluster.machines.sumMetric("source_delivered_requests");
         double oldestSeconds = 0;
         for (int cycle = 0; cycle < REPORT_INTERVAL.dividedBy(PAUSE_DURATION.plus(RUN_DURATION)); cycle++) {
             slowMachines.forEach(SimulatedMachine::pause);
             simulation.advanceTime(PAUSE_DURATION);
             slowMachines.forEach(SimulatedMachine::resume);
             simulation.advanceTime(RUN_DURATION);
-            oldestSeconds =
-                    cluster.readMetric("source_oldest_undelivered_seconds").reduce(oldestSeconds, Math::max);
+            oldestSeconds = cluster.machines
+                    .readMetric("source_oldest_undelivered_seconds")
+                    .reduce(oldestSeconds, Math::max);
         }
-        double deliveredCount = cluster.readMetric("source_delivered_requests").sum() - startCount;
+        double deliveredCount = cluster.machines.sumMetric("source_delivered_requests") - startCount;
         System.out.println(String.format(
                 Locale.ROOT,
                 "deliveriesPerNodeSecond=%.1f oldestUndeliveredSeconds=%.1f",

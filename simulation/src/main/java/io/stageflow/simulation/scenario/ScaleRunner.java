@@ -116,8 +116,8 @@ public final class ScaleRunner {
                 (double) cluster.listMachines().stream()
                         .mapToLong(machine -> machine.getDisk().getSyncCount())
                         .sum(),
-                cluster.readMetric("delivery_requests").sum(),
-                cluster.readMetric("delivery_hop_requests").sum(),
-                cluster.readMetric("source_delivered_requests").sum());
+                cluster.machines.sumMetric("delivery_requests"),
+                cluster.machines.sumMetric("delivery_hop_requests"),
+                cluster.machines.sumMetric("source_delivered_requests"));
     }
 }

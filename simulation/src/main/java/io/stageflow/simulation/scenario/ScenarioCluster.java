@@ -24,7 +24,6 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
 
 /** The machines of a scenario, each running a production {@link ClusterNode} with a {@link ListGraph}. */
@@ -169,14 +168,6 @@ final class ScenarioCluster {
             }
         }
         return epochs.size() > 1 ? List.of("mapEpochs=" + epochs) : gaps;
-    }
-
-    /** Returns the values of the metric {@code name} on all running nodes. */
-    DoubleStream readMetric(String name) {
-        return machines.listRunningNodes().stream()
-                .flatMap(client -> client.environment.getMetrics().listMetrics().stream())
-                .filter(metric -> metric.name().equals(name))
-                .mapToDouble(metric -> metric.supplier().getAsDouble());
     }
 
     void traceEvent(String description) {

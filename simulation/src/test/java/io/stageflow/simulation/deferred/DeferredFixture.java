@@ -76,12 +76,7 @@ final class DeferredFixture {
     }
 
     double getLeaderMetric(String name) {
-        return cluster.getMachine(leaderId).getProcess().getMetrics().listMetrics().stream()
-                .filter(metric -> metric.name().equals(name))
-                .findFirst()
-                .orElseThrow()
-                .supplier()
-                .getAsDouble();
+        return cluster.getMachine(leaderId).getProcess().sumMetric(name);
     }
 
     void awaitTwoCopies(Duration timeout) {

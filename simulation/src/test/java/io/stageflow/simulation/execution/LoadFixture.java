@@ -117,9 +117,7 @@ final class LoadFixture {
     double sumMetric(String name, IntPredicate nodeFilter) {
         return cluster.listMachines().stream()
                 .filter(machine -> nodeFilter.test(machine.getNodeId()))
-                .flatMap(machine -> machine.getProcess().getMetrics().listMetrics().stream())
-                .filter(metric -> metric.name().equals(name))
-                .mapToDouble(metric -> metric.supplier().getAsDouble())
+                .mapToDouble(machine -> machine.getProcess().sumMetric(name))
                 .sum();
     }
 

@@ -236,11 +236,7 @@ final class RaftCluster {
     }
 
     double sumMetric(String name) {
-        return nodes.listRunningNodes().stream()
-                .flatMap(node -> node.environment().getMetrics().listMetrics().stream())
-                .filter(metric -> metric.name().equals(name))
-                .mapToDouble(metric -> metric.supplier().getAsDouble())
-                .sum();
+        return nodes.sumMetric(name);
     }
 
     /** Returns the {@code quantile} of the latencies of the requests that complete during {@code duration}. */
