@@ -183,9 +183,8 @@ final class RangeScheduler {
                 .toList();
     }
 
-    private boolean isStarvedFollower(MemberView member) {
-        return member.nodeId != context.environment().getNodeId()
-                && context.membership().isCpuStarved(member.nodeId);
+    private boolean isAvoided(MemberView member) {
+        return context.membership().isAvoided(member.nodeId);
     }
 
     private void pollMember(MemberView member) {
@@ -248,7 +247,7 @@ final class RangeScheduler {
     private void assignRepair() {
         // A member that is down probably returns with its copies, or else it is replaced.
         boolean areAllLive =
-                listLiveMembers().size() == members.size() && members.stream().noneMatch(this::isStarvedFollower);
+                listLiveMembers().size() == members.size() && members.stream().noneMatch(this::isAvoided);
         Range range = findNextRange(removeNewest(findUncovered()));
         if (range == null && areAllLive) {
             range = findNextRange(removeNewest(findUnderReplicated()));
@@ -296,7 +295,7 @@ final class RangeScheduler {
                 SLOW_HOLDER_NANOS + 3 * Math.min(members.get(0).storeLatencyNanos, members.get(1).storeLatencyNanos);
         candidates.sort(Comparator.comparingDouble(member -> Math.max(member.storeLatencyNanos, slowNanos)));
         int copyCount = liveCount - candidates.size();
-        candidates.removeIf(this::isStarvedFollower);
+        candidates.removeIf(this::isAvoided);
         return candidates.subList(0, Math.clamp(2L - copyCount, 0, candidates.size()));
     }
 
@@ -322,7 +321,7 @@ final class RangeScheduler {
         // A holder that processes the range saves one transfer of the results.
         MemberView processor = listLiveMembers().stream()
                 .filter(member -> (followerPenaltyNanos > 0 ? !member.hasFailed : member.hasCredit())
-                        && !isStarvedFollower(member)
+                        && !isAvoided(member)
                         && !assignment.processors.contains(member))
                 .min(Comparator.comparingDouble(member -> (member.outstandingCount + 1)
                                 * (member.processLatencyNanos + 1)

@@ -226,9 +226,7 @@ final class DistributedQueue<I, O> {
         }
         for (ConsumerEstimate partner : partnerEstimates.values()) {
             double completionNanos = partner.getCompletionNanos(nowNanos);
-            if (completionNanos >= bestNanos
-                    || membership.isSuspected(partner.nodeId)
-                    || membership.isCpuStarved(partner.nodeId)) {
+            if (completionNanos >= bestNanos || membership.isAvoided(partner.nodeId)) {
                 continue;
             }
             if (partner.hasCredit()) {

@@ -90,7 +90,7 @@ final class DurableSource<I> implements Source<I> {
                             Math.max(MIN_PARTITION_QUEUE_LIMIT, MAX_PARTITION_WINDOW_COUNT * window.getSize()));
 
             isSheddingAll = isAdmissionControlEnabled
-                    && membership.isCpuStarved(context.environment().getNodeId())
+                    && membership.isLocalNodeCpuStarved()
                     && window.getNanosSinceRefusal() < STARVED_OVERLOAD_NANOS;
             backlogAges.setOwnAgeNanos(deferredRunner.getBacklogAgeNanos());
             double load = BatchController.computeLoad(

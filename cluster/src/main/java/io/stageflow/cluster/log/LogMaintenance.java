@@ -204,7 +204,7 @@ final class LogMaintenance {
     }
 
     private void scrubFrom(byte[] startKey) {
-        if (context.membership().isCpuStarved(context.getNodeId())) {
+        if (context.membership().isLocalNodeCpuStarved()) {
             context.schedule(FIRST_SCRUB_DELAY.toNanos(), () -> scrubFrom(startKey));
             return;
         }

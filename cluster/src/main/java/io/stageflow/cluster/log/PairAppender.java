@@ -27,7 +27,6 @@ final class PairAppender {
     private static final double MAX_HEDGE_DELAY_NANOS = 2e9;
     private static final long RETRY_DELAY_NANOS = Duration.ofMillis(20).toNanos();
     private static final int MAX_COPY_ATTEMPT_COUNT = 8;
-    private static final double STARVED_PENALTY_NANOS = 1e9;
 
     /** A pair without this node sends every byte twice, so it must be this many times faster, and save this much. */
     private static final double REMOTE_PAIR_FACTOR = 3;
@@ -228,7 +227,7 @@ final class PairAppender {
                     boolean isUsable = isLive(nodeId, copysetId) && (stream == null || !isFull(nodeId));
                     double latencyNanos = context.environment().isEnabled(Mechanism.PAIR_SELECTION)
                             ? estimateLatencyNanos(nodeId, nowNanos)
-                                    + (context.membership().isCpuStarved(nodeId) ? STARVED_PENALTY_NANOS : 0)
+                                    + context.membership().getRoutingPenaltyNanos(nodeId)
                             : 0;
                     latencies[slot] = isUsable ? latencyNanos : Double.POSITIVE_INFINITY;
                 }

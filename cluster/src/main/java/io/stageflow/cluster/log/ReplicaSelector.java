@@ -191,12 +191,7 @@ final class ReplicaSelector {
     }
 
     private double estimateCost(int nodeId, Priority priority) {
-        if (context.membership().isSuspected(nodeId)) {
-            return Double.POSITIVE_INFINITY;
-        }
-        if (context.membership().isCpuStarved(nodeId) && nodeId != context.getNodeId()) {
-            return Double.MAX_VALUE;
-        }
+
         // A batch counts once it is full. Choosing anew for each read would split every batch, down to single reads.
         int partialBatchSize = pendingReads
                         .getOrDefault(new Destination(nodeId, priority), List.of())
@@ -204,7 +199,11 @@ final class ReplicaSelector {
                 % MAX_BATCH_SIZE;
         PeerTable.Peer peer = context.peers().getPeer(nodeId);
         double completionNanos = (peer.outstandingReadCount - partialBatchSize + 1) * estimateReadNanos(peer);
-        return nodeId == context.getNodeId() ? completionNanos : REMOTE_FACTOR * completionNanos + REMOTE_PENALTY_NANOS;
+        return nodeId == context.getNodeId()
+                ? completionNanos
+                : REMOTE_FACTOR * completionNanos
+                        + REMOTE_PENALTY_NANOS
+                        + context.membership().getRoutingPenaltyNanos(nodeId);
     }
 
     private double estimateReadNanos(PeerTable.Peer peer) {

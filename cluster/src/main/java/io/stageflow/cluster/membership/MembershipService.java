@@ -60,7 +60,7 @@ public final class MembershipService implements Membership {
      */
     private final Set<Integer> lostNodeIds = new TreeSet<>();
 
-    private final Set<Integer> starvedNodeIds = new HashSet<>();
+    private final Set<Integer> starvedPartnerIds = new HashSet<>();
     private ClusterMap committedMap;
 
     /** {@code committedMap} with {@code lostNodeIds} applied. */
@@ -69,6 +69,7 @@ public final class MembershipService implements Membership {
     private List<Integer> partnerIds = List.of();
     private @Nullable RaftGroups raftGroups;
     private boolean isFetchingMap;
+    private boolean isLocalNodeCpuStarved;
 
     /** Reads the stored map, which blocks, and uses it if it is newer than {@code initialMap}. */
     public MembershipService(NodeEnvironment environment, Rpc rpc, ClusterMap initialMap) {
@@ -91,7 +92,7 @@ public final class MembershipService implements Membership {
         metrics.registerGauge(
                 "node_cpu_starved",
                 "1 while this node sheds all work that another node can do",
-                () -> isCpuStarved(environment.getNodeId()) ? 1 : 0);
+                () -> isLocalNodeCpuStarved ? 1 : 0);
     }
 
     /** Returns the state machine of group {@link ClusterMap#MAP_GROUP_ID}. */
@@ -143,21 +144,18 @@ public final class MembershipService implements Membership {
     }
 
     @Override
-    public boolean isCpuStarved(int nodeId) {
-        return starvedNodeIds.contains(nodeId);
+    public boolean isPartnerCpuStarved(int nodeId) {
+        return starvedPartnerIds.contains(nodeId);
+    }
+
+    @Override
+    public boolean isLocalNodeCpuStarved() {
+        return isLocalNodeCpuStarved;
     }
 
     @Override
     public void setLocalNodeCpuStarved(boolean isStarved) {
-        setCpuStarved(environment.getNodeId(), isStarved);
-    }
-
-    private void setCpuStarved(int nodeId, boolean isStarved) {
-        if (isStarved) {
-            starvedNodeIds.add(nodeId);
-        } else {
-            starvedNodeIds.remove(nodeId);
-        }
+        isLocalNodeCpuStarved = isStarved;
     }
 
     /**
@@ -218,7 +216,7 @@ public final class MembershipService implements Membership {
         map.nodes().values().forEach(node -> environment.getTransport().setAddress(node.nodeId(), node.address()));
         partnerIds = map.listPartners(environment.getNodeId());
         failureDetector.setPartners(partnerIds);
-        starvedNodeIds.removeIf(nodeId -> nodeId != environment.getNodeId() && !partnerIds.contains(nodeId));
+        starvedPartnerIds.retainAll(partnerIds);
         List.copyOf(listeners).forEach(listener -> listener.accept(map));
     }
 
@@ -233,7 +231,7 @@ public final class MembershipService implements Membership {
         return NodeHeartbeat.newBuilder()
                 .setMapEpoch(map.epoch())
                 .addAllLostNodeIds(lostNodeIds)
-                .setIsCpuStarved(isCpuStarved(environment.getNodeId()));
+                .setIsCpuStarved(isLocalNodeCpuStarved);
     }
 
     private void sendHeartbeats() {
@@ -282,7 +280,11 @@ public final class MembershipService implements Membership {
             return;
         }
         failureDetector.onHeartbeat(senderId);
-        setCpuStarved(senderId, heartbeat.getIsCpuStarved() && partnerIds.contains(senderId));
+        if (heartbeat.getIsCpuStarved() && partnerIds.contains(senderId)) {
+            starvedPartnerIds.add(senderId);
+        } else {
+            starvedPartnerIds.remove(senderId);
+        }
         // On an older map, a declaration could make a repaired pair look lost. It arrives with the fetched map instead.
         if (heartbeat.getMapEpoch() <= map.epoch()) {
             mergeKnowledge(MapRecord.getDefaultInstance(), heartbeat.getLostNodeIdsList());

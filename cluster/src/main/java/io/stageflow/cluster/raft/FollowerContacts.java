@@ -121,10 +121,10 @@ final class FollowerContacts {
     }
 
     private boolean isOnlyStarvedFollower(int followerId) {
-        return context.membership.isCpuStarved(followerId)
+        return context.membership.isPartnerCpuStarved(followerId)
                 && node.state().remoteMembers().stream()
                                 .map(MicroRaftCodec::getNodeId)
-                                .filter(context.membership::isCpuStarved)
+                                .filter(context.membership::isPartnerCpuStarved)
                                 .count()
                         == 1;
     }

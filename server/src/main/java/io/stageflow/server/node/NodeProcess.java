@@ -64,7 +64,7 @@ public final class NodeProcess {
                     .scheduleRepeatedly(
                             Membership.HEARTBEAT_INTERVAL,
                             () -> compilerPriority.updatePriority(
-                                    node.getMembership().isCpuStarved(nodeSettings.nodeId())));
+                                    node.getMembership().isLocalNodeCpuStarved()));
             return new Application.Services<>(
                     node,
                     createFrontEndLoops(environment),
