@@ -26,6 +26,7 @@ public final class SimulatedNetwork {
         final int nodeId = endpoints.size();
         private final BitSet blockedTargets = new BitSet();
         private final BitSet connectedPeers = new BitSet();
+        private final BitSet contactedPeers = new BitSet();
         private final Map<Integer, Long> linkDelayNanos = new HashMap<>();
         private final BitSet unflushedTargets = new BitSet();
         private long lastSendNanos;
@@ -54,28 +55,38 @@ public final class SimulatedNetwork {
                 sizeBytes += attachment.length;
             }
             frameCount++;
-            countWrite(targetId);
+            long cpuNanos = chargeWrite(process, targetId);
             sentBytes += sizeBytes;
             simulation.recordTrace(Arrays.hashCode(frame.header()) + sizeBytes + targetId);
             lastDepartureNanos =
                     Math.max(lastDepartureNanos, simulation.getNanoTime() + random.nextLong(MAX_JITTER_NANOS))
                             + (long) (sizeBytes * NANOS_PER_BYTE);
             if (!isBlocked(nodeId, targetId) && !drawEvent(lossProbability)) {
-                transmitFrame(endpoints.get(targetId), frame);
+                transmitFrame(endpoints.get(targetId), frame, cpuNanos);
                 if (drawEvent(duplicationProbability)) {
-                    transmitFrame(endpoints.get(targetId), frame);
+                    transmitFrame(endpoints.get(targetId), frame, cpuNanos);
                 }
             }
             return true;
         }
 
-        private void countWrite(int targetId) {
+        /** Returns the CPU time that the frame costs each side. Frames for one peer at one instant share a write. */
+        private long chargeWrite(SimulatedProcess sender, int targetId) {
             if (lastSendNanos != simulation.getNanoTime()) {
                 lastSendNanos = simulation.getNanoTime();
                 unflushedTargets.clear();
             }
-            writeCount += unflushedTargets.get(targetId) ? 0 : 1;
+            if (unflushedTargets.get(targetId)) {
+                return 0;
+            }
+            writeCount++;
             unflushedTargets.set(targetId);
+            long cpuNanos = writeCpuNanos + (contactedPeers.get(targetId) ? 0 : connectCpuNanos);
+            contactedPeers.set(targetId);
+            endpoints.get(targetId).contactedPeers.set(nodeId);
+            SimulatedProcess.consumeCpu(sender, cpuNanos);
+            lastSendNanos = simulation.getNanoTime();
+            return cpuNanos;
         }
 
         void attachProcess(SimulatedProcess newProcess) {
@@ -99,17 +110,21 @@ public final class SimulatedNetwork {
             connectedPeers.clear();
         }
 
-        private void transmitFrame(Endpoint target, Frame frame) {
+        private void transmitFrame(Endpoint target, Frame frame, long cpuNanos) {
             long delayNanos = getDelayNanos(target)
                     + (drawEvent(reorderingProbability) ? random.nextLong(maxReorderingNanos + 1) : 0);
-            simulation.scheduleAt(lastDepartureNanos + delayNanos, () -> target.receiveFrame(this, frame));
+            simulation.scheduleAt(lastDepartureNanos + delayNanos, () -> target.receiveFrame(this, frame, cpuNanos));
         }
 
-        private void receiveFrame(Endpoint sender, Frame frame) {
+        private void receiveFrame(Endpoint sender, Frame frame, long cpuNanos) {
             if (process != null) {
                 connectedPeers.set(sender.nodeId);
                 sender.connectedPeers.set(nodeId);
-                notifyReceiver(currentReceiver -> currentReceiver.onFrame(sender.nodeId, frame));
+                SimulatedProcess receivingProcess = process;
+                notifyReceiver(currentReceiver -> {
+                    SimulatedProcess.consumeCpu(receivingProcess, cpuNanos);
+                    currentReceiver.onFrame(sender.nodeId, frame);
+                });
             } else if (isMachineUp) {
                 sendReset(sender);
             }
@@ -145,6 +160,8 @@ public final class SimulatedNetwork {
     private double duplicationProbability;
     private double reorderingProbability;
     private long maxReorderingNanos;
+    private long writeCpuNanos;
+    private long connectCpuNanos;
     private long frameCount;
     private long writeCount;
     private long sentBytes;
@@ -174,6 +191,15 @@ public final class SimulatedNetwork {
     /** Adds {@code delay} to everything that {@code nodeId} sends or receives. */
     public void setNodeDelay(int nodeId, Duration delay) {
         endpoints.get(nodeId).nodeDelayNanos = delay.toNanos();
+    }
+
+    /**
+     * Charges both event loops {@code writeCpu} per socket write, and {@code connectCpu} for the first between two
+     * nodes.
+     */
+    public void setCpuCosts(Duration writeCpu, Duration connectCpu) {
+        writeCpuNanos = writeCpu.toNanos();
+        connectCpuNanos = connectCpu.toNanos();
     }
 
     public void setLossProbability(double probability) {
