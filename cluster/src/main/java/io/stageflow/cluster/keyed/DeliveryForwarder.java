@@ -18,10 +18,12 @@ import io.stageflow.cluster.rpc.Rpc;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.scheduler.EventLoop;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Carries batches from writers to partitions, so that the requests and Raft operations of a node do not grow with the
@@ -43,7 +45,9 @@ public final class DeliveryForwarder {
     private static final int MAX_TIMEOUT_FACTOR = 8;
 
     private static final Duration RELAY_PROBE_INTERVAL = Duration.ofSeconds(10);
-    private static final int RELAY_ATTEMPT_COUNT = 2;
+    /** A writer never contacts a partition itself, because a slow one would then get requests from every node. */
+    private static final int RELAY_COLUMN_COUNT = 2;
+
     private static final int MAX_PUSHED_BYTES_PER_BATCH = 96 << 10;
 
     private final NodeEnvironment environment;
@@ -57,6 +61,9 @@ public final class DeliveryForwarder {
 
     /** The partitions whose leader is being looked up. Their batches skip the step to the leader. */
     private final BitSet leaderlessPartitionIds = new BitSet();
+
+    /** The batches behind this node's one outstanding operation for a partition that it does not lead. */
+    private final Map<Integer, List<PendingBatch>> waitingBatchesByPartitionId = new HashMap<>();
 
     private final Map<Integer, Integer> timeoutFactorsByPartitionId = new HashMap<>();
     private final DeliverySchedule schedule;
@@ -119,27 +126,23 @@ public final class DeliveryForwarder {
 
     void submitBatch(PendingBatch batch) {
         if (schedule.usesRelays()) {
-            forwardToRelay(batch, RELAY_ATTEMPT_COUNT);
+            forwardToRelay(batch, 0);
         } else {
             forwardToLeader(batch);
         }
     }
 
-    private void forwardToRelay(PendingBatch batch, int attemptCount) {
-        int relayId = selectRelay(batch);
+    private void forwardToRelay(PendingBatch batch, int columnOffset) {
+        int relayId = grid.getRelayId(groups.getPreferredLeaderId(batch.getPartitionId()), columnOffset);
         relayOutbox.addBatch(relayId, batch.withRetry(() -> {
             retryCount++;
-            // If the relay answered, the partition is the cause, and another relay would fail too.
-            if (attemptCount > 1 && selectRelay(batch) != relayId) {
-                forwardToRelay(batch, attemptCount - 1);
+            // A silent relay has been replaced. One that answered may be cut off from the partition.
+            if (columnOffset + 1 < RELAY_COLUMN_COUNT && grid.getRelayId(relayId, 0) == relayId) {
+                forwardToRelay(batch, columnOffset + 1);
             } else {
-                partitionOutbox.addBatch(batch.getPartitionId(), batch);
+                batch.onOutcome().accept(BatchOutcome.BATCH_FAILED);
             }
         }));
-    }
-
-    private int selectRelay(PendingBatch batch) {
-        return grid.getRelayId(groups.getPreferredLeaderId(batch.getPartitionId()));
     }
 
     private void forwardToLeader(PendingBatch batch) {
@@ -179,29 +182,42 @@ public final class DeliveryForwarder {
     }
 
     private void replicateBatches(int partitionId, List<PendingBatch> batches) {
+        List<PendingBatch> waitingBatches = new ArrayList<>();
+        boolean isLeader = groups.isLocalLeader(partitionId);
+        List<PendingBatch> earlierBatches =
+                isLeader ? null : waitingBatchesByPartitionId.putIfAbsent(partitionId, waitingBatches);
+        if (earlierBatches != null) {
+            earlierBatches.addAll(batches);
+            return;
+        }
         MergedBatches.Builder merged = MergedBatches.newBuilder();
         for (PendingBatch batch : batches) {
             merged.addBatches(batch.batch().getBatch());
-            if (groups.isLocalLeader(partitionId)) {
+            if (isLeader) {
                 recordPush.addReceivedRecords(batch.batch().getPushedRecordsList());
             }
         }
         operationCount++;
         // A leader that cannot commit steps down by itself within twice the timeout.
-        int timeoutFactor = Math.max(
-                groups.isLocalLeader(partitionId) ? 2 : 1, timeoutFactorsByPartitionId.getOrDefault(partitionId, 1));
+        int timeoutFactor = Math.max(isLeader ? 2 : 1, timeoutFactorsByPartitionId.getOrDefault(partitionId, 1));
         Futures.handleResult(
                 environment,
                 groups.replicate(
-                        partitionId,
-                        PartitionOperation.newBuilder()
-                                .setDeliveries(merged)
-                                .build()
-                                .toByteArray(),
-                        COMMIT_TIMEOUT.multipliedBy(timeoutFactor)),
+                                partitionId,
+                                PartitionOperation.newBuilder()
+                                        .setDeliveries(merged)
+                                        .build()
+                                        .toByteArray(),
+                                COMMIT_TIMEOUT.multipliedBy(timeoutFactor))
+                        .whenComplete((_, _) -> {
+                            if (!isLeader) {
+                                waitingBatchesByPartitionId.remove(partitionId);
+                            }
+                        }),
                 result -> {
                     timeoutFactorsByPartitionId.put(partitionId, Math.max(1, timeoutFactor / 2));
                     leaderlessPartitionIds.clear(partitionId);
+                    waitingBatches.forEach(this::forwardToLeader);
                     BatchOutcomes outcomes = PartitionLayout.parseMessage(BatchOutcomes.parser(), result);
                     for (int index = 0; index < batches.size(); index++) {
                         batches.get(index).onOutcome().accept(outcomes.getOutcomes(index));
@@ -209,7 +225,8 @@ public final class DeliveryForwarder {
                 },
                 _ -> {
                     timeoutFactorsByPartitionId.put(partitionId, Math.min(MAX_TIMEOUT_FACTOR, 2 * timeoutFactor));
-                    batches.forEach(batch -> batch.onOutcome().accept(BatchOutcome.BATCH_FAILED));
+                    Stream.concat(batches.stream(), waitingBatches.stream())
+                            .forEach(batch -> batch.onOutcome().accept(BatchOutcome.BATCH_FAILED));
                 });
     }
 

@@ -20,15 +20,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
  * Passes batches to another node and their outcomes back. Owned by the event loop.
  *
- * <p>The receiver answers a request once, when all its batches have an outcome. If some are late, it reports the others
- * every {@link #PROGRESS_INTERVAL_NANOS}. A slow partition therefore does not hold back the rest of a request, and the
- * sender can tell a busy receiver, which must not get duplicates, from a silent one.
+ * <p>The receiver answers a request once, when all its batches have an outcome. If some are late, it reports new
+ * outcomes soon, and otherwise at intervals that double. A slow partition therefore does not hold back the rest of a
+ * request, and the sender can tell a busy receiver, which must not get duplicates, from a silent one.
  */
 final class HopChannel {
     static final RpcMethod<HopRequest, HopProgress> TO_LEADER =
@@ -39,7 +40,7 @@ final class HopChannel {
             new RpcMethod<>(98, "delivery.progress", HopProgress.parser(), HopProgress.parser());
 
     private static final long PROGRESS_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
-    private static final long SILENCE_TIMEOUT_NANOS = Duration.ofMillis(500).toNanos();
+    private static final long MAX_REPORT_INTERVAL_NANOS = Duration.ofSeconds(3).toNanos();
 
     /** One partition may hold this fraction of the received bytes. */
     private static final int PARTITION_BUDGET_DIVISOR = 4;
@@ -50,6 +51,7 @@ final class HopChannel {
     private final RaftGroups groups;
     private final Map<Long, SentRequest> incompleteRequests = new HashMap<>();
     private final Map<Integer, Integer> heldBytesByPartitionId = new HashMap<>();
+    private final SilenceTimeouts timeouts = new SilenceTimeouts();
     private long heldBytes;
     private long nextRequestId;
     private long sentRequestCount;
@@ -101,18 +103,18 @@ final class HopChannel {
             List<PendingBatch> batches,
             long lingerNanos,
             Consumer<Boolean> onResponse) {
-        SentRequest request = new SentRequest(batches);
+        long timeoutNanos =
+                method.equals(TO_RELAY) ? timeouts.getSharedTimeoutNanos() : timeouts.getPeerTimeoutNanos(nodeId);
+        long dueNanos = eventLoop.getNanoTime() + lingerNanos + PROGRESS_INTERVAL_NANOS;
+        SentRequest request = new SentRequest(batches, timeoutNanos);
         HopRequest.Builder message = HopRequest.newBuilder().setRequestId(request.requestId);
         batches.forEach(batch -> message.addBatches(batch.batch()));
         incompleteRequests.put(request.requestId, request);
         sentRequestCount++;
         Futures.handleResult(
                 environment,
-                rpc.call(
-                        nodeId,
-                        method,
-                        Packet.of(message.build()),
-                        Duration.ofNanos(lingerNanos + SILENCE_TIMEOUT_NANOS)),
+                rpc.call(nodeId, method, Packet.of(message.build()), Duration.ofNanos(lingerNanos + timeoutNanos))
+                        .whenComplete((_, _) -> timeouts.recordLateness(nodeId, eventLoop.getNanoTime() - dueNanos)),
                 response -> {
                     onResponse.accept(!response.message().getIsSenderSlow());
                     request.applyProgress(response.message());
@@ -154,10 +156,12 @@ final class HopChannel {
     private final class SentRequest {
         final long requestId = nextRequestId++;
         private final List<PendingBatch> batches;
+        private final long timeoutNanos;
         private final BitSet completedIndexes = new BitSet();
         private EventLoop.Timer silenceTimer = () -> {};
 
-        SentRequest(List<PendingBatch> batches) {
+        SentRequest(List<PendingBatch> batches, long timeoutNanos) {
+            this.timeoutNanos = timeoutNanos;
             this.batches = batches;
         }
 
@@ -169,7 +173,9 @@ final class HopChannel {
             if (completedIndexes.cardinality() == batches.size()) {
                 incompleteRequests.remove(requestId);
             } else {
-                silenceTimer = eventLoop.schedule(SILENCE_TIMEOUT_NANOS, this::failPendingBatches);
+                silenceTimer = eventLoop.schedule(
+                        TimeUnit.MILLISECONDS.toNanos(progress.getNextReportMillis()) + timeoutNanos,
+                        this::failPendingBatches);
             }
         }
 
@@ -192,8 +198,11 @@ final class HopChannel {
         final CompletableFuture<Packet<HopProgress>> response = new CompletableFuture<>();
         private final int senderId;
         private final HopProgress.Builder progress;
+        private final long outcomeDelayNanos;
+        private long reportIntervalNanos;
+        private long nextReportNanos;
         private int pendingCount;
-        private EventLoop.Timer progressTimer;
+        private EventLoop.Timer progressTimer = () -> {};
 
         ReceivedRequest(int senderId, HopRequest request, long lingerNanos) {
             this.senderId = senderId;
@@ -201,8 +210,9 @@ final class HopChannel {
             this.progress = HopProgress.newBuilder()
                     .setRequestId(request.getRequestId())
                     .addAllOutcomes(Collections.nCopies(pendingCount, BatchOutcome.BATCH_PENDING));
-            this.progressTimer = eventLoop.schedule(
-                    pendingCount == 0 ? 0 : lingerNanos + PROGRESS_INTERVAL_NANOS, this::reportProgress);
+            this.outcomeDelayNanos = Math.max(PROGRESS_INTERVAL_NANOS, lingerNanos / 2);
+            this.reportIntervalNanos = outcomeDelayNanos;
+            scheduleReport(pendingCount == 0 ? 0 : lingerNanos + PROGRESS_INTERVAL_NANOS);
         }
 
         void setOutcome(int index, BatchOutcome outcome) {
@@ -210,12 +220,22 @@ final class HopChannel {
             if (--pendingCount == 0) {
                 progressTimer.cancel();
                 reportProgress();
+            } else if (response.isDone() && nextReportNanos - eventLoop.getNanoTime() > outcomeDelayNanos) {
+                scheduleReport(outcomeDelayNanos);
             }
+        }
+
+        private void scheduleReport(long delayNanos) {
+            progressTimer.cancel();
+            progressTimer = eventLoop.schedule(delayNanos, this::reportProgress);
+            nextReportNanos = eventLoop.getNanoTime() + delayNanos;
         }
 
         private void reportProgress() {
             if (pendingCount > 0) {
-                progressTimer = eventLoop.schedule(PROGRESS_INTERVAL_NANOS, this::reportProgress);
+                reportIntervalNanos = Math.min(MAX_REPORT_INTERVAL_NANOS, 2 * reportIntervalNanos);
+                progress.setNextReportMillis((int) TimeUnit.NANOSECONDS.toMillis(reportIntervalNanos));
+                scheduleReport(reportIntervalNanos);
             }
             Packet<HopProgress> packet =
                     Packet.of(progress.setIsSenderSlow(groups.isLocalNodeSlow()).build());

@@ -48,8 +48,9 @@ final class RelayGrid {
         return homeRelayIds.length;
     }
 
-    int getRelayId(int leaderId) {
-        return relayIds[findColumn(leaderId)];
+    /** Returns the relay of the column that is {@code columnOffset} after the leader's. */
+    int getRelayId(int leaderId, int columnOffset) {
+        return relayIds[(findColumn(leaderId) + columnOffset) % getColumnCount()];
     }
 
     /**
@@ -76,7 +77,7 @@ final class RelayGrid {
 
     List<Integer> listAvoidedHomeRelays() {
         return Arrays.stream(homeRelayIds)
-                .filter(relayId -> getRelayId(relayId) != relayId)
+                .filter(relayId -> getRelayId(relayId, 0) != relayId)
                 .boxed()
                 .toList();
     }

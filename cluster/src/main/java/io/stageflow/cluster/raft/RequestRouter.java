@@ -8,7 +8,11 @@ import io.stageflow.cluster.rpc.RpcMethod;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.EventLoop;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -23,17 +27,26 @@ import java.util.concurrent.CompletableFuture;
  */
 final class RequestRouter {
     private static final long LOOKUP_DELAY_NANOS = Duration.ofMillis(400).toNanos();
-    private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(2);
     /** Covers a lost frame. It doubles with each expiry. */
     private static final long FIRST_ATTEMPT_TIMEOUT_NANOS =
             Duration.ofMillis(1500).toNanos();
 
     private static final long MIN_RETRY_DELAY_NANOS = Duration.ofMillis(2).toNanos();
-    private static final long MAX_RETRY_DELAY_NANOS = Duration.ofMillis(100).toNanos();
+    private static final long BASE_RETRY_DELAY_NANOS = Duration.ofMillis(100).toNanos();
+
+    /**
+     * A request that has waited for a time T is retried, and its leader looked up, at intervals of T divided by this.
+     */
+    private static final int BACKOFF_DIVISOR = 8;
+
+    /** When many groups are late, this node or the whole cluster is saturated, and more lookups would make it worse. */
+    private static final int MAX_LOOKUP_NODE_COUNT_PER_TICK = 2;
 
     private static final class Request {
         final RpcMethod<GroupRequest, LeaderHint> method;
         final Packet<GroupRequest> packet;
+        final long startNanos;
         final long deadlineNanos;
         final CompletableFuture<byte[]> future = new CompletableFuture<>();
         int attemptCount;
@@ -43,10 +56,15 @@ final class RequestRouter {
         long attemptTimeoutNanos = FIRST_ATTEMPT_TIMEOUT_NANOS;
         long retryDelayNanos = MIN_RETRY_DELAY_NANOS;
 
-        Request(RpcMethod<GroupRequest, LeaderHint> method, Packet<GroupRequest> packet, long deadlineNanos) {
+        Request(
+                RpcMethod<GroupRequest, LeaderHint> method,
+                Packet<GroupRequest> packet,
+                long startNanos,
+                Duration timeout) {
             this.method = method;
             this.packet = packet;
-            this.deadlineNanos = deadlineNanos;
+            this.startNanos = startNanos;
+            this.deadlineNanos = startNanos + timeout.toNanos();
         }
     }
 
@@ -57,7 +75,10 @@ final class RequestRouter {
         /** The term in which {@code targetId} is known to lead, or 0 for a guess. */
         int term;
 
-        Route(int groupId, int targetId) {
+        long lastLookupNanos;
+
+        Route(int groupId, int targetId, long nowNanos) {
+            this.lastLookupNanos = nowNanos;
             this.groupId = groupId;
             this.targetId = targetId;
         }
@@ -67,6 +88,7 @@ final class RequestRouter {
     private final EventLoop eventLoop;
     private final Map<Integer, Route> routes = new HashMap<>();
     private final Set<Route> activeRoutes = new LinkedHashSet<>();
+    private final Set<Integer> lookupNodeIds = new HashSet<>();
     private long retryCount;
 
     RequestRouter(RaftContext context) {
@@ -86,9 +108,7 @@ final class RequestRouter {
             RpcMethod<GroupRequest, LeaderHint> method, int groupId, byte[] payload, Duration timeout) {
         Route route = getRoute(groupId);
         Request request = new Request(
-                method,
-                RaftMethods.createRequest(groupId, List.of(payload)),
-                eventLoop.getNanoTime() + timeout.toNanos());
+                method, RaftMethods.createRequest(groupId, List.of(payload)), eventLoop.getNanoTime(), timeout);
         request.attemptTimeoutNanos = Math.max(request.attemptTimeoutNanos, timeout.toNanos() / 2);
         route.pendingRequests.add(request);
         activeRoutes.add(route);
@@ -114,26 +134,52 @@ final class RequestRouter {
 
     void onTick() {
         activeRoutes.removeIf(route -> route.pendingRequests.isEmpty());
-        for (Route route : activeRoutes) {
-            if (eventLoop.getNanoTime() - route.pendingRequests.iterator().next().sendTimeNanos
-                    > (route.term == 0 ? MAX_RETRY_DELAY_NANOS : LOOKUP_DELAY_NANOS)) {
-                context.getCopysetNodeIds(route.groupId).stream()
-                        .filter(nodeId -> nodeId != route.targetId)
-                        .forEach(nodeId -> findLeader(route, nodeId));
+        Map<Integer, List<Route>> routesByNodeId = new LinkedHashMap<>();
+        for (Route route : activeRoutes.stream()
+                .filter(this::isLookupDue)
+                .sorted(Comparator.comparingLong(route -> route.lastLookupNanos))
+                .toList()) {
+            for (int nodeId : context.getCopysetNodeIds(route.groupId)) {
+                if (nodeId != route.targetId && !lookupNodeIds.contains(nodeId)) {
+                    routesByNodeId
+                            .computeIfAbsent(nodeId, _ -> new ArrayList<>())
+                            .add(route);
+                }
             }
         }
+        routesByNodeId.entrySet().stream()
+                .limit(MAX_LOOKUP_NODE_COUNT_PER_TICK)
+                .forEach(entry -> findLeaders(entry.getKey(), entry.getValue()));
     }
 
-    private void findLeader(Route route, int nodeId) {
+    private boolean isLookupDue(Route route) {
+        Request oldestRequest = route.pendingRequests.getFirst();
+        long nowNanos = eventLoop.getNanoTime();
+        return nowNanos - oldestRequest.sendTimeNanos > (route.term == 0 ? BASE_RETRY_DELAY_NANOS : LOOKUP_DELAY_NANOS)
+                && nowNanos - route.lastLookupNanos > getBackoffNanos(oldestRequest);
+    }
+
+    private long getBackoffNanos(Request request) {
+        return (eventLoop.getNanoTime() - request.startNanos) / BACKOFF_DIVISOR;
+    }
+
+    /** The calls share a socket write, and {@code nodeId} gets no others until it has answered them. */
+    private void findLeaders(int nodeId, List<Route> lateRoutes) {
+        lookupNodeIds.add(nodeId);
+        lateRoutes.forEach(route -> route.lastLookupNanos = eventLoop.getNanoTime());
         Futures.handleResult(
                 context.environment,
-                context.rpc.call(
-                        nodeId,
-                        RaftMethods.FIND_LEADER,
-                        RaftMethods.createRequest(route.groupId, List.of()),
-                        LOOKUP_TIMEOUT),
-                response -> applyHint(route, response.message()),
-                _ -> {});
+                Futures.awaitAll(lateRoutes.stream()
+                        .map(route -> context.rpc
+                                .call(
+                                        nodeId,
+                                        RaftMethods.FIND_LEADER,
+                                        RaftMethods.createRequest(route.groupId, List.of()),
+                                        LOOKUP_TIMEOUT)
+                                .thenAccept(response -> applyHint(route, response.message())))
+                        .toList()),
+                _ -> lookupNodeIds.remove(nodeId),
+                _ -> lookupNodeIds.remove(nodeId));
     }
 
     private void sendRequest(Route route, Request request) {
@@ -200,7 +246,8 @@ final class RequestRouter {
             request.attemptTimeoutNanos *= 2;
         }
         scheduleRetry(route, request);
-        request.retryDelayNanos = Math.min(2 * request.retryDelayNanos, MAX_RETRY_DELAY_NANOS);
+        request.retryDelayNanos =
+                Math.min(2 * request.retryDelayNanos, Math.max(BASE_RETRY_DELAY_NANOS, getBackoffNanos(request)));
     }
 
     private void scheduleRetry(Route route, Request request) {
@@ -222,6 +269,8 @@ final class RequestRouter {
     }
 
     private Route getRoute(int groupId) {
-        return routes.computeIfAbsent(groupId, id -> new Route(id, context.leaderPlacement.getPreferredLeaderId(id)));
+        return routes.computeIfAbsent(
+                groupId,
+                id -> new Route(id, context.leaderPlacement.getPreferredLeaderId(id), eventLoop.getNanoTime()));
     }
 }

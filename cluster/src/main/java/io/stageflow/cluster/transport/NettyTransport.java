@@ -36,8 +36,6 @@ public final class NettyTransport implements Transport {
     /** A connection may hold this much even while the node's backlog is full, so that heartbeats pass. */
     private static final int RESERVED_BACKLOG_BYTES = 16 << 10;
 
-    private static final int CONNECT_TIMEOUT_MILLIS = 1000;
-
     /** Closes a connection with unacknowledged data, before TCP's backoff can outlast a network partition. */
     private static final int TCP_USER_TIMEOUT_MILLIS = 5000;
 
@@ -277,7 +275,7 @@ public final class NettyTransport implements Transport {
                 .setTcpNoDelay(true)
                 .setKeepAlive(true)
                 .setTcpUserTimeout(TCP_USER_TIMEOUT_MILLIS)
-                .setConnectTimeoutMillis(CONNECT_TIMEOUT_MILLIS)
+                .setConnectTimeoutMillis(TCP_USER_TIMEOUT_MILLIS)
                 .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(64 << 10, 64 << 10, 256 << 10));
     }
 }
