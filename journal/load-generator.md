@@ -66,6 +66,8 @@ byte to index; its messages are longer and more often HTML, and both have fewer 
 |---|---|---|
 | Whole connections were retried, and one-message spam connections came back sooner | The mean offered size fell from 18 KB to 13 KB at 10 times peak | The mix draws every connection; retries only fill it |
 | The delivery probe waited for whichever node it had picked | Delivery p99 of 22 s while the oldest undelivered message was 10 s old, with one of four nodes slow | It moves to the next node after 300 ms |
+| A delivery sample counted in the phase in which it ended | Found by reading: the slowest deliveries of a fault ended just after it, in another phase or an unreported one. A first phase of 30 s could not exceed the limit of 30 s | Samples are assigned by acceptance time, after the run |
+| The probe took any message in a rarely used mailbox for its own | Found by reading: with a seed repeated on a running cluster, or after a `sweep`, a sample measured only the IMAP login | It fetches the Message-ID |
 | CPU limits applied from the start | A one-core node spent the measurement in the JIT compiler | Warm up first, then limit |
 | The IMAP client had no STARTTLS, which servers require off loopback | Probes reconnected for a minute each, adding load, and the check could not log in | STARTTLS |
 | A refused connection kept taking its arrivals, for up to 100 s, after the rate had fallen | Found by reading; the servers saw a fraction of the offered load after a surge | A change of rate ends refused connections |

@@ -54,9 +54,11 @@ public final class ImapClient implements Closeable {
                 .toList();
     }
 
-    /** Opens {@code folder} and passes each UID and message to {@code consumer}. */
-    public void fetchMessages(String folder, BiConsumer<Long, byte[]> consumer) throws IOException {
-        runCommands(List.of("EXAMINE " + folder, "UID FETCH 1:* (UID BODY.PEEK[])"), consumer);
+    /**
+     * Opens {@code folder} and passes each message's UID and {@code section}, or all of it for "", to {@code consumer}.
+     */
+    public void fetchMessages(String folder, String section, BiConsumer<Long, byte[]> consumer) throws IOException {
+        runCommands(List.of("EXAMINE " + folder, "UID FETCH 1:* (UID BODY.PEEK[" + section + "])"), consumer);
     }
 
     /** Returns the matching UIDs of the open folder. */

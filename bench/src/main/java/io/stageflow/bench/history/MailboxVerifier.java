@@ -88,6 +88,7 @@ public final class MailboxVerifier {
         List<History.StoredMessage> messages = new ArrayList<>();
         client.fetchMessages(
                 folder,
+                "",
                 (uid, stored) -> Optional.ofNullable(history.identifyMessage(uid, stored))
                         .ifPresent(messages::add));
         messages.sort(Comparator.comparingLong(History.StoredMessage::uid));

@@ -1,5 +1,7 @@
 package io.stageflow.bench.load;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.stageflow.bench.client.ImapClient;
 import io.stageflow.bench.cluster.ClusterFile;
 import java.io.IOException;
@@ -12,11 +14,10 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * Measures the delivery latency of a sample of accepted messages by polling their mailbox over IMAP. It samples
- * mailboxes that are otherwise empty, and the messages carry no mark. Thread-safe.
+ * Measures the delivery latency of one accepted message by polling its mailbox over IMAP. The message carries no mark.
+ * Thread-safe.
  */
 final class DeliveryProbe {
-
     /**
      * A node that is slow to serve IMAP says nothing about the delivery, so the probe also asks the next one after this
      * long.
@@ -27,25 +28,23 @@ final class DeliveryProbe {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
     private final ClusterFile cluster;
-    private final LoadStatistics statistics;
-    private final AtomicLong nextSampleNanos = new AtomicLong(System.nanoTime());
+    private final int mailbox;
+    private final String messageId;
+    private final long acceptedNanos = System.nanoTime();
+    private final long acceptedEpochMillis = System.currentTimeMillis();
+    private final CountDownLatch visible = new CountDownLatch(1);
+    private final AtomicLong visibleNanos = new AtomicLong(Long.MAX_VALUE);
+    private volatile long lastPollNanos;
 
-    DeliveryProbe(ClusterFile cluster, LoadStatistics statistics) {
+    /** Call it when the message gets its 250. */
+    DeliveryProbe(ClusterFile cluster, int mailbox, String messageId) {
         this.cluster = cluster;
-        this.statistics = statistics;
+        this.mailbox = mailbox;
+        this.messageId = messageId;
     }
 
-    boolean claimSample(int samplesPerSecond) {
-        long dueNanos = nextSampleNanos.get();
-        long nowNanos = System.nanoTime();
-        return nowNanos >= dueNanos
-                && nextSampleNanos.compareAndSet(dueNanos, nowNanos + 1_000_000_000L / samplesPerSecond);
-    }
-
-    /** Blocks until {@code mailbox} holds a message. One that does not arrive counts with the age that it reached. */
-    void measureDelivery(int mailbox, long acceptedNanos) {
-        CountDownLatch visible = new CountDownLatch(1);
-        AtomicLong lastPollNanos = new AtomicLong();
+    /** Blocks until the mailbox holds the message. One that does not arrive counts with the age that it reached. */
+    LoadStatistics.DeliverySample measureDelivery() {
         List<Thread> pollers = new ArrayList<>();
         try {
             long waitNanos = 0;
@@ -55,25 +54,23 @@ final class DeliveryProbe {
                         (long) (MIN_HEDGE_DELAY.toNanos() * Math.pow(HEDGE_DELAY_GROWTH, pollers.size() - 1));
                 waitNanos = pollers.isEmpty()
                         ? 0
-                        : Math.min(
-                                MIN_HEDGE_DELAY.toNanos(), lastPollNanos.get() + hedgeDelayNanos - System.nanoTime());
+                        : Math.min(MIN_HEDGE_DELAY.toNanos(), lastPollNanos + hedgeDelayNanos - System.nanoTime());
                 if (waitNanos <= 0) {
                     int nodeNumber = mailbox + pollers.size();
-                    lastPollNanos.set(System.nanoTime());
-                    pollers.add(Thread.startVirtualThread(
-                            () -> pollMailbox(nodeNumber, mailbox, acceptedNanos, lastPollNanos, visible)));
+                    lastPollNanos = System.nanoTime();
+                    pollers.add(Thread.startVirtualThread(() -> pollMailbox(nodeNumber)));
                 }
             }
         } catch (InterruptedException stopped) {
             Thread.currentThread().interrupt();
         }
-        statistics.recordSince(LoadStatistics.Latency.DELIVERY, acceptedNanos);
+        long latencyNanos = Math.min(visibleNanos.get(), System.nanoTime()) - acceptedNanos;
         pollers.forEach(Thread::interrupt);
+        return new LoadStatistics.DeliverySample(acceptedEpochMillis, latencyNanos / 1_000);
     }
 
     /** Polls until the message is visible or the thread is interrupted, and moves on from a node that fails. */
-    private void pollMailbox(
-            int firstNodeNumber, int mailbox, long acceptedNanos, AtomicLong lastPollNanos, CountDownLatch visible) {
+    private void pollMailbox(int firstNodeNumber) {
         for (int nodeNumber = firstNodeNumber;
                 visible.getCount() > 0 && !Thread.currentThread().isInterrupted();
                 nodeNumber++) {
@@ -81,19 +78,36 @@ final class DeliveryProbe {
                 client.connect(cluster.selectNode(nodeNumber).getImapAddress());
                 client.logIn(cluster.formatAddress(mailbox), cluster.imapPassword());
                 long pollNanos = System.nanoTime();
-                while (client.listNonEmptyFolders().isEmpty()) {
-                    pollNanos = Math.max(System.nanoTime(), pollNanos + computePollIntervalNanos(acceptedNanos));
-                    lastPollNanos.set(pollNanos);
+                while (!findMessage(client)) {
+                    pollNanos = Math.max(System.nanoTime(), pollNanos + computePollIntervalNanos());
+                    lastPollNanos = pollNanos;
                     LockSupport.parkNanos(pollNanos - System.nanoTime());
                 }
                 visible.countDown();
             } catch (IOException unavailableOrInterrupted) {
-                LockSupport.parkNanos(computePollIntervalNanos(acceptedNanos));
+                LockSupport.parkNanos(computePollIntervalNanos());
             }
         }
     }
 
-    private static long computePollIntervalNanos(long acceptedNanos) {
+    /** Returns whether the mailbox holds the message, and if so lowers {@code visibleNanos}. */
+    private boolean findMessage(ImapClient client) throws IOException {
+        List<String> folders = client.listNonEmptyFolders();
+        long listedNanos = System.nanoTime();
+        List<String> headers = new ArrayList<>();
+        for (String folder : folders) {
+            client.fetchMessages(
+                    folder, "HEADER.FIELDS (Message-ID)", (_, header) -> headers.add(new String(header, UTF_8)));
+        }
+        boolean isFound = headers.stream().anyMatch(header -> header.contains(messageId));
+        if (isFound) {
+            // The listing already showed the message if the mailbox holds no other.
+            visibleNanos.accumulateAndGet(headers.size() == 1 ? listedNanos : System.nanoTime(), Math::min);
+        }
+        return isFound;
+    }
+
+    private long computePollIntervalNanos() {
         return (System.nanoTime() - acceptedNanos) / 5 + 2_000_000;
     }
 }

@@ -18,6 +18,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 
 /** Open-loop SMTP load, divided evenly among one {@link ArrivalSchedule} per processor. Thread-safe. */
@@ -36,7 +37,7 @@ public final class LoadGenerator implements AutoCloseable {
     final History history;
     final List<Target> targets;
     private final LoadStatistics statistics = new LoadStatistics();
-    private final DeliveryProbe deliveryProbe;
+    private final AtomicLong nextSampleNanos = new AtomicLong(System.nanoTime());
     private final EventLoopGroup loops;
     private final List<ArrivalSchedule> schedules = new ArrayList<>();
     private final ExecutorService probeThreads = Executors.newVirtualThreadPerTaskExecutor();
@@ -52,7 +53,6 @@ public final class LoadGenerator implements AutoCloseable {
         this.traffic = traffic;
         this.history = history;
         this.recipientSource = traffic.recipients();
-        this.deliveryProbe = new DeliveryProbe(cluster, statistics);
         int maxConnectionCount = Math.max(
                 MIN_CONNECTION_COUNT_PER_NODE,
                 MAX_CONNECTION_COUNT / traffic.entryNodes().size());
@@ -145,14 +145,18 @@ public final class LoadGenerator implements AutoCloseable {
         }
     }
 
-    void completeMessage(int mailbox) {
+    void completeMessage(int mailbox, long transactionId) {
         completedCount.increment();
-        if (samplesPerSecond > 0
-                && !isStopped
-                && traffic.recipients().isRarelyUsed(mailbox)
-                && deliveryProbe.claimSample(samplesPerSecond)) {
-            long acceptedNanos = System.nanoTime();
-            probeThreads.execute(() -> deliveryProbe.measureDelivery(mailbox, acceptedNanos));
+        if (samplesPerSecond > 0 && !isStopped && traffic.recipients().isRarelyUsed(mailbox) && claimSample()) {
+            DeliveryProbe probe = new DeliveryProbe(cluster, mailbox, history.formatMessageId(transactionId));
+            probeThreads.execute(() -> statistics.recordDelivery(probe.measureDelivery()));
         }
+    }
+
+    private boolean claimSample() {
+        long dueNanos = nextSampleNanos.get();
+        long nowNanos = System.nanoTime();
+        return nowNanos >= dueNanos
+                && nextSampleNanos.compareAndSet(dueNanos, nowNanos + 1_000_000_000L / samplesPerSecond);
     }
 }

@@ -7,7 +7,9 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -47,11 +49,16 @@ public final class LoadStatistics {
         OTHER_NODES_ACKNOWLEDGMENT,
         /** From the scheduled arrival to the 250. */
         SUBMISSION,
-        /** From the 250 until IMAP shows the message, on a sample. */
+        /**
+         * From the 250 until IMAP shows the message, on a sample. {@link #takeInterval} returns the samples that ended.
+         */
         DELIVERY,
         /** From the scheduled arrival until the generator acted on it. */
         GENERATOR_LAG
     }
+
+    /** The delivery latency of one message. */
+    public record DeliverySample(long acceptedEpochMillis, long latencyMicros) {}
 
     /** A summary of one latency. */
     public record Percentiles(long count, double p50Millis, double p99Millis, double p999Millis, double maxMillis) {
@@ -104,6 +111,15 @@ public final class LoadStatistics {
             return total;
         }
 
+        /** Returns a copy whose delivery latencies are those of {@code samples}. */
+        public Interval withDeliveries(List<DeliverySample> samples) {
+            Histogram histogram = new Histogram(2);
+            samples.forEach(sample -> histogram.recordValue(sample.latencyMicros()));
+            Map<Latency, Histogram> histograms = new EnumMap<>(latencies);
+            histograms.put(Latency.DELIVERY, histogram);
+            return new Interval(seconds, counts, histograms);
+        }
+
         public EncodedInterval encode() {
             Map<Latency, String> texts = new EnumMap<>(Latency.class);
             latencies.forEach((latency, histogram) -> {
@@ -123,6 +139,7 @@ public final class LoadStatistics {
 
     private final Map<Counter, LongAdder> counters = new ConcurrentHashMap<>();
     private final Map<Latency, Recorder> recorders = new ConcurrentHashMap<>();
+    private final Queue<DeliverySample> deliverySamples = new ConcurrentLinkedQueue<>();
     private long intervalStartNanos = System.nanoTime();
 
     void addCount(Counter counter, long amount) {
@@ -131,6 +148,16 @@ public final class LoadStatistics {
 
     void recordSince(Latency latency, long startNanos) {
         getRecorder(latency).recordValue(Math.max(0, System.nanoTime() - startNanos) / 1_000);
+    }
+
+    void recordDelivery(DeliverySample sample) {
+        deliverySamples.add(sample);
+        getRecorder(Latency.DELIVERY).recordValue(sample.latencyMicros());
+    }
+
+    /** Returns the samples that have ended, which are all of them once the generator is closed. */
+    public List<DeliverySample> listDeliverySamples() {
+        return List.copyOf(deliverySamples);
     }
 
     /** Returns the measurements since the previous call. */

@@ -165,7 +165,8 @@ final class SenderConnection {
         openClient.sendBody(header, content.stuffedBytes(), code -> {
             recordOutcome(code == 250 ? Transaction.Outcome.ACCEPTED : Transaction.Outcome.REFUSED);
             if (code == 250) {
-                recordAcceptance(openClient.getBodyEndNanos(), sizeBytes, accepted);
+                recordAcceptance(openClient.getBodyEndNanos(), sizeBytes);
+                generator.completeMessage(accepted[0], id);
                 finishMessage(Counter.ACCEPTED, accepted);
             } else {
                 finishMessage(Counter.REFUSED, NO_MAILBOXES);
@@ -174,7 +175,7 @@ final class SenderConnection {
         });
     }
 
-    private void recordAcceptance(long bodyEndNanos, int sizeBytes, int[] accepted) {
+    private void recordAcceptance(long bodyEndNanos, int sizeBytes) {
         statistics.recordSince(Latency.ACKNOWLEDGMENT, bodyEndNanos);
         if (generator.isBesideFault(target)) {
             statistics.recordSince(Latency.OTHER_NODES_ACKNOWLEDGMENT, bodyEndNanos);
@@ -182,7 +183,6 @@ final class SenderConnection {
         statistics.recordSince(Latency.SUBMISSION, arrivalTimesNanos.getLong(finishedCount));
         statistics.addCount(Counter.ACCEPTED_BYTES, sizeBytes);
         statistics.addCount(Counter.ACCEPTED_SPAM, plan.sender().isSpam() ? 1 : 0);
-        generator.completeMessage(accepted[0]);
     }
 
     private void recordOutcome(Transaction.Outcome outcome) {

@@ -10,6 +10,7 @@ import io.stageflow.bench.history.History;
 import io.stageflow.bench.history.HistoryChecker;
 import io.stageflow.bench.history.MailboxVerifier;
 import io.stageflow.bench.load.LoadGenerator;
+import io.stageflow.bench.load.LoadStatistics;
 import io.stageflow.bench.load.LoadStatistics.Counter;
 import io.stageflow.bench.load.LoadStatistics.Interval;
 import io.stageflow.bench.load.LoadStatistics.Latency;
@@ -47,8 +48,10 @@ public final class BenchRun implements AutoCloseable {
     final Traffic traffic;
     final History history;
     final Report report;
+    final List<Phase> reportedPhases = new ArrayList<>();
     private final @Nullable LocalCluster localCluster;
     private final StatusPoller poller;
+    private final List<LoadStatistics> generatorStatistics = new ArrayList<>();
     private final SplittableRandom random;
     private double generatorCpuSeconds;
 
@@ -150,7 +153,10 @@ public final class BenchRun implements AutoCloseable {
     }
 
     LoadGenerator createGenerator(Traffic generatorTraffic, long messageCount) {
-        return new LoadGenerator(monitor.cluster(), generatorTraffic, history, random.nextLong(), messageCount);
+        LoadGenerator generator =
+                new LoadGenerator(monitor.cluster(), generatorTraffic, history, random.nextLong(), messageCount);
+        generatorStatistics.add(generator.getStatistics());
+        return generator;
     }
 
     /** Starts endless load whose delivery latency is sampled. */
@@ -256,6 +262,14 @@ public final class BenchRun implements AutoCloseable {
         }
         report.timeline().add(point);
         return point;
+    }
+
+    /** Call it after all generators are closed. */
+    void reportDeliveries() {
+        List<LoadStatistics.DeliverySample> samples = generatorStatistics.stream()
+                .flatMap(statistics -> statistics.listDeliverySamples().stream())
+                .toList();
+        reportedPhases.forEach(phase -> phase.reportDeliveries(report, samples));
     }
 
     void addFigure(String name, double value) {

@@ -1,5 +1,6 @@
 package io.stageflow.bench.scenario;
 
+import io.stageflow.bench.load.LoadStatistics;
 import io.stageflow.bench.load.LoadStatistics.Counter;
 import io.stageflow.bench.load.LoadStatistics.Interval;
 import io.stageflow.bench.load.LoadStatistics.Latency;
@@ -81,10 +82,11 @@ record Phase(String name, List<TimelinePoint> points, List<Interval> totals) {
     }
 
     Phase reportTo(BenchRun run) {
+        run.reportedPhases.add(this);
         return reportTo(run.report);
     }
 
-    /** Adds this phase's figures to the report, and checks the promises that hold in every phase. */
+    /** Adds this phase's figures to the report, and checks that the load was offered. */
     Phase reportTo(Report report) {
         Interval total = getTotal();
         report.totalsByPhase().put(name, total.encode());
@@ -156,9 +158,25 @@ record Phase(String name, List<TimelinePoint> points, List<Interval> totals) {
         }
         report.requireThat(
                 total.isValid(), "The run is invalid: the generator could not offer the load of phase=" + name);
-        report.requireThat(
-                total.getLatency(Latency.DELIVERY).p99Millis() <= MAX_DELIVERY_P99_MILLIS,
-                "Delivery p99 exceeds 30 s in phase=" + name);
         return this;
+    }
+
+    /**
+     * Replaces the delivery latency in {@code report} with that of the messages accepted in this phase, which may
+     * arrive after it, and checks its limit.
+     */
+    void reportDeliveries(Report report, List<LoadStatistics.DeliverySample> samples) {
+        long startMillis = 1_000 * (points.getFirst().epochSecond() - 1);
+        long endMillis = 1_000 * points.getLast().epochSecond();
+        Interval total = getTotal()
+                .withDeliveries(samples.stream()
+                        .filter(sample ->
+                                sample.acceptedEpochMillis() >= startMillis && sample.acceptedEpochMillis() < endMillis)
+                        .toList());
+        LoadStatistics.Percentiles latency = total.getLatency(Latency.DELIVERY);
+        report.totalsByPhase().put(name, total.encode());
+        report.figures().compute(name + ".delivery", (_, _) -> latency.count() > 0 ? latency : null);
+        report.requireThat(
+                latency.p99Millis() <= MAX_DELIVERY_P99_MILLIS, "Delivery p99 exceeds 30 s in phase=" + name);
     }
 }

@@ -69,6 +69,7 @@ public enum Scenario {
             case KILL_ONE -> DeliveryScenarios.runKillOne(run, duration);
         }
         long loadEndNanos = System.nanoTime();
+        run.reportDeliveries();
         run.reportFreeDisk();
         run.report.formatFigures().lines().forEach(line -> System.out.println("unchecked: " + line));
         // In `load`, a fault from elsewhere may have destroyed nodes.
