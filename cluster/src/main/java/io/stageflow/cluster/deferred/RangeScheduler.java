@@ -2,6 +2,7 @@ package io.stageflow.cluster.deferred;
 
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.Mechanism;
+import io.stageflow.cluster.keyed.proto.PushedRecord;
 import io.stageflow.cluster.log.RecordPush;
 import io.stageflow.cluster.proto.DeferredTarget;
 import io.stageflow.cluster.proto.HolderOutcome;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +43,9 @@ final class RangeScheduler {
 
     /** Only the leader has pushed records. Passing them on to another member costs CPU on both. */
     private static final double UNPUSHED_PENALTY_NANOS = 5e9;
+
+    private static final long MAX_LEADER_PREFERENCE_AGE_NANOS =
+            Duration.ofSeconds(30).toNanos();
 
     /** A range in progress. */
     private static final class Assignment {
@@ -308,10 +313,10 @@ final class RangeScheduler {
         return isStarted;
     }
 
-    /** A range whose records may still be in the leader's memory waits this much longer for the leader. */
+    /** A young range waits this much longer for the leader. An old backlog needs all members. */
     private double getFollowerPenaltyNanos(Range range) {
         return RecordPush.isEnabled(context.membership().getMap())
-                        && history.getAgeNanos(context.getNanoTime(), range.start()) < RecordPush.MAX_BACKLOG_AGE_NANOS
+                        && history.getAgeNanos(context.getNanoTime(), range.start()) < MAX_LEADER_PREFERENCE_AGE_NANOS
                 ? UNPUSHED_PENALTY_NANOS
                 : 0;
     }
@@ -338,11 +343,13 @@ final class RangeScheduler {
                 .setEndSequence(assignment.range.end())
                 .setUrgency(assignment.urgency);
         holders.forEach(holder -> request.addHolderNodeIds(holder.nodeId));
-        if (followerPenaltyNanos > 0
-                && assignment.outstandingCount == 0
-                && processor.nodeId != context.environment().getNodeId()) {
-            request.addAllPushedRecords(context.recordPush().takeReceivedRecords(listBodies(assignment.range)));
-        }
+        CompletableFuture<List<PushedRecord>> pushedRecords =
+                RecordPush.isEnabled(context.membership().getMap())
+                                && assignment.urgency != Urgency.REPAIR
+                                && assignment.outstandingCount == 0
+                                && processor.nodeId != context.environment().getNodeId()
+                        ? context.recordPush().takeReceivedRecords(listBodies(assignment.range))
+                        : CompletableFuture.completedFuture(List.of());
         long startNanos = context.getNanoTime();
         assignment.processors.add(processor);
         assignment.lastStartNanos = startNanos;
@@ -350,12 +357,14 @@ final class RangeScheduler {
         processor.outstandingCount++;
         Futures.handleResult(
                 context.environment(),
-                context.rpc()
-                        .call(
-                                processor.nodeId,
-                                DeferredMethods.PROCESS_RANGE,
-                                Packet.of(request.build()),
-                                PROCESS_TIMEOUT)
+                pushedRecords
+                        .thenCompose(records -> context.rpc()
+                                .call(
+                                        processor.nodeId,
+                                        DeferredMethods.PROCESS_RANGE,
+                                        Packet.of(request.addAllPushedRecords(records)
+                                                .build()),
+                                        PROCESS_TIMEOUT))
                         .whenComplete((_, _) -> {
                             assignment.outstandingCount--;
                             processor.outstandingCount--;

@@ -40,7 +40,6 @@ final class StageDriver implements DeferredClient {
     private List<List<Integer>> holderOrders = List.of();
     private long holderOrderEpoch = -1;
     private long backlogAgeNanos;
-    private long excessAgeNanos;
 
     StageDriver(
             DeferredContext context,
@@ -77,10 +76,6 @@ final class StageDriver implements DeferredClient {
 
     long getBacklogAgeNanos() {
         return backlogAgeNanos;
-    }
-
-    long getNewOutputWaitNanos() {
-        return deferral.isAtCap() ? excessAgeNanos : backlogAgeNanos;
     }
 
     void start() {
@@ -143,7 +138,7 @@ final class StageDriver implements DeferredClient {
         long totalCount = 0;
         long recentCount = 0;
         long excessCount = 0;
-        excessAgeNanos = 0;
+
         long newOutputCount = 0;
         backlogAgeNanos = 0;
         for (int partitionId : partitionIds) {
@@ -162,7 +157,7 @@ final class StageDriver implements DeferredClient {
             if (scheduler.isReady()) {
                 SequenceSet excess = scheduler.findExcessBacklog();
                 excessCount += SequenceSets.countSequences(excess);
-                excessAgeNanos = Math.max(excessAgeNanos, scheduler.getAgeNanos(excess));
+
                 totalCount += SequenceSets.countSequences(scheduler.findUncovered());
                 recentCount += SequenceSets.countSequences(scheduler.findRecentBacklog());
                 backlogAgeNanos = Math.max(backlogAgeNanos, scheduler.getAgeNanos(scheduler.findUncovered()));

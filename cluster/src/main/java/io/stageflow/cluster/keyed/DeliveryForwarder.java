@@ -53,7 +53,7 @@ public final class DeliveryForwarder {
     private final NodeEnvironment environment;
     private final Membership membership;
     private final RaftGroups groups;
-    private final RecordPush recordPush;
+    final RecordPush recordPush;
     private final HopChannel channel;
     private final BatchOutbox relayOutbox;
     private final BatchOutbox leaderOutbox;

@@ -8,7 +8,6 @@ import io.stageflow.cluster.keyed.proto.DeliveryBatch;
 import io.stageflow.cluster.keyed.proto.RoutedBatch;
 import io.stageflow.cluster.keyed.proto.StreamKey;
 import io.stageflow.cluster.log.MessageId;
-import io.stageflow.cluster.log.RecordPush;
 import io.stageflow.cluster.log.StreamId;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.Membership;
@@ -82,7 +81,6 @@ public final class DeliveryRouter {
 
     private volatile Set<Integer> behindPartitionIds = Set.of();
     private long lastFlushNanos;
-    private boolean pushesRecords = true;
 
     public DeliveryRouter(NodeEnvironment environment, Membership membership, DeliveryForwarder forwarder) {
         this.eventLoop = environment.getEventLoop();
@@ -198,11 +196,8 @@ public final class DeliveryRouter {
         return forwarder.getSchedule().getExtraLingerNanos();
     }
 
-    /**
-     * With an old backlog here, other nodes probably have one too, and would evict pushed records before they use them.
-     */
     public void setDeferredBacklogAge(long ageNanos) {
-        pushesRecords = ageNanos < RecordPush.MAX_BACKLOG_AGE_NANOS;
+        forwarder.recordPush.setBacklogAgeNanos(ageNanos);
     }
 
     private PartitionQueue getQueue(int partitionId) {
@@ -240,9 +235,9 @@ public final class DeliveryRouter {
         RoutedBatch.Builder routedBatch = RoutedBatch.newBuilder()
                 .setPartitionId(queue.partitionId)
                 .setBatch(batch.build().toByteString());
-        if (pushesRecords) {
-            forwarder.attachRecords(routedBatch, bodyReferences);
-        }
+
+        forwarder.attachRecords(routedBatch, bodyReferences);
+
         forwarder.submitBatch(new PendingBatch(routedBatch.build(), outcome -> {
             switch (outcome) {
                 case BATCH_APPLIED, BATCH_APPLIED_WITH_DUPLICATES -> {

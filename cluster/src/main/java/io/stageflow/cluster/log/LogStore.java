@@ -59,7 +59,7 @@ final class LogStore {
     private final LogIndex index;
     private final DiskReserve reserve;
     private final TaskExecutor writeExecutor;
-    private final TaskExecutor readExecutor;
+    final TaskExecutor readExecutor;
     private final ArrayDeque<PendingEntry> pendingEntries = new ArrayDeque<>();
     private Consumer<BatchHeader> corruptionListener = _ -> {};
     private final SegmentReader reader;

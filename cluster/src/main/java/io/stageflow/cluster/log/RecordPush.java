@@ -2,6 +2,7 @@ package io.stageflow.cluster.log;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.MemoryShare;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.keyed.proto.PushedRecord;
@@ -9,11 +10,16 @@ import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.Membership;
 import io.stageflow.core.graph.BodyReference;
 import io.stageflow.core.scheduler.Clock;
+import io.stageflow.core.scheduler.TaskExecutor;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,8 +31,14 @@ import org.jspecify.annotations.Nullable;
  * usual.
  */
 public final class RecordPush {
-    /** With an older backlog, pushed records are probably evicted before they are used. */
-    public static final long MAX_BACKLOG_AGE_NANOS = Duration.ofSeconds(30).toNanos();
+    /** A received record is kept this much longer than the deferred backlog is old. */
+    private static final long RETENTION_MARGIN_NANOS = Duration.ofSeconds(5).toNanos();
+
+    /**
+     * The backlog's age is unknown while members fail to answer, so the retention shrinks only by this factor per
+     * update.
+     */
+    private static final double RETENTION_DECAY = 0.995;
     /** In a smaller cluster, reads batch by themselves and many are local. */
     private static final int MIN_NODE_COUNT = 6;
 
@@ -40,18 +52,15 @@ public final class RecordPush {
 
     private record Entry(byte[] record, long addedNanos) {}
 
-    /**
-     * When full, evicts records older than {@code retentionNanos}, or else the new one. Records are used in order, so
-     * evicting the oldest would make every read of a backlog that exceeds the cache a miss.
-     */
+    /** When full, passes its oldest records to {@code evictionListener}. */
     private final class Cache {
         final LinkedHashMap<ByteString, Entry> records = new LinkedHashMap<>();
         final long maxBytes;
-        private final long retentionNanos;
+        private final BiConsumer<ByteString, Entry> evictionListener;
         private long sizeBytes;
 
-        Cache(long maxBytes, long retentionNanos) {
-            this.retentionNanos = retentionNanos;
+        Cache(long maxBytes, BiConsumer<ByteString, Entry> evictionListener) {
+            this.evictionListener = evictionListener;
             this.maxBytes = maxBytes;
         }
 
@@ -62,8 +71,8 @@ public final class RecordPush {
                 sizeBytes += record.length + ENTRY_OVERHEAD_BYTES;
                 while (sizeBytes > maxBytes) {
                     Map.Entry<ByteString, Entry> oldest = records.firstEntry();
-                    removeRecord(
-                            nowNanos - oldest.getValue().addedNanos() >= retentionNanos ? oldest.getKey() : reference);
+                    removeRecord(oldest.getKey());
+                    evictionListener.accept(oldest.getKey(), oldest.getValue());
                 }
             }
         }
@@ -82,17 +91,24 @@ public final class RecordPush {
     private final Membership membership;
     private final Cache appendedRecords;
     private final Cache receivedRecords;
+    private final RecordSpool spool;
+    private final BooleanSupplier isDiskFull;
+    private long backlogAgeNanos;
     private long hitCount;
 
-    public RecordPush(NodeEnvironment environment, Membership membership) {
+    public RecordPush(
+            NodeEnvironment environment, Membership membership, TaskExecutor diskExecutor, BooleanSupplier isDiskFull) {
+        this.isDiskFull = isDiskFull;
         this.clock = environment.getEventLoop();
         this.membership = membership;
         long budgetBytes = MemoryShare.PUSHED_RECORDS.getBytes(environment);
         long appendedBytes = Math.min(
                 budgetBytes / 4,
                 MAX_APPENDED_BYTES_PER_CORE * environment.getWorkers().getThreadCount());
-        appendedRecords = new Cache(appendedBytes, 0);
-        receivedRecords = new Cache(budgetBytes - appendedBytes, MAX_BACKLOG_AGE_NANOS);
+        appendedRecords = new Cache(appendedBytes, (_, _) -> {});
+        long spoolBytes = budgetBytes / 4;
+        spool = new RecordSpool(environment, diskExecutor, spoolBytes);
+        receivedRecords = new Cache(budgetBytes - appendedBytes - spoolBytes, this::spoolRecord);
         environment.getMetrics().registerCounter("log_pushed_reads", "Record reads that a pushed record replaced", () ->
                 (double) hitCount);
     }
@@ -112,19 +128,25 @@ public final class RecordPush {
                 pushed.getBodyReference(), pushed.getRecord().toByteArray()));
     }
 
+    /** Sets the age of the oldest output that a deferred stage has yet to process. Called about every 50 ms. */
+    public void setBacklogAgeNanos(long ageNanos) {
+        backlogAgeNanos = Math.max(ageNanos, (long) ((double) backlogAgeNanos * RETENTION_DECAY));
+        spool.deleteOldFiles(isDiskFull.getAsBoolean() ? 0 : backlogAgeNanos + RETENTION_MARGIN_NANOS);
+    }
+
     /** Removes and returns received records of {@code references}, to pass them on to another node. */
-    public List<PushedRecord> takeReceivedRecords(List<BodyReference> references) {
-        List<PushedRecord> records = new ArrayList<>();
-        long remainingBytes = receivedRecords.maxBytes / 4;
+    public CompletableFuture<List<PushedRecord>> takeReceivedRecords(List<BodyReference> references) {
+        List<CompletableFuture<PushedRecord>> records = new ArrayList<>();
+        long remainingBytes = receivedRecords.maxBytes / 2;
         for (BodyReference reference : references) {
             ByteString key = UnsafeByteOperations.unsafeWrap(reference.encoded());
-            byte[] record = remainingBytes > 0 ? receivedRecords.removeRecord(key) : null;
-            if (record != null) {
-                remainingBytes -= record.length;
-                records.add(wrapRecord(key, record));
+            RecordSpool.Read read = remainingBytes > 0 ? takeRecord(key) : null;
+            if (read != null) {
+                remainingBytes -= read.sizeBytes();
+                records.add(read.record().thenApply(record -> wrapRecord(key, record)));
             }
         }
-        return records;
+        return Futures.collectResults(records);
     }
 
     public static PushedRecord wrapRecord(ByteString reference, byte[] record) {
@@ -142,14 +164,35 @@ public final class RecordPush {
         }
     }
 
-    /** Removes and returns a received record, or returns null. */
-    byte @Nullable [] takeReceivedRecord(RecordLocation location) {
-        byte[] record =
-                receivedRecords.records.isEmpty() ? null : receivedRecords.removeRecord(location.toByteString());
-        if (record == null || !RecordCodec.isIntact(location.messageId(), record)) {
-            return null;
+    /** Removes and returns a received record. If there is no intact one, returns the result of {@code fallback}. */
+    CompletableFuture<byte[]> takeReceivedRecord(
+            RecordLocation location, Supplier<CompletableFuture<byte[]>> fallback) {
+        RecordSpool.Read read = isEnabled(membership.getMap()) ? takeRecord(location.toByteString()) : null;
+        if (read == null) {
+            return fallback.get();
         }
-        hitCount++;
-        return record;
+        return read.record().thenCompose(record -> {
+            if (!RecordCodec.isIntact(location.messageId(), record)) {
+                return fallback.get();
+            }
+            hitCount++;
+            return read.record();
+        });
+    }
+
+    private RecordSpool.@Nullable Read takeRecord(ByteString reference) {
+        byte[] record = receivedRecords.removeRecord(reference);
+        return record == null
+                ? spool.takeRecord(reference)
+                : new RecordSpool.Read(0, record.length, CompletableFuture.completedFuture(record));
+    }
+
+    /** A record that is older than the backlog has been processed without its pushed copy. */
+    private void spoolRecord(ByteString reference, Entry entry) {
+        if (backlogAgeNanos > 0
+                && clock.getNanoTime() - entry.addedNanos() < backlogAgeNanos + RETENTION_MARGIN_NANOS
+                && !isDiskFull.getAsBoolean()) {
+            spool.addRecord(reference, entry.record());
+        }
     }
 }

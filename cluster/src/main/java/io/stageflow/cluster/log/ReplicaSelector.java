@@ -131,12 +131,12 @@ final class ReplicaSelector {
 
     CompletableFuture<byte[]> readRecord(RecordLocation location, Priority priority) {
         // Deferred stages read at these priorities. Repair and the search for lost bodies must see the disks.
-        byte[] pushedRecord = priority == Priority.DEFERRED || priority == Priority.ACCEPTED
-                ? recordPush.takeReceivedRecord(location)
-                : null;
-        if (pushedRecord != null) {
-            return CompletableFuture.completedFuture(pushedRecord);
-        }
+        return priority == Priority.DEFERRED || priority == Priority.ACCEPTED
+                ? recordPush.takeReceivedRecord(location, () -> readStoredRecord(location, priority))
+                : readStoredRecord(location, priority);
+    }
+
+    private CompletableFuture<byte[]> readStoredRecord(RecordLocation location, Priority priority) {
         if (!location.isKnownTo(context.getMap())) {
             return CompletableFuture.failedFuture(
                     new UnavailableException("this node's map lacks copysetId=" + location.copysetId()));

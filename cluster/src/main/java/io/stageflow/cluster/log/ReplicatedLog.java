@@ -46,7 +46,7 @@ public final class ReplicatedLog implements MessageLog {
         context = new LogContext(environment, rpc, membership, store, new StreamTable(store), new PeerTable());
         self = context.peers().getPeer(environment.getNodeId());
         self.incarnation = environment.getRandom().nextLong() | 1;
-        recordPush = new RecordPush(environment, membership);
+        recordPush = new RecordPush(environment, membership, store.readExecutor, store::isFull);
         selector = new ReplicaSelector(context, recordPush);
         releases = new ReleaseSender(context);
         appender = new PairAppender(context, releases);

@@ -107,7 +107,7 @@ final class DeferredFixture {
                 replica,
                 replica,
                 replica,
-                new RecordPush(environment, membership),
+                new RecordPush(environment, membership, environment.getWorkers(), () -> false),
                 () -> environment.getNodeId() == fullDiskNodeId,
                 () -> sourceLoad,
                 List.of(new Graph.DeferredVertex("export", replica)));
