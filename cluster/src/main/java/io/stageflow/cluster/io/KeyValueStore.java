@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The sorted store that holds the state machines of a node. It has no write-ahead log of its own: after a crash it
  * holds a prefix of the written batches that includes all batches before the last {@link #flush}. Thread-safe. A
- * storage failure is an {@link java.io.UncheckedIOException}. Keys that start with 0xFF are reserved.
+ * storage failure is an {@link java.io.UncheckedIOException}. The one-byte key 0xFF is reserved.
  */
 public interface KeyValueStore extends KeyValueReader {
     /** A write, or a deletion if {@code value} is null. */

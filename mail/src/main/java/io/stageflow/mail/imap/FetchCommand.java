@@ -135,8 +135,7 @@ final class FetchCommand {
             }
         } catch (CompletionException | UnavailableException failure) {
             if (folder.readMessages(List.of(content.message.getUid())).getMessagesCount() > 0) {
-                Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
-                if (!(cause instanceof UnavailableException unavailable && unavailable.isPermanent())) {
+                if (!UnavailableException.isPermanentLoss(failure)) {
                     throw failure;
                 }
                 lostCount++;

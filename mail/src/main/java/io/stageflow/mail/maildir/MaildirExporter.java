@@ -1,8 +1,11 @@
 package io.stageflow.mail.maildir;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.BodyReader;
 import io.stageflow.core.graph.GraphRuntime;
+import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.Priority;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.mail.mailbox.Folders;
@@ -21,23 +24,32 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.apache.lucene.util.IOUtils;
 
 /** One call of an export. Only the owner of the node's process can read the directories that it creates. */
 public final class MaildirExporter {
     private static final int READ_AHEAD_COUNT = 16;
+    private static final String BASE_NAME_SUFFIX = ".stageflow";
 
     private final BodyReader bodyReader;
     private final MailboxClient client;
     private final BooleanSupplier mayContinue;
     private long messageCount;
+    private long lostCount;
 
     /** Creates an exporter that stops between batches once {@code mayContinue} returns false. */
     public MaildirExporter(GraphRuntime<Envelope> runtime, String mailbox, BooleanSupplier mayContinue) {
@@ -46,28 +58,71 @@ public final class MaildirExporter {
         this.mayContinue = mayContinue;
     }
 
-    /** Writes the messages that {@code root} lacks, and updates the flags of the others. */
+    /** Writes the messages that {@code root} lacks, updates the flags of the others, and deletes the expunged ones. */
     public TransferProgress exportMailbox(Path root) throws IOException {
         claimDirectory(root);
         FolderCatalog catalog = client.readCatalog();
-        for (FolderEntry folder : Folders.listFolders(catalog)) {
-            if (!exportFolder(folder.getFolderId(), MaildirFolder.resolveFolder(root, folder.getName()))) {
+        Set<Path> exportedDirectories = new HashSet<>();
+        for (FolderEntry entry : Folders.listFolders(catalog)) {
+            MaildirFolder folder = MaildirFolder.resolveFolder(root, entry.getName());
+            exportedDirectories.add(folder.directory());
+            if (!exportFolder(entry.getFolderId(), folder)) {
                 return new TransferProgress(messageCount, false);
+            }
+        }
+        for (MaildirFolder folder : MaildirFolder.listFolders(root)) {
+            if (!exportedDirectories.contains(folder.directory())
+                    && deleteUnlistedFiles(new MessageFileIndex(folder.directory()))) {
+                IOUtils.rm(folder.directory());
             }
         }
         Files.write(
                 root.resolve(MaildirFolder.SUBSCRIPTIONS_FILE),
                 MaildirFolder.formatSubscriptions(Folders.listSubscriptions(catalog)));
+        syncFileSystem(root);
+        if (lostCount > 0) {
+            throw new IOException(lostCount
+                    + " messages are permanently lost, or were expunged during the export. All others are in directory="
+                    + root);
+        }
         return new TransferProgress(messageCount, true);
+    }
+
+    /** One syncfs(2) costs far less than an fsync per message. */
+    private static void syncFileSystem(Path root) throws IOException {
+        Process process = new ProcessBuilder("sync", "-f", root.toAbsolutePath().toString()).start();
+        String error = new String(process.getErrorStream().readAllBytes(), UTF_8);
+        if (process.onExit().join().exitValue() != 0) {
+            throw new IOException(error.strip());
+        }
+    }
+
+    /** Deletes the unlisted files that an earlier export wrote. Returns false if files of another program remain. */
+    private static boolean deleteUnlistedFiles(MessageFileIndex files) throws IOException {
+        AtomicBoolean hasForeignFiles = new AtomicBoolean();
+        files.visitUnlistedFiles((baseName, file) -> {
+            if (!baseName.endsWith(BASE_NAME_SUFFIX)) {
+                hasForeignFiles.set(true);
+            } else if (files.wasScanned(baseName)) {
+                Files.delete(file);
+            }
+        });
+        return !hasForeignFiles.get();
     }
 
     private void claimDirectory(Path root) throws IOException {
         Path marker = root.resolve("stageflow-export");
-        if (!Files.exists(root)) {
-            Files.createDirectories(
-                    root, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-            Files.writeString(marker, client.mailbox());
-        } else if (!Files.exists(marker) || !Files.readString(marker).equals(client.mailbox())) {
+        Set<PosixFilePermission> ownerOnly = PosixFilePermissions.fromString("rwx------");
+        Files.createDirectories(root, PosixFilePermissions.asFileAttribute(ownerOnly));
+        try (Stream<Path> children = Files.list(root)) {
+            // A crash may have left an empty directory or an empty marker.
+            if (children.allMatch(marker::equals) && marker.toFile().length() == 0) {
+                Files.setPosixFilePermissions(root, ownerOnly);
+                IOUtils.fsync(Files.writeString(marker, client.mailbox()), false);
+                IOUtils.fsync(root, true);
+            }
+        }
+        if (!Files.exists(marker) || !Files.readString(marker).equals(client.mailbox())) {
             throw new IOException("directory=" + root + " exists and is not an earlier export of this mailbox");
         }
     }
@@ -112,7 +167,8 @@ public final class MaildirExporter {
                             + MaildirFolder.MAX_KEYWORD_COUNT + " keywords that a Maildir can hold");
                 }
                 String baseName = message.getReceivedEpochSeconds() + ".V" + reply.getUidValidity() + "U"
-                        + message.getUid() + ".stageflow";
+                        + message.getUid() + BASE_NAME_SUFFIX;
+                existingFiles.markListed(baseName);
                 Path file = folder.directory().resolve("cur", baseName + MaildirFolder.formatFlags(message));
                 uidList.write(message.getUid() + " :" + baseName + "\n");
                 Path existingFile = existingFiles.findFile(baseName);
@@ -126,6 +182,7 @@ public final class MaildirExporter {
             }
             writeFiles(missingFiles, folder.directory().resolve("tmp", "message"));
         }
+        deleteUnlistedFiles(existingFiles);
         return true;
     }
 
@@ -141,6 +198,12 @@ public final class MaildirExporter {
                     file.getValue().getHeaderPrefix().newInput(),
                     bodies.remove().join().openStream())) {
                 Files.copy(content, temporaryFile, StandardCopyOption.REPLACE_EXISTING);
+            } catch (CompletionException | UnavailableException failure) {
+                if (!UnavailableException.isPermanentLoss(failure)) {
+                    throw failure;
+                }
+                lostCount++;
+                continue;
             }
             Files.setLastModifiedTime(
                     temporaryFile,

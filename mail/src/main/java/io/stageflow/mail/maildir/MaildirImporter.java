@@ -146,10 +146,7 @@ public final class MaildirImporter {
                                 .formatted(folder.name(), lastAbsentUid));
             }
         }
-        int unlistedFileCount = files.countUnlistedFiles();
-        if (unlistedFileCount > 0) {
-            unlistedFileCounts.put(folder.name(), unlistedFileCount);
-        }
+        files.visitUnlistedFiles((_, _) -> unlistedFileCounts.merge(folder.name(), 1, Integer::sum));
         return true;
     }
 

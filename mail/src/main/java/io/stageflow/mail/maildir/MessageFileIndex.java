@@ -14,8 +14,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -24,6 +22,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the message files of a folder by base name, the name without flags, with 8 bytes of memory per file (I1). */
 final class MessageFileIndex {
+    interface FileVisitor {
+        void visitFile(String baseName, Path file) throws IOException;
+    }
+
     /** What a file's path adds to its base name. */
     private record Affixes(Path subdirectory, String suffix) {}
 
@@ -62,13 +64,14 @@ final class MessageFileIndex {
     }
 
     /** Passes the base name and the path of each entry of {@code new} and {@code cur} to {@code visitor}. */
-    static void visitFiles(Path directory, BiConsumer<String, Path> visitor) throws IOException {
+    static void visitFiles(Path directory, FileVisitor visitor) throws IOException {
         for (Path subdirectory : List.of(directory.resolve("new"), directory.resolve("cur"))) {
             if (Files.isDirectory(subdirectory, NOFOLLOW_LINKS)) {
                 try (DirectoryStream<Path> files = Files.newDirectoryStream(
                         subdirectory, file -> !file.getFileName().toString().startsWith("."))) {
-                    files.forEach(file ->
-                            visitor.accept(getBaseName(file.getFileName().toString()), file));
+                    for (Path file : files) {
+                        visitor.visitFile(getBaseName(file.getFileName().toString()), file);
+                    }
                 }
             }
         }
@@ -95,20 +98,22 @@ final class MessageFileIndex {
                 .map(parts -> parts.subdirectory().resolve(baseName + parts.suffix()));
     }
 
+    boolean wasScanned(String baseName) {
+        return streamEntryIndexes(baseName).findAny().isPresent();
+    }
+
     void markListed(String baseName) {
         streamEntryIndexes(baseName).forEach(listedEntries::set);
     }
 
-    /** Counts the regular files for which {@link #markListed} was not called. */
-    int countUnlistedFiles() throws IOException {
-        AtomicInteger fileCount = new AtomicInteger();
+    /** Visits the regular files for which {@link #markListed} was not called. */
+    void visitUnlistedFiles(FileVisitor visitor) throws IOException {
         visitFiles(directory, (baseName, file) -> {
             if (streamEntryIndexes(baseName).noneMatch(listedEntries::get)
                     && Files.isRegularFile(file, NOFOLLOW_LINKS)) {
-                fileCount.incrementAndGet();
+                visitor.visitFile(baseName, file);
             }
         });
-        return fileCount.get();
     }
 
     private IntStream streamEntryIndexes(String baseName) {

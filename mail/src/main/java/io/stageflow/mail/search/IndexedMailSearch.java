@@ -113,8 +113,7 @@ public final class IndexedMailSearch implements MailSearch {
             return MessageScanner.scanMessage(
                     conditions, headerPrefix, scan.body().join());
         } catch (CompletionException | UnavailableException failure) {
-            Throwable cause = failure instanceof UnavailableException ? failure : failure.getCause();
-            if (!(cause instanceof UnavailableException unavailable && unavailable.isPermanent())) {
+            if (!UnavailableException.isPermanentLoss(failure)) {
                 throw failure;
             }
             source.onMissingBody(scan.candidate());

@@ -3,6 +3,7 @@ package io.stageflow.mail.imap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stageflow.core.graph.BodyReclaimedException;
 import io.stageflow.mail.maildir.MaildirExporter;
 import io.stageflow.mail.maildir.MaildirImporter;
 import io.stageflow.mail.maildir.TransferProgress;
@@ -53,6 +54,57 @@ class MaildirTransferTest {
             assertThat(client.runCommand("STATUS Work/2026 (MESSAGES)")).contains("MESSAGES 1");
             assertThat(client.runCommand("LSUB \"\" W*")).contains("Work/2026");
         }
+    }
+
+    @Test
+    void repeatedExportDeletesOnlyItsOwnObsoleteFiles() throws Exception {
+        Path export = directory.resolve("export");
+        try (ImapFixture fixture = new ImapFixture(directory.resolve("a"))) {
+            List.of("\na", "\nb").forEach(fixture::deliverMessage);
+            ImapFixture.Client client = fixture.selectInbox();
+            for (String command : List.of("CREATE Old", "CREATE Shared", "COPY 1 Old", "COPY 1 Shared")) {
+                client.runCommand(command);
+            }
+            assertThat(exportAll(fixture, export)).isEqualTo(4);
+            Path foreignFile = Files.writeString(export.resolve(".Shared/new/1.other"), "\nc");
+            for (String command : List.of("RENAME Old New", "DELETE Shared", "MOVE 2 New")) {
+                client.runCommand(command);
+            }
+            assertThat(exportAll(fixture, export)).isEqualTo(2);
+            assertThat(export.resolve("cur").toFile().list()).hasSize(1);
+            assertThat(export.resolve(".New/cur").toFile().list()).hasSize(2);
+            assertThat(export.resolve(".Old")).doesNotExist();
+            assertThat(export.resolve(".Shared/cur")).isEmptyDirectory();
+            assertThat(foreignFile).exists();
+        }
+    }
+
+    @Test
+    void exportResumesAfterACrashLeftAnEmptyMarker() throws Exception {
+        Path export = Files.createDirectory(directory.resolve("export"));
+        Files.createFile(export.resolve("stageflow-export"));
+        try (ImapFixture fixture = new ImapFixture(directory.resolve("a"))) {
+            fixture.deliverMessage("\na");
+            assertThat(exportAll(fixture, export)).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void exportWritesTheOtherMessagesWhenOneIsLost() throws Exception {
+        Path export = directory.resolve("export");
+        try (ImapFixture fixture = new ImapFixture(directory.resolve("a"))) {
+            List.of("\na", "\nb", "\nc").forEach(fixture::deliverMessage);
+            fixture.runtime.setReadFailure(1, new BodyReclaimedException("no copy exists"));
+            assertThatThrownBy(() -> exportAll(fixture, export))
+                    .hasMessageContaining("1 messages are permanently lost");
+            assertThat(export.resolve("cur").toFile().list()).hasSize(2);
+        }
+    }
+
+    private static long exportAll(ImapFixture fixture, Path maildir) throws IOException {
+        return new MaildirExporter(fixture.runtime, ImapFixture.USER, () -> true)
+                .exportMailbox(maildir)
+                .messageCount();
     }
 
     @Test

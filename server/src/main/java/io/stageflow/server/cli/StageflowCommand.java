@@ -45,8 +45,8 @@ public final class StageflowCommand {
                 .getCommandSpec()
                 .usageMessage()
                 .footer(
-                        "  demo     Run the main job on a temporary cluster and verify it.",
-                        "  bench    Run a benchmark scenario.");
+                        "  demo          Run the main job on a temporary cluster and verify it.",
+                        "  bench         Run a benchmark scenario.");
         commandLine.setExecutionExceptionHandler((exception, _, _) -> {
             if (!(exception instanceof UserError || exception instanceof IOException)) {
                 throw exception;

@@ -119,6 +119,20 @@ class MailboxToolsTest {
                 .contains("* STATUS v1.2 (MESSAGES 1)");
     }
 
+    @Test
+    void importsAListOfMailboxesPastAFailure() throws Exception {
+        Path messages = Files.createDirectories(directory.resolve("data-0/migration/with space/cur"));
+        Files.writeString(messages.resolve("1.host:2,S"), "Subject: a\n\nb\n");
+        Path list = Files.writeString(
+                directory.resolve("list.txt"),
+                "\uFEFF# comment\r\nnobody@example.test x\r\n\r\n User0@example.test\twith space \r\n");
+        cluster.runCommand("mailbox import --jobs 1 --list " + list)
+                .assertResult(1, "nobody@example.test: ", "1 messages imported", "1 of 2 mailboxes failed");
+        Files.writeString(list, "user0@example.test with space\nuser1@example.test\n");
+        cluster.runCommand("mailbox import --list " + list).assertResult(1, "list.txt:2: expected ADDRESS MAILDIR");
+        cluster.runCommand("mailbox import user0@example.test").assertResult(2, "MAILDIR");
+    }
+
     private static List<String> runStageflowImap(String user, String... commands) throws IOException {
         try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), cluster.getPort(1, "imap"))) {
             return runImapCommands(
