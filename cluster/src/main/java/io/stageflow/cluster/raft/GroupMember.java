@@ -5,7 +5,6 @@ import io.microraft.Ordered;
 import io.microraft.QueryPolicy;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
-import io.microraft.RaftRole;
 import io.microraft.exception.RaftException;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.statemachine.InternalCommitAware;
@@ -18,7 +17,6 @@ import io.microraft.statemachine.StateMachine;
 import io.microraft.transport.Transport;
 import io.stageflow.cluster.raft.MicroRaftCodec.EntryContent;
 import io.stageflow.cluster.raft.proto.GroupMessage;
-import io.stageflow.cluster.raft.proto.LogPosition;
 import io.stageflow.cluster.raft.proto.LossSuspicion;
 import io.stageflow.cluster.raft.proto.RaftEntry;
 import io.stageflow.cluster.raft.proto.TermStart;
@@ -46,11 +44,10 @@ final class GroupMember {
     private final VoteRestriction restriction;
     private final MicroRaftScheduler scheduler;
     private final RaftNodeImpl node;
-    private final ElectionTimer electionTimer;
+    private final Elections elections;
     private @Nullable Leadership leadership;
     private @Nullable UncheckedIOException storageFailure;
     private boolean isRunning;
-    private int startTerm;
 
     GroupMember(RaftContext context, int groupId, GroupLog log, GroupState state, VoteRestriction restriction) {
         this.context = context;
@@ -58,7 +55,6 @@ final class GroupMember {
         this.log = log;
         this.state = state;
         this.restriction = restriction;
-        this.electionTimer = new ElectionTimer(context);
         List<RaftEntry> entries = log.listUnappliedEntries();
         this.scheduler = new MicroRaftScheduler(context.environment.getEventLoop());
         Callbacks callbacks = new Callbacks();
@@ -74,14 +70,14 @@ final class GroupMember {
                 .setStore(new MicroRaftStore(log::raiseTerm, appended -> runGuarded(() -> appendEntries(appended))))
                 .setStateMachine(callbacks)
                 .build();
+        this.elections = new Elections(context, log, state, restriction, node, () -> isRunning);
     }
 
     /** Starts as a follower. The preferred leader campaigns first, but after a live leader's next heartbeat. */
     void start(boolean isPreferredLeader) {
         node.start().join();
         isRunning = true;
-        startTerm = log.getCurrentTerm();
-        electionTimer.startTimeout(isPreferredLeader);
+        elections.startTimeout(isPreferredLeader);
     }
 
     /** Fails the pending requests. The member sends and stores nothing afterwards. */
@@ -150,25 +146,15 @@ final class GroupMember {
     void handleMessage(int senderId, GroupMessage message) {
         boolean isAllowed = isRunning
                 && switch (message.getContentCase()) {
-                    case PRE_VOTE_REQUEST -> canVoteFor(senderId, message.getPreVoteRequest());
-                    case VOTE_REQUEST ->
-                        canVoteFor(senderId, message.getVoteRequest().getLast());
-                    case PRE_VOTE, ELECTION_TRIGGER -> canCampaign();
-                    case APPEND, APPEND_RESULT, VOTE, IS_FOLLOWING, QUERY_CONFIRMATION -> true;
+                    case PRE_VOTE_REQUEST, PRE_VOTE, VOTE_REQUEST, VOTE, ELECTION_TRIGGER ->
+                        elections.admitMessage(senderId, message);
+                    case APPEND, APPEND_RESULT, IS_FOLLOWING, QUERY_CONFIRMATION -> true;
                     case QUERY_CHECK -> message.getTerm() == log.getCurrentTerm();
                     case CONTENT_NOT_SET -> false;
                 };
         if (!isAllowed) {
             return;
         }
-        if (message.hasPreVote() && message.getTerm() > log.getCurrentTerm() + 1) {
-            // MicroRaft ignores the term of a refusal, so the only member with a complete log could campaign in vain.
-            node.toFollower(message.getTerm());
-        }
-        if (message.hasVote()) {
-            restriction.raiseLossSuspicion(message.getVote().getLossSuspicion());
-        }
-        shortenElectionTimeout(message);
         Leadership leader = getLeadership();
         if (message.hasQueryCheck()) {
             context.sendMessage(
@@ -182,41 +168,23 @@ final class GroupMember {
             leader.handleResponse(senderId, message);
         }
         if (message.hasAppend() && message.getTerm() == log.getCurrentTerm()) {
-            electionTimer.resetTimeout();
+            elections.resetTimeout();
         }
         releaseMemory();
-    }
-
-    /** Stops waiting when {@code message} shows that the vote is split, or that another campaign lacks entries. */
-    private void shortenElectionTimeout(GroupMessage message) {
-        if (message.hasVoteRequest()
-                && message.getTerm() == log.getCurrentTerm()
-                && node.state().role() == RaftRole.CANDIDATE) {
-            electionTimer.shortenTimeout(drawVotingTicks());
-        } else if (message.hasPreVoteRequest()
-                && getLeaderId() == null
-                && node.state().votedEndpoint() == null
-                && GroupLog.RECENCY_ORDER.compare(message.getPreVoteRequest(), log.getLastPosition()) < 0) {
-            electionTimer.shortenTimeout(0);
-        }
     }
 
     /** Advances the timeouts. A member that cannot write its log neither leads nor campaigns. */
     void onTick(boolean isLogFailing) {
         Leadership leader = getLeadership();
         if (leader != null) {
-            electionTimer.resetTimeout();
+            elections.resetTimeout();
             if (isLogFailing || !leader.hasQuorum()) {
                 node.toFollower(log.getCurrentTerm());
             } else {
                 leader.onTick();
             }
-        } else if (electionTimer.advanceTick()) {
-            node.toFollower(log.getCurrentTerm());
-
-            if (!isLogFailing) {
-                scheduleElection();
-            }
+        } else {
+            elections.onTick(isLogFailing);
         }
         if (getLeaderId() != null && state.getApplied().getTerm() == log.getCurrentTerm()) {
             restriction.clearLossSuspicion();
@@ -228,53 +196,7 @@ final class GroupMember {
     void expireLeader() {
         scheduler.skipHeartbeatTimeout();
         node.toFollower(log.getCurrentTerm());
-        electionTimer.shortenTimeout(0);
-    }
-
-    /** Members whose ticks coincide would split their votes, so each waits for a random part of a tick. */
-    private void scheduleElection() {
-        int term = log.getCurrentTerm();
-        long delayNanos = context.environment.getRandom().nextLong(RaftContext.TICK_INTERVAL.toNanos());
-        context.environment.getEventLoop().schedule(delayNanos, () -> {
-            if (isRunning && getLeaderId() == null && log.getCurrentTerm() == term && canCampaign()) {
-                startElection();
-            }
-        });
-    }
-
-    private void startElection() {
-        if (!node.state().remoteVotingMembers().isEmpty()) {
-            node.runPreVote();
-            return;
-        }
-        node.toCandidate(false);
-        int term = log.getCurrentTerm();
-        log.runWhenDurable(() -> {
-            if (isRunning && node.state().role() == RaftRole.CANDIDATE && log.getCurrentTerm() == term) {
-                node.toLeader();
-            }
-        });
-    }
-
-    /**
-     * The initial members are in no log entry, so a first leader must be one of those that this member started with.
-     */
-    private boolean canVoteFor(int candidateId, LogPosition lastPosition) {
-        return restriction.allowsVoteFor(lastPosition)
-                && (lastPosition.getIndex() > 0
-                        || state.getApplied().getMembers().getVoterIdsList().contains(candidateId));
-    }
-
-    private boolean canCampaign() {
-        return node.state().isVotingMember(node.getLocalEndpoint()) && restriction.allowsVoteFor(log.getLastPosition());
-    }
-
-    private int drawVotingTicks() {
-        return electionTimer.drawVotingTicks(
-                log.getCurrentTerm() - Math.max(startTerm, state.getApplied().getTerm()),
-                node.state().remoteVotingMembers().stream()
-                        .map(MicroRaftCodec::getNodeId)
-                        .toList());
+        elections.expireTimeout();
     }
 
     private void releaseMemory() {
@@ -313,14 +235,8 @@ final class GroupMember {
     }
 
     private void sendWhenDurable(int targetId, GroupMessage.Builder message) {
-        if (message.hasVote()) {
-            message.getVoteBuilder().setLossSuspicion(restriction.getLossSuspicion());
-            if (message.getVote().getIsGranted()) {
-                electionTimer.onVoteGranted(this::drawVotingTicks);
-            }
-        } else if (message.hasVoteRequest()) {
-            electionTimer.onCandidacy(drawVotingTicks());
-        } else if (message.hasAppendResult()) {
+        elections.prepareMessage(message);
+        if (message.hasAppendResult()) {
             boolean isLogShorter =
                     log.getLastIndex() + 1 < message.getAppendResult().getIndex();
             message.getAppendResultBuilder().setRetryIndex((isLogShorter ? log.getLastIndex() : state.getIndex()) + 1);

@@ -77,9 +77,7 @@ class RaftLeadershipTest {
     void candidateWaitsForVotesThatAreUnexpectedlyLate() {
         RaftCluster cluster = startCluster(_ -> {});
         int leaderId = cluster.nodes.getNode(0).groups().getLeaderHint(0);
-        List<Integer> followerIds = cluster.initialMap.getGroupCopyset(0).nodeIds().stream()
-                .filter(nodeId -> nodeId != leaderId)
-                .toList();
+        List<Integer> followerIds = listFollowerIds(cluster, leaderId);
         Supplier<Stream<ReplicaStatus>> statuses = () -> followerIds.stream()
                 .flatMap(nodeId -> cluster.nodes.getNode(nodeId).groups().listReplicaStatuses().stream())
                 .filter(status -> status.groupId() == 0);
@@ -97,12 +95,32 @@ class RaftLeadershipTest {
     }
 
     @Test
+    void candidateKeepsItsTermWhileAVoteTakesTenSeconds() {
+        RaftCluster cluster = startCluster(_ -> {});
+        int leaderId = cluster.nodes.getNode(0).groups().getLeaderHint(0);
+        List<Integer> followerIds = listFollowerIds(cluster, leaderId);
+        int nextTerm = getStatus(cluster, leaderId).term() + 1;
+        cluster.stopLoad();
+        SimulatedMachine<RaftCluster.Node> voter = cluster.nodes.getMachine(followerIds.getFirst());
+        cluster.nodes.getMachine(leaderId).pause();
+        // The pause keeps the voter from campaigning first.
+        voter.pause();
+        cluster.simulation.schedule(Duration.ofMillis(1_500), voter::resume);
+        voter.setDiskStalled(true);
+        cluster.simulation.schedule(Duration.ofMillis(11_500), () -> voter.setDiskStalled(false));
+
+        cluster.simulation.runUntil(
+                () -> getStatus(cluster, followerIds.getLast()).phase() == ReplicaStatus.Phase.LEADER,
+                Duration.ofSeconds(15));
+
+        assertThat(getStatus(cluster, followerIds.getLast()).term()).isEqualTo(nextTerm);
+    }
+
+    @Test
     void electionOutlastsARoundTripOfSeveralSeconds() {
         RaftCluster cluster = startCluster(_ -> {});
-        List<Integer> memberIds = cluster.initialMap.getGroupCopyset(0).nodeIds();
         int leaderId = cluster.nodes.getNode(0).groups().getLeaderHint(0);
-        List<Integer> followerIds =
-                memberIds.stream().filter(nodeId -> nodeId != leaderId).toList();
+        List<Integer> followerIds = listFollowerIds(cluster, leaderId);
         cluster.nodes.getNetwork().setNodeDelay(followerIds.getFirst(), Duration.ofMillis(1_500));
         cluster.nodes.getMachine(leaderId).kill();
         cluster.simulation.runUntil(
@@ -155,6 +173,43 @@ class RaftLeadershipTest {
     }
 
     @Test
+    void queryDoesNotWaitForTheFollowersToSyncTheirEntries() {
+        RaftCluster cluster = startCluster(_ -> {});
+        int leaderId = cluster.nodes.getNode(0).groups().getLeaderHint(0);
+        cluster.nodes.listMachines().forEach(machine -> machine.setDiskStalled(machine.getNodeId() != leaderId));
+        cluster.simulation.advanceTime(Duration.ofMillis(100));
+
+        var result = cluster.nodes.getNode(leaderId).groups().runQuery(0, new byte[0], Duration.ofSeconds(5));
+        cluster.simulation.advanceTime(Duration.ofMillis(20));
+
+        assertThat(result).isCompleted();
+    }
+
+    @Test
+    void leaderDoesNotRepeatItsOwnSlowOperation() {
+        RaftCluster cluster = startCluster(_ -> {});
+        int leaderId = cluster.nodes.getNode(0).groups().getLeaderHint(0);
+        List<Integer> followerIds = listFollowerIds(cluster, leaderId);
+        followerIds.forEach(nodeId -> setSlow(cluster, nodeId, Resource.NETWORK, true));
+        cluster.simulation.advanceTime(Duration.ofSeconds(4));
+        cluster.startLoad(Duration.ofHours(1), 100);
+        cluster.simulation.advanceTime(Duration.ofSeconds(1));
+        long nextIndex = getStatus(cluster, leaderId).appliedIndex() + 1;
+
+        followerIds.forEach(nodeId -> cluster.nodes.getMachine(nodeId).setDiskStalled(true));
+        var result = cluster.nodes
+                .getNode(leaderId)
+                .groups()
+                .replicate(0, SequenceStateMachine.encodeNumber(0, 100), Duration.ofSeconds(3));
+        cluster.simulation.advanceTime(Duration.ofSeconds(2));
+        followerIds.forEach(nodeId -> cluster.nodes.getMachine(nodeId).setDiskStalled(false));
+        cluster.simulation.advanceTime(Duration.ofSeconds(1));
+
+        assertThat(result).isCompleted();
+        assertThat(getStatus(cluster, leaderId).appliedIndex()).isEqualTo(nextIndex);
+    }
+
+    @Test
     void uniformSlownessMovesNoLeader() {
         RaftCluster cluster = startCluster(_ -> {});
         double transferCount = cluster.sumMetric("raft_leadership_transfers");
@@ -176,6 +231,19 @@ class RaftLeadershipTest {
         cluster.startLoad(Duration.ofMillis(4), 100);
         cluster.simulation.advanceTime(Duration.ofSeconds(4));
         return cluster;
+    }
+
+    private static List<Integer> listFollowerIds(RaftCluster cluster, int leaderId) {
+        return cluster.initialMap.getGroupCopyset(0).nodeIds().stream()
+                .filter(nodeId -> nodeId != leaderId)
+                .toList();
+    }
+
+    private static ReplicaStatus getStatus(RaftCluster cluster, int nodeId) {
+        return cluster.nodes.getNode(nodeId).groups().listReplicaStatuses().stream()
+                .filter(status -> status.groupId() == 0)
+                .findFirst()
+                .orElseThrow();
     }
 
     /** Acts as a CPU quota of 10% with a period of 20 ms does on a saturated node. */

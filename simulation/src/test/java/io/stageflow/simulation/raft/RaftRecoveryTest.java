@@ -109,6 +109,19 @@ class RaftRecoveryTest {
         assertThat(cluster.nodes.getNode(0).groups().listLocalGroups()).isEmpty();
     }
 
+    @Test
+    void newMemberGetsTheStateInsteadOfALongLog() {
+        RaftCluster largeLogCluster = new RaftCluster(1, 3, _ -> {});
+        largeLogCluster.startLoad(Duration.ofMillis(4), 100);
+        largeLogCluster.simulation.advanceTime(Duration.ofSeconds(5));
+
+        largeLogCluster.nodes.addMachine().start();
+        largeLogCluster.changeMap(0, map -> RaftCluster.replaceNode(map, 0, 3));
+
+        largeLogCluster.verifyReplicas();
+        assertThat(largeLogCluster.sumMetric(STATE_SENT_BYTES)).isPositive();
+    }
+
     private void advanceSeconds(int seconds) {
         cluster.simulation.advanceTime(Duration.ofSeconds(seconds));
     }
