@@ -25,3 +25,14 @@ Importing a folder of 1 million files killed a node with a 512 MiB heap: it held
 as strings and paths. The list is now streamed, and the listing is a sorted array with 8 bytes per file, a hash of the
 name and an index of its flag suffix. On three nodes sharing a busy 8-core machine, the import took 356 s and the export
 159 s.
+
+## Many mailboxes
+
+The first bulk import was `xargs -P 4` over the command, so each mailbox cost a JVM: 3 s of CPU time. With `--list`, 500
+mailboxes of 30 messages cost the client 6.7 s in all. One run each, on a saturated host: 0.26 mailboxes/s against 7.
+
+## Durable exports
+
+An export was never synced, and a second run kept the files of expunged messages, which Dovecot then showed again. One
+`syncfs` at the end replaces an fsync per file, which was not measured. The first version of the deletion listed the
+directory again and so deleted the files that the same run had written; the round-trip test caught that.
