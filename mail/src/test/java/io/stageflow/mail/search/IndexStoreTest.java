@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
+import org.apache.lucene.index.CorruptIndexException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -72,13 +73,7 @@ class IndexStoreTest {
             addMessage(store, 0, 1);
             store.commit();
         }
-        try (var termFiles = Files.newDirectoryStream(directory, "*.pst")) {
-            Path file = termFiles.iterator().next();
-            Files.writeString(
-                    file,
-                    Files.readString(file, StandardCharsets.ISO_8859_1).replace("invoice", "invoica"),
-                    StandardCharsets.ISO_8859_1);
-        }
+        corruptIndexedTerm();
         try (DeferredStore store = openStore()) {
             assertThat(store.getCoverage()).isEmpty();
         }
@@ -120,14 +115,14 @@ class IndexStoreTest {
             addMessage(store, 0, 1);
             addMessage(store, 0, 2);
             store.commit();
-            Path file = directory.resolve("_0.pst");
-            Files.writeString(
-                    file,
-                    Files.readString(file, StandardCharsets.ISO_8859_1).replace("invoice", "invoica"),
-                    StandardCharsets.ISO_8859_1,
-                    StandardOpenOption.WRITE);
+            corruptIndexedTerm();
             store.removeResults(0, List.of(new DeferredStore.Retraction(1, "user0")));
-            store.commit();
+            try {
+                store.commit();
+            } catch (IOException failure) {
+                // The commit starts the merge, which may find the damage before the commit returns.
+                assertThat(failure).hasRootCauseInstanceOf(CorruptIndexException.class);
+            }
             store.awaitMerges();
             assertThat(store.isCommitNeeded()).isTrue();
             assertThatIOException().isThrownBy(() -> findHits(store, 0));
@@ -221,6 +216,16 @@ class IndexStoreTest {
             } while (!updates.isDone());
             assertThat(commits.get() && updates.get()).isTrue();
         }
+    }
+
+    /** Does not truncate the file, which an open store has mapped. */
+    private void corruptIndexedTerm() throws IOException {
+        Path file = directory.resolve("_0.pst");
+        Files.writeString(
+                file,
+                Files.readString(file, StandardCharsets.ISO_8859_1).replace("invoice", "invoica"),
+                StandardCharsets.ISO_8859_1,
+                StandardOpenOption.WRITE);
     }
 
     private DeferredStore openStore() throws IOException {
