@@ -56,8 +56,8 @@ public final class KafkaNode {
                 .toList();
         startBroker(nodeId, directory, arguments[2].equals("fsync"), nodes);
 
-        Map<String, Object> client = Map.of("bootstrap.servers", formatAddress(nodes.get(nodeId), 1));
-        Admin admin = Admin.create(client);
+        Map<String, Object> clientSettings = Map.of("bootstrap.servers", formatAddress(nodes.get(nodeId), 1));
+        Admin admin = Admin.create(clientSettings);
         while (admin.describeCluster().nodes().get().size() < nodes.size()) {
             Thread.sleep(200);
         }
@@ -72,11 +72,11 @@ public final class KafkaNode {
         while (!admin.listTopics().names().get().containsAll(topics)) {
             Thread.sleep(200);
         }
-        startStreams(client, directory);
+        startStreams(clientSettings, directory);
 
         Map<String, byte[]> probeTotals = new ConcurrentHashMap<>();
         byte[] emptyTotal = EventTotals.TOTAL.encode(new Total("", 0, 0, ""));
-        new HttpFrontEnd<>(new KafkaSource(client, admin, nodes.size()))
+        new HttpFrontEnd<>(new KafkaSource(clientSettings, admin, nodes.size()))
                 .addSourceRoute("/events", request -> EventTotals.EVENT.decode(request.body()), Event::account)
                 .addQueryRoute(
                         "/totals",
@@ -86,7 +86,8 @@ public final class KafkaNode {
                         new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory()),
                         Settings.resolveAddress(arguments[3 + nodeId]));
         try (var consumer = new KafkaConsumer<>(
-                mergeSettings(client, Map.of("isolation.level", "read_committed", "auto.offset.reset", "earliest")),
+                mergeSettings(
+                        clientSettings, Map.of("isolation.level", "read_committed", "auto.offset.reset", "earliest")),
                 new StringDeserializer(),
                 new ByteArrayDeserializer())) {
             consumer.assign(List.of(new TopicPartition(PROBES_TOPIC, 0)));
@@ -134,7 +135,7 @@ public final class KafkaNode {
         new KafkaRaftServer(KafkaConfig.fromProps(Utils.loadProps(file.toString())), Time.SYSTEM).startup();
     }
 
-    private static void startStreams(Map<String, Object> client, Path directory) {
+    private static void startStreams(Map<String, Object> clientSettings, Path directory) {
         StreamsBuilder builder = new StreamsBuilder();
         KStream<String, byte[]> totals = builder.<String, byte[]>stream(EVENTS_TOPIC)
                 .groupByKey()
@@ -150,7 +151,7 @@ public final class KafkaNode {
         new KafkaStreams(
                         builder.build(),
                         new StreamsConfig(mergeSettings(
-                                client,
+                                clientSettings,
                                 Map.of(
                                         "application.id",
                                         APPLICATION_ID,
@@ -177,9 +178,9 @@ public final class KafkaNode {
         try {
             HashedEvent event =
                     new EventTotals.HashStage().processItem(EventTotals.EVENT.decode(body), Body.wrap(body));
-            Total old =
+            Total previous =
                     encodedTotal.length == 0 ? new Total(account, 0, 0, "") : EventTotals.TOTAL.decode(encodedTotal);
-            return EventTotals.TOTAL.encode(old.addEvent(event));
+            return EventTotals.TOTAL.encode(previous.addEvent(event));
         } catch (Exception failure) {
             throw new IllegalStateException(failure);
         }

@@ -29,11 +29,11 @@ final class KafkaSource implements Source<Event> {
     private final AtomicLongArray producedOffsets = new AtomicLongArray(KafkaNode.PARTITION_COUNT);
     private final AtomicLongArray inFlightCounts = new AtomicLongArray(KafkaNode.PARTITION_COUNT);
 
-    KafkaSource(Map<String, Object> client, Admin admin, int nodeCount) {
+    KafkaSource(Map<String, Object> clientSettings, Admin admin, int nodeCount) {
         this.nodeCount = nodeCount;
         producer = new KafkaProducer<>(
                 KafkaNode.mergeSettings(
-                        client,
+                        clientSettings,
                         Map.of(
                                 "acks",
                                 "all",

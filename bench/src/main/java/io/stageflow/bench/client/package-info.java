@@ -1,2 +1,2 @@
-/** Blocking SMTP and IMAP clients that share no code with the servers. */
+/** SMTP and IMAP clients that share no code with the servers. */
 package io.stageflow.bench.client;

@@ -31,7 +31,7 @@ public record ClusterMonitor(ClusterFile cluster) {
     private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(10);
 
     /** The answer of one node to {@code GET /status}. */
-    public record NodeStatus(boolean ready, double cpuSeconds, Map<String, Double> metrics) {}
+    public record NodeStatus(double cpuSeconds, Map<String, Double> metrics) {}
 
     /** The statuses of the nodes that answered at one time. */
     public record Sample(long timeNanos, List<NodeStatus> statuses) {

@@ -2,7 +2,6 @@ package io.stageflow.bench.cluster;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -24,7 +23,7 @@ public final class LocalCluster implements AutoCloseable {
     /**
      * The CPU of each node.
      *
-     * @param isPinned whether node k runs on CPU k alone, and this process on the remaining CPUs
+     * @param isPinned whether each node is pinned to its {@code coreCount} CPUs, and this process to the remaining ones
      * @param cgroup if not null, each node gets a quota of {@code coreCount} in a new cgroup below it
      */
     public record CpuAllowance(boolean isPinned, @Nullable Path cgroup, double coreCount) {}
@@ -44,7 +43,7 @@ public final class LocalCluster implements AutoCloseable {
      * start}.
      */
     public LocalCluster(int nodeCount, CpuAllowance allowance, List<String> options) throws IOException {
-        allowedCpus = listAllowedCpus();
+        allowedCpus = ProcFiles.listAllowedCpus();
         nodeCpuCount = (int) Math.ceil(nodeCount * allowance.coreCount());
         if (allowance.isPinned() && allowedCpus.size() <= nodeCpuCount) {
             throw new IOException("Pinning needs a CPU for the generator, but cpuCount=%d and nodeCpuCount=%d"
@@ -137,38 +136,6 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
-    private static List<String> listAllowedCpus() throws IOException {
-        String mask =
-                Files.readString(Path.of("/proc/self/status")).replaceAll("(?s).*Cpus_allowed:\\s*(\\S+).*", "$1");
-        BigInteger bits = new BigInteger(mask.replace(",", ""), 16);
-        return IntStream.range(0, bits.bitLength())
-                .filter(bits::testBit)
-                .mapToObj(String::valueOf)
-                .toList();
-    }
-
-    public long sumWrittenBytes() throws IOException {
-        String prefix = "write_bytes: ";
-        long totalBytes = 0;
-        for (ClusterFile.Node node : openMonitor().cluster().nodes()) {
-            totalBytes += Files.readAllLines(Path.of("/proc/" + node.pid() + "/io")).stream()
-                    .filter(line -> line.startsWith(prefix))
-                    .mapToLong(line -> Long.parseLong(line.substring(prefix.length())))
-                    .sum();
-        }
-        return totalBytes;
-    }
-
-    /** Returns the CPU time of the nodes' JIT compiler threads that are still alive. */
-    public double sumCompilerSeconds() throws IOException {
-        long totalNanos = 0;
-        for (Path thread : listCompilerThreads()) {
-            totalNanos +=
-                    Long.parseLong(Files.readString(thread.resolve("schedstat")).split(" ", 2)[0]);
-        }
-        return totalNanos / 1e9;
-    }
-
     /**
      * Lets pinned nodes run as under their allowance while their JIT compilers use any CPU. Does nothing to other
      * nodes.
@@ -183,30 +150,12 @@ public final class LocalCluster implements AutoCloseable {
                 quotas.setQuota(node, allowedCpus.size());
             }
         }
-        for (Path thread : listCompilerThreads()) {
+        for (Path thread : new ProcFiles(openMonitor().cluster()).listCompilerThreads()) {
             runCommand(List.of(
                     "taskset",
                     "-pc",
                     String.join(",", allowedCpus.subList(nodeCpuCount, allowedCpus.size())),
                     thread.getFileName().toString()));
-        }
-    }
-
-    private List<Path> listCompilerThreads() throws IOException {
-        List<Path> compilerThreads = new ArrayList<>();
-        for (ClusterFile.Node node : openMonitor().cluster().nodes()) {
-            try (Stream<Path> threads = Files.list(Path.of("/proc/" + node.pid() + "/task"))) {
-                threads.filter(LocalCluster::isCompilerThread).forEach(compilerThreads::add);
-            }
-        }
-        return compilerThreads;
-    }
-
-    private static boolean isCompilerThread(Path thread) {
-        try {
-            return Files.readString(thread.resolve("comm")).contains("Compiler");
-        } catch (IOException threadEnded) {
-            return false;
         }
     }
 

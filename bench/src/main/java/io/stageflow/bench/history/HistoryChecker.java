@@ -28,12 +28,13 @@ public final class HistoryChecker {
      * The outcome of a check.
      *
      * @param deliveryCount copies of accepted messages that were read back
-     * @param landedWithoutReplyCount unanswered transactions that were delivered, and which their senders would repeat
+     * @param deliveredWithoutReplyCount unanswered transactions that were delivered, and which their senders would
+     *     repeat
      */
     public record Result(
             long deliveryCount,
             long searchCount,
-            long landedWithoutReplyCount,
+            long deliveredWithoutReplyCount,
             Map<Violation, Long> violations,
             List<String> examples) {}
 
@@ -41,7 +42,7 @@ public final class HistoryChecker {
     private final Map<Integer, List<Transaction>> transactionsByMailbox = new HashMap<>();
     private final Map<Violation, Long> violations = new EnumMap<>(Violation.class);
     private final List<String> examples = new ArrayList<>();
-    private final Set<Long> landedWithoutReplyIds = new HashSet<>();
+    private final Set<Long> deliveredWithoutReplyIds = new HashSet<>();
     private long deliveryCount;
     private long searchCount;
 
@@ -88,7 +89,7 @@ public final class HistoryChecker {
                 } else if (transaction.outcome() == Transaction.Outcome.ACCEPTED) {
                     deliveryCount++;
                 } else {
-                    landedWithoutReplyIds.add(id);
+                    deliveredWithoutReplyIds.add(id);
                 }
             }
         }
@@ -112,7 +113,7 @@ public final class HistoryChecker {
         return new Result(
                 deliveryCount,
                 searchCount,
-                landedWithoutReplyIds.size(),
+                deliveredWithoutReplyIds.size(),
                 new EnumMap<>(violations),
                 List.copyOf(examples));
     }

@@ -11,6 +11,10 @@ public record Traffic(MessageMix mix, Recipients recipients, List<ClusterFile.No
         return new Traffic(newMix, recipients, entryNodes);
     }
 
+    public Traffic withEntryNodes(List<ClusterFile.Node> newEntryNodes) {
+        return new Traffic(mix, recipients, newEntryNodes);
+    }
+
     public Traffic withRecipients(Recipients newRecipients) {
         return new Traffic(mix, newRecipients, entryNodes);
     }

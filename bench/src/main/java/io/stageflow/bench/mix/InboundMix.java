@@ -28,10 +28,6 @@ public record InboundMix(long seed, double spamShare, double sizeFactor) impleme
         }
     }
 
-    public InboundMix(long seed) {
-        this(seed, 0.5, 1);
-    }
-
     public InboundMix withSizeFactor(double newSizeFactor) {
         return new InboundMix(seed, spamShare, newSizeFactor);
     }

@@ -22,8 +22,7 @@ final class AblationScenario {
         double peak = PeakScenario.findPeak(run);
         List<ClusterFile.Node> nodes = run.monitor.cluster().nodes();
         List<Integer> slowNodeIds = List.of(nodes.getLast().id());
-        Traffic unevenTraffic = new Traffic(
-                run.traffic.mix(), run.traffic.recipients(), nodes.subList(0, Math.ceilDiv(nodes.size(), 4)));
+        Traffic unevenTraffic = run.traffic.withEntryNodes(nodes.subList(0, Math.ceilDiv(nodes.size(), 4)));
         runPhase(run, "fault_free", duration, run.traffic, HIGH_LOAD_FACTOR * peak, List.of());
         runPhase(run, "uneven_entry", duration, unevenTraffic, HIGH_LOAD_FACTOR * peak, List.of());
         try (LoadGenerator ordinary = run.startLoad(run.traffic, peak / 2);

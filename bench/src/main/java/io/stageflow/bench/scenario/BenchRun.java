@@ -5,6 +5,7 @@ import io.stageflow.bench.cluster.ClusterMonitor;
 import io.stageflow.bench.cluster.ClusterMonitor.Sample;
 import io.stageflow.bench.cluster.LocalCluster;
 import io.stageflow.bench.cluster.NodeFaults;
+import io.stageflow.bench.cluster.ProcFiles;
 import io.stageflow.bench.cluster.StatusPoller;
 import io.stageflow.bench.history.History;
 import io.stageflow.bench.history.HistoryChecker;
@@ -101,12 +102,12 @@ public final class BenchRun implements AutoCloseable {
 
     /** Returns the bytes that the nodes have written to disk, or NaN for a cluster that this process did not start. */
     double sumWrittenBytes() throws IOException {
-        return localCluster == null ? Double.NaN : (double) localCluster.sumWrittenBytes();
+        return localCluster == null ? Double.NaN : (double) new ProcFiles(monitor.cluster()).sumWrittenBytes();
     }
 
     /** Returns NaN for a cluster that this process did not start. */
     double sumCompilerSeconds() throws IOException {
-        return localCluster == null ? Double.NaN : localCluster.sumCompilerSeconds();
+        return localCluster == null ? Double.NaN : new ProcFiles(monitor.cluster()).sumCompilerSeconds();
     }
 
     /** Returns the cores of all nodes, if this process limits them. */

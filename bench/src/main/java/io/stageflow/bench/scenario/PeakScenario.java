@@ -181,9 +181,6 @@ final class PeakScenario {
     }
 
     private static Traffic createEvenTraffic(BenchRun run) {
-        return new Traffic(
-                run.traffic.mix(),
-                run.traffic.recipients(),
-                run.monitor.cluster().nodes());
+        return run.traffic.withEntryNodes(run.monitor.cluster().nodes());
     }
 }

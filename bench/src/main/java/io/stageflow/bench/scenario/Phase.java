@@ -46,14 +46,14 @@ record Phase(String name, List<TimelinePoint> points, List<Interval> totals) {
             covariance += offsetSeconds * (deliveredCount - point.indexBacklog() / Recipients.MEAN_COUNT);
             variance += offsetSeconds * offsetSeconds;
         }
-        return variance == 0 ? averageGoodput(window) : covariance / variance;
+        return variance == 0 ? computeMeanGoodput(window) : covariance / variance;
     }
 
     /**
      * Returns the lower of the rates of delivery and indexing, so neither a growing nor a shrinking backlog adds to it.
      */
     static double computeIndexedGoodput(List<TimelinePoint> window) {
-        return Math.max(0, Math.min(averageGoodput(window), computeIndexRate(window)));
+        return Math.max(0, Math.min(computeMeanGoodput(window), computeIndexRate(window)));
     }
 
     double computeMean(ToDoubleFunction<TimelinePoint> value) {
@@ -69,7 +69,7 @@ record Phase(String name, List<TimelinePoint> points, List<Interval> totals) {
     }
 
     double getGoodput() {
-        return averageGoodput(points);
+        return computeMeanGoodput(points);
     }
 
     /** Returns the last third of the phase, in which a deferred index has usually taken its share back. */
@@ -77,7 +77,7 @@ record Phase(String name, List<TimelinePoint> points, List<Interval> totals) {
         return points.subList(points.size() * 2 / 3, points.size());
     }
 
-    static double averageGoodput(List<TimelinePoint> window) {
+    static double computeMeanGoodput(List<TimelinePoint> window) {
         return window.stream().mapToDouble(TimelinePoint::goodput).average().orElseThrow();
     }
 
@@ -99,7 +99,7 @@ record Phase(String name, List<TimelinePoint> points, List<Interval> totals) {
             numbers.put("share_of_peak", getGoodput() / peak);
             numbers.put("byte_share_of_peak", getGoodput() / peak * meanAcceptedBytes / meanOfferedBytes);
             if (points.size() >= 2 * SECONDS_PER_MINUTE) {
-                numbers.put("last_third.goodput_per_second", averageGoodput(getLastThird()));
+                numbers.put("last_third.goodput_per_second", computeMeanGoodput(getLastThird()));
                 numbers.put("last_third.indexed_share_of_peak", computeIndexedGoodput(getLastThird()) / peak);
                 report.figures()
                         .put(
@@ -107,14 +107,14 @@ record Phase(String name, List<TimelinePoint> points, List<Interval> totals) {
                                 points.stream()
                                         .gather(Gatherers.windowFixed(SECONDS_PER_MINUTE))
                                         .filter(minute -> minute.size() == SECONDS_PER_MINUTE)
-                                        .map(minute -> Report.roundFigure(averageGoodput(minute) / peak))
+                                        .map(minute -> Report.roundFigure(computeMeanGoodput(minute) / peak))
                                         .toList());
             }
             numbers.put(
                     "worst_minute_share_of_peak",
                     points.stream()
                                     .gather(Gatherers.windowSliding(SECONDS_PER_MINUTE))
-                                    .mapToDouble(Phase::averageGoodput)
+                                    .mapToDouble(Phase::computeMeanGoodput)
                                     .min()
                                     .orElseThrow()
                             / peak);

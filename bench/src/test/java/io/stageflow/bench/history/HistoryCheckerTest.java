@@ -26,7 +26,7 @@ class HistoryCheckerTest {
     void acceptsAnyOrderBetweenConnectionsAndCountsUnansweredDeliveries() {
         assertThat(checkMailbox(MAILBOX, unanswered, first, second)).isEmpty();
         assertThat(checker.getResult().deliveryCount()).isEqualTo(2);
-        assertThat(checker.getResult().landedWithoutReplyCount()).isEqualTo(1);
+        assertThat(checker.getResult().deliveredWithoutReplyCount()).isEqualTo(1);
     }
 
     @Test

@@ -40,7 +40,7 @@ class MessageMixTest {
 
     @Test
     void halfOfTheInboundMessagesAreSpam() {
-        InboundMix mix = new InboundMix(1);
+        InboundMix mix = new InboundMix(1, 0.5, 1);
         SplittableRandom random = new SplittableRandom(1);
         Map<Boolean, Integer> counts = Stream.generate(() -> mix.drawSender(random))
                 .limit(500_000)
@@ -51,7 +51,7 @@ class MessageMixTest {
 
     @Test
     void inboundContentDependsOnlyOnItsNumber() {
-        InboundMix mix = new InboundMix(1);
+        InboundMix mix = new InboundMix(1, 0.5, 1);
         assertThat(mix.createContent(5, false).bytes())
                 .isEqualTo(mix.createContent(5, false).bytes())
                 .isNotEqualTo(mix.createContent(6, false).bytes())

@@ -1,0 +1,63 @@
+package io.stageflow.bench.cluster;
+
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Reads {@code /proc} for this process and for the nodes of a cluster on this machine. */
+public record ProcFiles(ClusterFile cluster) {
+    static List<String> listAllowedCpus() throws IOException {
+        String mask =
+                Files.readString(Path.of("/proc/self/status")).replaceAll("(?s).*Cpus_allowed:\\s*(\\S+).*", "$1");
+        BigInteger bits = new BigInteger(mask.replace(",", ""), 16);
+        return IntStream.range(0, bits.bitLength())
+                .filter(bits::testBit)
+                .mapToObj(String::valueOf)
+                .toList();
+    }
+
+    public long sumWrittenBytes() throws IOException {
+        String prefix = "write_bytes: ";
+        long totalBytes = 0;
+        for (ClusterFile.Node node : cluster.nodes()) {
+            totalBytes += Files.readAllLines(Path.of("/proc/" + node.pid() + "/io")).stream()
+                    .filter(line -> line.startsWith(prefix))
+                    .mapToLong(line -> Long.parseLong(line.substring(prefix.length())))
+                    .sum();
+        }
+        return totalBytes;
+    }
+
+    /** Returns the CPU time of the nodes' JIT compiler threads that are still alive. */
+    public double sumCompilerSeconds() throws IOException {
+        long totalNanos = 0;
+        for (Path thread : listCompilerThreads()) {
+            totalNanos +=
+                    Long.parseLong(Files.readString(thread.resolve("schedstat")).split(" ", 2)[0]);
+        }
+        return totalNanos / 1e9;
+    }
+
+    List<Path> listCompilerThreads() throws IOException {
+        List<Path> compilerThreads = new ArrayList<>();
+        for (ClusterFile.Node node : cluster.nodes()) {
+            try (Stream<Path> threads = Files.list(Path.of("/proc/" + node.pid() + "/task"))) {
+                threads.filter(ProcFiles::isCompilerThread).forEach(compilerThreads::add);
+            }
+        }
+        return compilerThreads;
+    }
+
+    private static boolean isCompilerThread(Path thread) {
+        try {
+            return Files.readString(thread.resolve("comm")).contains("Compiler");
+        } catch (IOException threadEnded) {
+            return false;
+        }
+    }
+}
