@@ -1,20 +1,18 @@
 package io.stageflow.cluster.keyed;
 
+import io.stageflow.cluster.raft.PrefixedReader;
 import io.stageflow.core.graph.KeyValueReader;
 import io.stageflow.core.graph.KeyedView;
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /** The entries of one key, which share a prefix within the partition. */
-class PrefixedView implements KeyedView {
+class PrefixedView extends PrefixedReader implements KeyedView {
     private final KeyValueReader partition;
     private final String key;
-    private final byte[] prefix;
 
     PrefixedView(KeyValueReader partition, String key) {
+        super(partition, PartitionLayout.createStatePrefix(key));
         this.partition = partition;
         this.key = key;
-        this.prefix = PartitionLayout.createStatePrefix(key);
     }
 
     @Override
@@ -30,26 +28,5 @@ class PrefixedView implements KeyedView {
     @Override
     public long getLossGeneration() {
         return PartitionLayout.readNumber(partition, PartitionLayout.LOSS_GENERATION_KEY);
-    }
-
-    @Override
-    public byte @Nullable [] get(byte[] entryKey) {
-        return partition.get(addPrefix(entryKey));
-    }
-
-    @Override
-    public void scan(byte[] startKey, byte[] endKey, EntryVisitor visitor) {
-        partition.scan(addPrefix(startKey), addPrefix(endKey), removePrefix(visitor));
-    }
-
-    final byte[] addPrefix(byte[] entryKey) {
-        byte[] prefixedKey = Arrays.copyOf(prefix, prefix.length + entryKey.length);
-        System.arraycopy(entryKey, 0, prefixedKey, prefix.length, entryKey.length);
-        return prefixedKey;
-    }
-
-    private EntryVisitor removePrefix(EntryVisitor visitor) {
-        return (entryKey, value) ->
-                visitor.visitEntry(Arrays.copyOfRange(entryKey, prefix.length, entryKey.length), value);
     }
 }

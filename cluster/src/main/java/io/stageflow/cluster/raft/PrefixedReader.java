@@ -5,16 +5,16 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The entries of a store whose keys start with a prefix, seen without that prefix. */
-final class PrefixedReader implements KeyValueReader {
+public class PrefixedReader implements KeyValueReader {
     private final KeyValueReader store;
     private final byte[] prefix;
 
-    PrefixedReader(KeyValueReader store, byte[] prefix) {
+    public PrefixedReader(KeyValueReader store, byte[] prefix) {
         this.store = store;
         this.prefix = prefix;
     }
 
-    byte[] addPrefix(byte[] entryKey) {
+    public final byte[] addPrefix(byte[] entryKey) {
         byte[] storeKey = Arrays.copyOf(prefix, prefix.length + entryKey.length);
         System.arraycopy(entryKey, 0, storeKey, prefix.length, entryKey.length);
         return storeKey;
