@@ -4,6 +4,8 @@ import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.NodeInfo;
 import io.stageflow.cluster.membership.Placement;
+import io.stageflow.core.graph.Codec;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -23,6 +25,11 @@ import java.util.stream.IntStream;
  * }</pre>
  */
 public final class SimulatedCluster<N> {
+    /** Encodes the request ids of test graphs in four bytes. */
+    public static final Codec<Integer> INTEGER_CODEC = Codec.of(
+            value -> ByteBuffer.allocate(Integer.BYTES).putInt(value).array(),
+            bytes -> ByteBuffer.wrap(bytes).getInt());
+
     private final Simulation simulation;
     private final SimulatedNetwork network;
     private final Function<NodeEnvironment, N> nodeFactory;

@@ -10,17 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** The virtual clock and the event queue. Events run in order of time, then of scheduling. Used by one thread. */
 public final class Simulation {
     /** A scheduled task. */
-    private static final class Event implements Comparable<Event> {
-        final long timeNanos;
-        final long sequence;
-        final Runnable task;
-
-        Event(long timeNanos, long sequence, Runnable task) {
-            this.timeNanos = timeNanos;
-            this.sequence = sequence;
-            this.task = task;
-        }
-
+    private record Event(long timeNanos, long sequence, Runnable task) implements Comparable<Event> {
         @Override
         public int compareTo(Event other) {
             return timeNanos == other.timeNanos
@@ -138,7 +128,6 @@ public final class Simulation {
         recordTrace(nowNanos);
         try {
             event.task.run();
-            consumedNanos = 0;
         } catch (RuntimeException | AssertionError cause) {
             reportFailure(cause.toString(), cause);
         }

@@ -75,7 +75,7 @@ class RocksDbStoreTest {
 
     @ParameterizedTest
     @ValueSource(strings = {".sst", "MANIFEST", "CURRENT"})
-    void setsADamagedStoreAsideAndStartsEmpty(String fileNamePart) throws IOException {
+    void renamesADamagedStoreAndStartsEmpty(String fileNamePart) throws IOException {
         Path storeDirectory = directory.resolve("state");
         try (RocksDbStore store = RocksDbStore.open(storeDirectory, MEMORY_BYTES)) {
             putKeys(store, 1, 2);

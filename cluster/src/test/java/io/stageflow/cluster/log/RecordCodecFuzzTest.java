@@ -15,7 +15,7 @@ public class RecordCodecFuzzTest {
     private static final MessageId MESSAGE_ID = new MessageId(new StreamId(1, 2), 3);
 
     @Test
-    void rejectsTheInputsThatJazzerFound() {
+    void rejectsOrRoundTripsMalformedRecordsAndLocations() {
         for (String input : List.of(
                 "",
                 "CgoUFEA=",

@@ -129,9 +129,12 @@ class NettyTransportTest {
         peer.eventLoop.close();
         assertThat(sender.disconnectedNodeIds.take()).isEqualTo(1);
         TestNode restartedPeer = new TestNode("cluster", 1, null);
+        Transport.Frame receivedFrame;
         do {
             sender.sendFrame(1, restartedPeer.port, createFrame(1));
-        } while (restartedPeer.frames.poll(20, TimeUnit.MILLISECONDS) == null);
+            receivedFrame = restartedPeer.frames.poll(20, TimeUnit.MILLISECONDS);
+        } while (receivedFrame == null);
+        assertSameContent(receivedFrame, createFrame(1));
     }
 
     @Test
@@ -172,9 +175,9 @@ class NettyTransportTest {
     void mutualTlsAdmitsOnlyCertificatesOfTheClusterAuthority() throws Exception {
         X509Bundle authority = createAuthority();
         TestNode server = new TestNode("cluster", 0, createTls(authority, authority));
-        TestNode stranger = new TestNode("cluster", 2, createTls(createAuthority(), authority));
-        stranger.sendFrame(0, server.port, createFrame(1));
-        assertThat(stranger.disconnectedNodeIds.take()).isZero();
+        TestNode untrustedNode = new TestNode("cluster", 2, createTls(createAuthority(), authority));
+        untrustedNode.sendFrame(0, server.port, createFrame(1));
+        assertThat(untrustedNode.disconnectedNodeIds.take()).isZero();
         Transport.Frame frame = createFrame(100_000);
         new TestNode("cluster", 1, createTls(authority, authority)).sendFrame(0, server.port, frame);
         assertSameContent(server.frames.take(), frame);

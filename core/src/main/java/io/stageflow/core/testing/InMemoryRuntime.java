@@ -1,10 +1,12 @@
 package io.stageflow.core.testing;
 
+import io.stageflow.core.graph.Admission;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.BodyReader;
 import io.stageflow.core.graph.BodyReference;
 import io.stageflow.core.graph.Graph;
 import io.stageflow.core.graph.GraphRuntime;
+import io.stageflow.core.graph.Upload;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -45,6 +47,16 @@ public final class InMemoryRuntime<I> implements GraphRuntime<I> {
             deferredStages.put(
                     vertex.name(), new InMemoryDeferredStage(vertex.stage(), partition::listOutputs, getBodyReader()));
         }
+    }
+
+    /** Uploads and commits one request, as a front end does. The source must admit it and not hold commits. */
+    public void submitRequest(List<String> keys, I input, byte[] body) {
+        Admission<I> admission = getSource().openSession().admitRequest(body.length, 1);
+        if (!(admission instanceof Admission.Admitted<I>(Upload<I> upload))) {
+            throw new IllegalStateException("The source refused the request: admission=" + admission);
+        }
+        upload.writeBody(ByteBuffer.wrap(body)).join();
+        upload.commit(keys, input).join();
     }
 
     @Override

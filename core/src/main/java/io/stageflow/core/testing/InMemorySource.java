@@ -33,7 +33,6 @@ public final class InMemorySource<I> implements Source<I> {
     private boolean isHoldingCommits;
     private volatile double load;
     private volatile int windowSize = Integer.MAX_VALUE;
-    private volatile @Nullable OverloadReason refusal;
     private volatile CompletableFuture<Void> writeResult = CompletableFuture.completedFuture(null);
 
     InMemorySource(InMemoryRuntime<I> runtime) {
@@ -46,11 +45,6 @@ public final class InMemorySource<I> implements Source<I> {
 
     public void setWindowSize(int windowSize) {
         this.windowSize = windowSize;
-    }
-
-    /** Refuses every request for {@code reason} whatever the load, or stops doing so if it is null. */
-    public void setRefusal(@Nullable OverloadReason reason) {
-        refusal = reason;
     }
 
     /** Sets the result of {@link #checkKey} for {@code key}. */
@@ -119,9 +113,8 @@ public final class InMemorySource<I> implements Source<I> {
     @Override
     public SourceSession<I> openSession() {
         return (_, maxLoad) -> {
-            OverloadReason reason = refusal;
-            if (reason != null || load >= Math.min(maxLoad, SourceSession.MAX_LOAD)) {
-                return new Admission.Refused<>(reason == null ? OverloadReason.WINDOW_FULL : reason);
+            if (load >= Math.min(maxLoad, SourceSession.MAX_LOAD)) {
+                return new Admission.Refused<>(OverloadReason.WINDOW_FULL);
             }
             openUploadCount.incrementAndGet();
             return new Admission.Admitted<>(new InMemoryUpload());

@@ -70,7 +70,7 @@ public final class SignatureSet {
         return new SignatureSet(signatures);
     }
 
-    public int getSignatureCount() {
+    int getSignatureCount() {
         return signatures.length;
     }
 

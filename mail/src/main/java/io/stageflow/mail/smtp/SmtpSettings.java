@@ -37,26 +37,4 @@ public record SmtpSettings(
                     .formatted(maxMessageSizeBytes, maxConnectionCount));
         }
     }
-
-    public static SmtpSettings createDefault(InetSocketAddress listenAddress, String hostname) {
-        return new SmtpSettings(
-                listenAddress,
-                hostname,
-                DEFAULT_MAX_MESSAGE_SIZE_BYTES,
-                DEFAULT_MAX_CONNECTION_COUNT,
-                false,
-                List.of(),
-                List.of());
-    }
-
-    public SmtpSettings withMaxMessageSizeBytes(long sizeBytes) {
-        return new SmtpSettings(
-                listenAddress,
-                hostname,
-                sizeBytes,
-                maxConnectionCount,
-                hasStrictSenderPriority,
-                trustedRelays,
-                loadBalancers);
-    }
 }

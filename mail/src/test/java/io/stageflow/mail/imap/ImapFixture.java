@@ -8,10 +8,8 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.handler.ssl.SslContext;
-import io.stageflow.core.graph.Admission;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.StatelessStage;
-import io.stageflow.core.graph.Upload;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.testing.InMemoryRuntime;
 import io.stageflow.mail.MailGraph;
@@ -28,7 +26,6 @@ import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -106,14 +103,10 @@ final class ImapFixture implements AutoCloseable {
 
     void deliverMessage(String message) {
         byte[] bytes = message.replace("\n", "\r\n").getBytes(ISO_8859_1);
-        Upload<Envelope> upload = ((Admission.Admitted<Envelope>)
-                        runtime.getSource().openSession().admitRequest(bytes.length, 1))
-                .upload();
-        upload.writeBody(ByteBuffer.wrap(bytes)).join();
-        upload.commit(
-                        List.of(USER),
-                        Envelope.newBuilder().setBodySizeBytes(bytes.length).build())
-                .join();
+        runtime.submitRequest(
+                List.of(USER),
+                Envelope.newBuilder().setBodySizeBytes(bytes.length).build(),
+                bytes);
     }
 
     Client connectClient(String... initialLines) throws IOException {

@@ -2,6 +2,7 @@ package io.stageflow.mail.imap;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.BodyReclaimedException;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +25,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,16 +50,12 @@ class ImapServerTest {
             --b--
             """;
 
+    @AutoClose
     private ImapFixture fixture;
 
     @BeforeEach
     void openFixture(@TempDir Path directory) throws IOException {
         fixture = new ImapFixture(directory);
-    }
-
-    @AfterEach
-    void closeFixture() throws IOException {
-        fixture.close();
     }
 
     @Test
@@ -303,9 +301,9 @@ class ImapServerTest {
         awaitHeldCommit();
         partition.setAvailable(false);
         fixture.runtime.getSource().releaseCommits();
-        while (partition.getFailedCallCount() == 0) {
-            Thread.sleep(5);
-        }
+        await().atMost(Duration.ofSeconds(30))
+                .pollInterval(Duration.ofMillis(5))
+                .until(() -> partition.getFailedCallCount() > 0);
         partition.setAvailable(true);
         assertThat(appender.readUntil("tag")).contains("tag OK [APPENDUID 2 1]");
     }
@@ -353,9 +351,8 @@ class ImapServerTest {
                 .doesNotContain("* 1 FETCH");
     }
 
-    private void awaitHeldCommit() throws InterruptedException {
-        while (fixture.runtime.getSource().getHeldCommitCount() == 0) {
-            Thread.sleep(5);
-        }
+    private void awaitHeldCommit() {
+        await().atMost(Duration.ofSeconds(30))
+                .until(() -> fixture.runtime.getSource().getHeldCommitCount() > 0);
     }
 }

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stageflow.mail.imap.ImapFixture.Client;
 import java.io.IOException;
 import java.nio.file.Path;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -13,7 +13,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class UidValidityTest {
+    @AutoClose
     private ImapFixture fixture;
+
     private Client client;
 
     @BeforeEach
@@ -21,11 +23,6 @@ class UidValidityTest {
         fixture = new ImapFixture(directory);
         fixture.deliverMessage("\ncontent");
         client = fixture.selectInbox();
-    }
-
-    @AfterEach
-    void closeFixture() throws IOException {
-        fixture.close();
     }
 
     @ParameterizedTest

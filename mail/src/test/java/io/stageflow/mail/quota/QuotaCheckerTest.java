@@ -2,7 +2,6 @@ package io.stageflow.mail.quota;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stageflow.core.graph.Admission;
 import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.Graph;
 import io.stageflow.core.testing.InMemoryRuntime;
@@ -28,14 +27,10 @@ class QuotaCheckerTest {
                 assertThat(checker.mayExceedQuota(ACCOUNT, 0)).isFalse();
             }
             checker.recordMessage(ACCOUNT, MESSAGE_SIZE_BYTES);
-            ((Admission.Admitted<Delivery>) runtime.getSource().openSession().admitRequest(0, 1))
-                    .upload()
-                    .commit(
-                            List.of(ACCOUNT.mailbox()),
-                            Delivery.newBuilder()
-                                    .setBodySizeBytes(MESSAGE_SIZE_BYTES)
-                                    .build())
-                    .join();
+            runtime.submitRequest(
+                    List.of(ACCOUNT.mailbox()),
+                    Delivery.newBuilder().setBodySizeBytes(MESSAGE_SIZE_BYTES).build(),
+                    new byte[0]);
             usageBytes += MESSAGE_SIZE_BYTES;
             assertThat(usageBytes).isLessThanOrEqualTo(ACCOUNT.quotaBytes());
         }

@@ -77,7 +77,8 @@ class ClientAddressTest {
         Assumptions.assumeTrue(
                 NetworkInterface.getByInetAddress(loopback) != null, "the host has no IPv6 loopback address");
         try (SmtpFixture ipv6 = new SmtpFixture(
-                        SmtpSettings.createDefault(new InetSocketAddress(loopback, 0), "mx.example.test"),
+                        SmtpFixture.createSettings(
+                                new InetSocketAddress(loopback, 0), SmtpSettings.DEFAULT_MAX_MESSAGE_SIZE_BYTES),
                         SmtpFixture.DIRECTORY);
                 TestSmtpClient client = ipv6.connectFrom("::1")) {
             client.sendText(TRANSACTION).expectCodes(220, 250, 250, 250, 354, 250);

@@ -2,7 +2,6 @@ package io.stageflow.mail.smtp;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
 import java.util.List;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -19,15 +18,12 @@ class DataFramingTest {
     @Property(tries = 1000, seed = "1")
     void storesContentWhereverReadsEnd(
             @ForAll @Chars({'.', '\r', '\n', 'é'}) @StringLength(max = 60) String text,
-            @ForAll @IntRange(min = 1, max = 9) int readSize) {
+            @ForAll @IntRange(min = 1, max = 9) int readSizeBytes) {
         String message = text + "\r\n";
         String input = TestSmtpClient.ENVELOPE + message.replaceAll("(^|\r\n)\\.", "$1..") + ".\r\n"
                 + TestSmtpClient.MAIL + TestSmtpClient.RCPT + "BDAT " + text.length() + " LAST\r\n" + text + "QUIT\r\n";
         try (EmbeddedSession session = new EmbeddedSession(SmtpFixture.DIRECTORY)) {
-            List<Integer> codes = new ArrayList<>();
-            for (int offset = 0; offset < input.length(); offset += readSize) {
-                codes.addAll(session.sendText(input.substring(offset, Math.min(input.length(), offset + readSize))));
-            }
+            List<Integer> codes = session.sendInReads(input, readSizeBytes);
             assertThat(codes).containsExactly(250, 250, 354, 250, 250, 250, 250, 221);
             assertThat(session.listMessages()).containsExactly(message, text);
         }

@@ -16,6 +16,7 @@ import io.stageflow.mail.sender.SenderRegistry;
 import java.net.InetAddress;
 import java.nio.charset.StandardCharsets;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
 
 /** One connection after EHLO, without a socket or a thread. */
@@ -38,7 +39,7 @@ final class EmbeddedSession implements AutoCloseable {
                         () -> nowNanos)
                 .admitConnection(0, 1);
         SessionContext context = SessionContext.createContext(
-                SmtpFixture.SETTINGS.withMaxMessageSizeBytes(MAX_MESSAGE_SIZE_BYTES),
+                SmtpFixture.createSettings(SmtpFixture.SETTINGS.listenAddress(), MAX_MESSAGE_SIZE_BYTES),
                 runtime,
                 directory,
                 () -> null,
@@ -54,6 +55,15 @@ final class EmbeddedSession implements AutoCloseable {
             channel.writeInbound(Unpooled.copiedBuffer(text, StandardCharsets.ISO_8859_1));
         }
         return readCodes();
+    }
+
+    /** Sends {@code text} in reads of {@code readSizeBytes}, and returns the codes of all replies. */
+    List<Integer> sendInReads(String text, int readSizeBytes) {
+        List<Integer> codes = new ArrayList<>();
+        for (int offset = 0; offset < text.length(); offset += readSizeBytes) {
+            codes.addAll(sendText(text.substring(offset, Math.min(text.length(), offset + readSizeBytes))));
+        }
+        return codes;
     }
 
     List<Integer> readCodes() {

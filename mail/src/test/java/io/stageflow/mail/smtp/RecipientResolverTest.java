@@ -2,11 +2,9 @@ package io.stageflow.mail.smtp;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stageflow.core.graph.Admission;
 import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.Graph;
 import io.stageflow.core.graph.UnavailableException;
-import io.stageflow.core.graph.Upload;
 import io.stageflow.core.testing.InMemoryRuntime;
 import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.directory.UserDirectory.Account;
@@ -17,7 +15,6 @@ import io.stageflow.mail.score.ScoreStage;
 import io.stageflow.mail.score.SignatureSet;
 import io.stageflow.mail.score.SpamModel;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -73,13 +70,9 @@ class RecipientResolverTest {
     }
 
     private void deliverMessage(int sizeBytes) {
-        Upload<Envelope> upload = ((Admission.Admitted<Envelope>)
-                        runtime.getSource().openSession().admitRequest(0, 1))
-                .upload();
-        upload.writeBody(ByteBuffer.allocate(sizeBytes));
-        upload.commit(
-                        List.of("ann@a.test"),
-                        Envelope.newBuilder().setBodySizeBytes(sizeBytes).build())
-                .join();
+        runtime.submitRequest(
+                List.of("ann@a.test"),
+                Envelope.newBuilder().setBodySizeBytes(sizeBytes).build(),
+                new byte[sizeBytes]);
     }
 }

@@ -25,8 +25,8 @@ import java.util.concurrent.TimeUnit;
 
 /** A running server on an ephemeral port, in front of an in-memory graph. */
 public final class SmtpFixture implements AutoCloseable {
-    static final SmtpSettings SETTINGS =
-            SmtpSettings.createDefault(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), "mx.example.test");
+    static final SmtpSettings SETTINGS = createSettings(
+            new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), SmtpSettings.DEFAULT_MAX_MESSAGE_SIZE_BYTES);
     static final UserDirectory DIRECTORY = new SyntheticDirectory("example.test", 2000, "secret");
 
     final InMemoryRuntime<Envelope> runtime = createRuntime();
@@ -43,6 +43,17 @@ public final class SmtpFixture implements AutoCloseable {
             close();
             throw failure;
         }
+    }
+
+    static SmtpSettings createSettings(InetSocketAddress listenAddress, long maxMessageSizeBytes) {
+        return new SmtpSettings(
+                listenAddress,
+                "mx.example.test",
+                maxMessageSizeBytes,
+                SmtpSettings.DEFAULT_MAX_CONNECTION_COUNT,
+                false,
+                List.of(),
+                List.of());
     }
 
     public static InMemoryRuntime<Envelope> createRuntime() {

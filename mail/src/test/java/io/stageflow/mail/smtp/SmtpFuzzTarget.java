@@ -2,7 +2,6 @@ package io.stageflow.mail.smtp;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
 import java.util.List;
 
 /** A Jazzer target for the SMTP session; {@code docs/smtp.md} has the command. */
@@ -46,12 +45,9 @@ public final class SmtpFuzzTarget {
                 .isEqualTo(runSession(input.toString(), 32 * 1024));
     }
 
-    private static Outcome runSession(String input, int readSize) {
+    private static Outcome runSession(String input, int readSizeBytes) {
         try (EmbeddedSession session = new EmbeddedSession(SmtpFixture.DIRECTORY)) {
-            List<Integer> codes = new ArrayList<>();
-            for (int offset = 0; offset < input.length(); offset += readSize) {
-                codes.addAll(session.sendText(input.substring(offset, Math.min(input.length(), offset + readSize))));
-            }
+            List<Integer> codes = session.sendInReads(input, readSizeBytes);
             if (!session.channel.isOpen()) {
                 assertThat(session.lastReplyLine)
                         .isIn(Reply.CLOSING.getLine(), Reply.BDAT_SYNTAX.getLine(), Reply.TOO_MANY_COMMANDS.getLine());

@@ -139,7 +139,8 @@ class SmtpServerTest {
 
     @Test
     void reportsAPortThatAnotherServerUses() {
-        SmtpSettings settings = SmtpSettings.createDefault(fixture.server.getLocalAddress(), "mx.example.test");
+        SmtpSettings settings = SmtpFixture.createSettings(
+                fixture.server.getLocalAddress(), SmtpSettings.DEFAULT_MAX_MESSAGE_SIZE_BYTES);
         assertThatThrownBy(() -> new SmtpFixture(settings, SmtpFixture.DIRECTORY))
                 .isInstanceOf(BindException.class)
                 .hasMessageContaining("127.0.0.1:" + fixture.getPort());

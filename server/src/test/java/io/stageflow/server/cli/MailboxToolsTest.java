@@ -38,7 +38,6 @@ class MailboxToolsTest {
 
     @BeforeAll
     static void startCluster() throws Exception {
-        Files.writeString(directory.resolve("signatures.ndb"), "");
         cluster = new ProductionCluster(directory);
         cluster.waitUntil("cluster status", result -> result.exitCode() == 0);
     }

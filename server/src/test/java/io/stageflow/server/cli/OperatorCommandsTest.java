@@ -29,7 +29,6 @@ class OperatorCommandsTest {
 
     @BeforeAll
     static void startCluster() throws IOException {
-        Files.writeString(directory.resolve("signatures.ndb"), "");
         cluster = new ProductionCluster(directory);
     }
 
@@ -107,8 +106,7 @@ class OperatorCommandsTest {
     }
 
     @Test
-    void listsNoLostMessageInAnIntactCluster() throws Exception {
-        cluster.waitUntil("cluster status", result -> result.exitCode() == 0);
+    void listsNoLostMessageInAnIntactCluster() {
         cluster.runCommand("cluster list-lost").assertResult(0, "0 messages have no copy left");
     }
 

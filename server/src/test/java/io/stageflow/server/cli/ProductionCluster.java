@@ -43,6 +43,7 @@ final class ProductionCluster implements AutoCloseable {
 
     ProductionCluster(Path directory) throws IOException {
         this.directory = directory;
+        Files.createFile(directory.resolve("signatures.ndb"));
         issueCredentials();
         for (int nodeId = 0; nodeId < FOUNDER_COUNT; nodeId++) {
             startNode(nodeId);

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -14,7 +13,6 @@ import org.junit.jupiter.api.io.TempDir;
 class SenderCommandTest {
     @Test
     void blocksOnEveryNodeAndKeepsRulesAcrossRestarts(@TempDir Path directory) throws Exception {
-        Files.createFile(directory.resolve("signatures.ndb"));
         try (ProductionCluster cluster = new ProductionCluster(directory)) {
             cluster.waitUntil(
                     "sender block 127.5.0.0/16", result -> result.toString().contains("BLOCK 127.5.0.0/16"));

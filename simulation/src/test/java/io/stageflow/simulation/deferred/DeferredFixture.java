@@ -75,6 +75,10 @@ final class DeferredFixture {
         }
     }
 
+    long sumProcessedCounts() {
+        return LongStream.of(processedCounts).sum();
+    }
+
     double getLeaderMetric(String name) {
         return cluster.getMachine(leaderId).getProcess().sumMetric(name);
     }

@@ -9,7 +9,6 @@ import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
 import io.stageflow.simulation.SimulatedMachine;
 import java.time.Duration;
-import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 
 class DeferredRunnerTest {
@@ -19,7 +18,7 @@ class DeferredRunnerTest {
     void processesEachOutputOnceWithinSeconds() {
         fixture.emitOutputs(500, 10);
         fixture.awaitTwoCopies(Duration.ofSeconds(4));
-        assertThat(Arrays.stream(fixture.processedCounts).sum()).isEqualTo(5000);
+        assertThat(fixture.sumProcessedCounts()).isEqualTo(5000);
         assertThat(fixture.getLeaderMetric("deferred_backlog_items")).isZero();
     }
 
@@ -32,7 +31,7 @@ class DeferredRunnerTest {
         fixture.cluster.getMachine(1).cutPower();
         fixture.cluster.getMachine(1).start();
         fixture.simulation.advanceTime(Duration.ofSeconds(10));
-        assertThat(Arrays.stream(fixture.processedCounts).sum()).isEqualTo(2000);
+        assertThat(fixture.sumProcessedCounts()).isEqualTo(2000);
         assertThat(fixture.findQueryGaps(1)).isEmpty();
     }
 
@@ -60,7 +59,7 @@ class DeferredRunnerTest {
         fixture.cluster.getMachine(1).pause();
         fixture.emitOutputs(500, 10);
         assertThat(fixture.getLeaderMetric("deferred_backlog_items")).isLessThan(500);
-        assertThat(Arrays.stream(fixture.processedCounts).sum()).isLessThan(fixture.lastSequence + 500);
+        assertThat(fixture.sumProcessedCounts()).isLessThan(fixture.lastSequence + 500);
     }
 
     @Test
@@ -81,15 +80,14 @@ class DeferredRunnerTest {
         fixture.emitOutputs(2000, 10);
         fixture.sourceLoad = 1;
         fixture.emitOutputs(500, 3);
-        long processedCount = Arrays.stream(fixture.processedCounts).sum();
+        long processedCount = fixture.sumProcessedCounts();
         fixture.emitOutputs(500, 45);
-        assertThat(Arrays.stream(fixture.processedCounts).sum()).isEqualTo(processedCount);
+        assertThat(fixture.sumProcessedCounts()).isEqualTo(processedCount);
         fixture.emitOutputs(500, 150);
         for (int second = 0; second < 10; second++) {
-            processedCount = Arrays.stream(fixture.processedCounts).sum();
+            processedCount = fixture.sumProcessedCounts();
             fixture.emitOutputs(500, 2);
-            assertThat(Arrays.stream(fixture.processedCounts).sum() - processedCount)
-                    .isBetween(850L, 1150L);
+            assertThat(fixture.sumProcessedCounts() - processedCount).isBetween(850L, 1150L);
             assertThat(fixture.cluster.getNode(0).getBacklogPressure()).isBetween(0.95, 1.05);
         }
         fixture.sourceLoad = 0;

@@ -7,7 +7,6 @@ import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.core.graph.Admission;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.BodyReference;
-import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.Graph;
 import io.stageflow.core.graph.KeyedStage;
 import io.stageflow.core.graph.KeyedState;
@@ -54,10 +53,6 @@ final class LoadFixture {
                     .sum();
         }
     }
-
-    private static final Codec<Integer> CODEC = Codec.of(
-            value -> ByteBuffer.allocate(4).putInt(value).array(),
-            bytes -> ByteBuffer.wrap(bytes).getInt());
 
     final ClusterMap map;
     final SimulatedCluster<ClusterNode<Integer>> cluster;
@@ -155,8 +150,8 @@ final class LoadFixture {
                 return isBlocking;
             }
         };
-        return Graph.fromSource("submit", CODEC)
-                .addStatelessStage("work", workStage, CODEC)
+        return Graph.fromSource("submit", SimulatedCluster.INTEGER_CODEC)
+                .addStatelessStage("work", workStage, SimulatedCluster.INTEGER_CODEC)
                 .addKeyedStage("record", new KeyedStage<>() {
                     @Override
                     public void applyItem(KeyedState state, Integer item, BodyReference body) {

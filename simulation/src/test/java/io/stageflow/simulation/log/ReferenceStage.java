@@ -1,11 +1,11 @@
 package io.stageflow.simulation.log;
 
 import io.stageflow.core.graph.BodyReference;
-import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.Graph;
 import io.stageflow.core.graph.KeyedStage;
 import io.stageflow.core.graph.KeyedState;
 import io.stageflow.core.graph.KeyedView;
+import io.stageflow.simulation.SimulatedCluster;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,11 +22,7 @@ final class ReferenceStage implements KeyedStage<Integer> {
     private static final byte[] LIST_KEY = {0};
 
     static Graph<Integer> createGraph() {
-        return Graph.fromSource(
-                        "submit",
-                        Codec.<Integer>of(
-                                id -> ByteBuffer.allocate(4).putInt(id).array(),
-                                bytes -> ByteBuffer.wrap(bytes).getInt()))
+        return Graph.fromSource("submit", SimulatedCluster.INTEGER_CODEC)
                 .addKeyedStage("references", new ReferenceStage());
     }
 

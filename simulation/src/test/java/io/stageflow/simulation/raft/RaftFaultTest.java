@@ -147,7 +147,7 @@ class RaftFaultTest {
 
     private static void repairDisk(SimulatedDisk disk) {
         disk.setSyncFailureProbability(0);
-        disk.setCapacityBytes(1L << 40);
+        disk.setCapacityBytes(SimulatedDisk.DEFAULT_CAPACITY_BYTES);
         disk.setSlowdown(1);
     }
 }

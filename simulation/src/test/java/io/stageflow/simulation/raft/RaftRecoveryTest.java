@@ -89,7 +89,7 @@ class RaftRecoveryTest {
         advanceSeconds(3);
         assertThat(cluster.countLedPartitions(0)).isZero();
         assertThat(cluster.measureLatency(Duration.ofSeconds(5), 0.9)).isLessThan(Duration.ofMillis(50));
-        disk.setCapacityBytes(1L << 40);
+        disk.setCapacityBytes(SimulatedDisk.DEFAULT_CAPACITY_BYTES);
         cluster.verifyReplicas();
     }
 
