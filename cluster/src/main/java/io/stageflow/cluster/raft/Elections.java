@@ -20,6 +20,7 @@ final class Elections {
     private static final int MAX_PRE_VOTE_BACKOFF_EXPONENT = 3;
     private static final int MAX_VOTING_BACKOFF_EXPONENT = 6;
     private static final int SLOW_VOTER_BACKOFF_EXPONENT = 3;
+    private static final int PRE_VOTE_HOLD_TICKS = 3;
 
     private final RaftContext context;
     private final GroupLog log;
@@ -31,6 +32,8 @@ final class Elections {
     private GroupMessage lastVoteRequest = GroupMessage.getDefaultInstance();
     private int ticksLeft;
     private int timeoutCount;
+    private int lastPreVoteTerm;
+    private int preVoteHoldTicks;
 
     Elections(
             RaftContext context,
@@ -63,6 +66,7 @@ final class Elections {
 
     /** Advances the timeout of a member that does not lead. */
     void onTick(boolean isLogFailing) {
+        preVoteHoldTicks = Math.max(0, preVoteHoldTicks - 1);
         if (--ticksLeft > 0) {
             return;
         }
@@ -76,7 +80,7 @@ final class Elections {
         }
     }
 
-    /** Takes note of an election message from {@code senderId}, and returns whether MicroRaft may handle it. */
+    /** Takes note of a message from {@code senderId}, and returns whether the member may handle it. */
     boolean admitMessage(int senderId, GroupMessage message) {
         return switch (message.getContentCase()) {
             case PRE_VOTE_REQUEST -> admitPreVoteRequest(senderId, message.getPreVoteRequest());
@@ -88,7 +92,11 @@ final class Elections {
                 yield true;
             }
             case ELECTION_TRIGGER -> canCampaign();
-            default -> throw new IllegalArgumentException("Not an election message: " + message.getContentCase());
+            // Late entries of the previous leader would make this member refuse the vote that follows its pre-vote.
+            case APPEND -> preVoteHoldTicks == 0 || message.getTerm() >= lastPreVoteTerm;
+            case QUERY_CHECK -> message.getTerm() == log.getCurrentTerm();
+            case APPEND_RESULT, IS_FOLLOWING, QUERY_CONFIRMATION -> true;
+            case CONTENT_NOT_SET -> false;
         };
     }
 
@@ -99,6 +107,9 @@ final class Elections {
             if (message.getVote().getIsGranted()) {
                 ticksLeft = Math.max(ticksLeft, drawTimeoutTicks() + drawVotingTicks());
             }
+        } else if (message.getPreVote().getIsGranted() && message.getTerm() > lastPreVoteTerm) {
+            lastPreVoteTerm = message.getTerm();
+            preVoteHoldTicks = PRE_VOTE_HOLD_TICKS;
         } else if (message.hasVoteRequest()) {
             lastVoteRequest = message.build();
             ticksLeft = drawVotingTicks();

@@ -144,15 +144,7 @@ final class GroupMember {
     }
 
     void handleMessage(int senderId, GroupMessage message) {
-        boolean isAllowed = isRunning
-                && switch (message.getContentCase()) {
-                    case PRE_VOTE_REQUEST, PRE_VOTE, VOTE_REQUEST, VOTE, ELECTION_TRIGGER ->
-                        elections.admitMessage(senderId, message);
-                    case APPEND, APPEND_RESULT, IS_FOLLOWING, QUERY_CONFIRMATION -> true;
-                    case QUERY_CHECK -> message.getTerm() == log.getCurrentTerm();
-                    case CONTENT_NOT_SET -> false;
-                };
-        if (!isAllowed) {
+        if (!isRunning || !elections.admitMessage(senderId, message)) {
             return;
         }
         Leadership leader = getLeadership();

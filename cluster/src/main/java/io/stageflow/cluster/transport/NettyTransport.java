@@ -6,6 +6,9 @@ import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.stageflow.cluster.io.Transport;
@@ -27,6 +30,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class NettyTransport implements Transport {
     static final int MIN_BULK_FRAME_SIZE_BYTES = 256 << 10;
+    private static final int MAX_ACCEPTS_PER_ITERATION = 64;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(NettyTransport.class);
 
@@ -123,9 +127,7 @@ public final class NettyTransport implements Transport {
      * Frames that arrive before {@link #setReceiver} are dropped.
      */
     public InetSocketAddress listen(InetSocketAddress address) throws IOException {
-        ChannelFuture binding = new ServerBootstrap()
-                .group(eventLoop.getNettyLoop())
-                .channel(EpollServerSocketChannel.class)
+        ChannelFuture binding = createServerBootstrap(eventLoop.getNettyLoop())
                 .childHandler(new ChannelInitializer<EpollSocketChannel>() {
                     @Override
                     protected void initChannel(EpollSocketChannel channel) {
@@ -146,6 +148,18 @@ public final class NettyTransport implements Transport {
                     binding.cause());
         }
         return (InetSocketAddress) binding.channel().localAddress();
+    }
+
+    /** Without the allocator option, an epoll listener accepts one connection per iteration of its event loop. */
+    public static ServerBootstrap createServerBootstrap(EventLoopGroup eventLoops) {
+        return new ServerBootstrap()
+                .group(eventLoops)
+                .channel(EpollServerSocketChannel.class)
+                .option(
+                        ChannelOption.RECVBUF_ALLOCATOR,
+                        new ServerChannelRecvByteBufAllocator()
+                                .respectMaybeMoreData(false)
+                                .maxMessagesPerRead(MAX_ACCEPTS_PER_ITERATION));
     }
 
     /** Parses {@code host:port} without resolving the host. */

@@ -9,6 +9,7 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
@@ -34,6 +35,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves the mailboxes of the mail graph over IMAP. {@link #start} and {@link #close} block. */
 public final class ImapServer implements AutoCloseable {
+    private static final int MAX_ACCEPTS_PER_ITERATION = 16;
+
     private final ImapContext context;
     private final EventLoopGroup eventLoops;
     /** The listening socket and all connections. */
@@ -73,6 +76,13 @@ public final class ImapServer implements AutoCloseable {
         ChannelFuture bound = new ServerBootstrap()
                 .group(eventLoops)
                 .channel(EpollServerSocketChannel.class)
+                // By default, an epoll listener accepts one connection per iteration, which may take a slow node a
+                // second.
+                .option(
+                        ChannelOption.RECVBUF_ALLOCATOR,
+                        new ServerChannelRecvByteBufAllocator()
+                                .respectMaybeMoreData(false)
+                                .maxMessagesPerRead(MAX_ACCEPTS_PER_ITERATION))
                 .childOption(ChannelOption.AUTO_READ, false)
                 .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
                 .childHandler(new ChannelInitializer<SocketChannel>() {

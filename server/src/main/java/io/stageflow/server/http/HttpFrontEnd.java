@@ -1,11 +1,9 @@
 package io.stageflow.server.http;
 
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpRequestDecoder;
@@ -13,6 +11,7 @@ import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.transport.NettyTransport;
 import io.stageflow.core.graph.Admission;
 import io.stageflow.core.graph.OverloadReason;
 import io.stageflow.core.graph.Source;
@@ -102,9 +101,7 @@ public final class HttpFrontEnd<I> {
 
     /** Listens on {@code address} and returns the bound address. */
     public InetSocketAddress start(EventLoopGroup eventLoopGroup, InetSocketAddress address) {
-        return (InetSocketAddress) new ServerBootstrap()
-                .group(eventLoopGroup)
-                .channel(EpollServerSocketChannel.class)
+        return (InetSocketAddress) NettyTransport.createServerBootstrap(eventLoopGroup)
                 .childHandler(new ChannelInitializer<Channel>() {
                     @Override
                     protected void initChannel(Channel channel) {

@@ -117,6 +117,27 @@ class RaftLeadershipTest {
     }
 
     @Test
+    void lateEntriesOfTheOldLeaderDoNotCancelAPreVote() {
+        RaftCluster cluster = startCluster(_ -> {});
+        int leaderId = cluster.nodes.getNode(0).groups().getLeaderHint(0);
+        int voterId = listFollowerIds(cluster, leaderId).getFirst();
+        int candidateId = listFollowerIds(cluster, leaderId).getLast();
+        int nextTerm = getStatus(cluster, leaderId).term() + 1;
+        cluster.nodes.getMachine(leaderId).pause();
+        cluster.simulation.advanceTime(Duration.ofMillis(10));
+        cluster.nodes.getMachine(voterId).pause();
+        cluster.simulation.schedule(Duration.ofMillis(1_500), cluster.nodes.getMachine(voterId)::resume);
+        cluster.nodes.getNetwork().setLinkDelay(candidateId, voterId, Duration.ofMillis(100));
+        cluster.simulation.runUntil(() -> getStatus(cluster, candidateId).term() == nextTerm, Duration.ofSeconds(2));
+
+        cluster.nodes.getNetwork().setLinkBlocked(leaderId, candidateId, true);
+        cluster.nodes.getMachine(leaderId).resume();
+        cluster.simulation.advanceTime(Duration.ofMillis(200));
+
+        assertThat(getStatus(cluster, candidateId).phase()).isEqualTo(ReplicaStatus.Phase.LEADER);
+    }
+
+    @Test
     void electionOutlastsARoundTripOfSeveralSeconds() {
         RaftCluster cluster = startCluster(_ -> {});
         int leaderId = cluster.nodes.getNode(0).groups().getLeaderHint(0);
