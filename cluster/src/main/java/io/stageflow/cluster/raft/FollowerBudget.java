@@ -83,7 +83,7 @@ final class FollowerBudget {
         tickHandlingNanos = 0;
     }
 
-    /** See {@link Membership#isCpuStarved}. */
+    /** See {@link Membership#isPartnerCpuStarved}. */
     boolean isStarved() {
         return isCongested && starvationNanosLeft > 0;
     }
