@@ -10,8 +10,9 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from history import Transaction, read_events
+from history import Command, Transaction, read_events
 from losses import LossChecker
+from mailbox_model import check_sequences
 from safety import Finding, History
 
 MAX_TAKEOVER_SECONDS = 3.0
@@ -114,6 +115,7 @@ def check_history(
 ) -> tuple[list[Finding], list[IntervalStatistics]]:
     losses = LossChecker(history, loss_report)
     findings = [*history.check_safety(losses.listed_deliveries, bool(loss_report)), *losses.check_losses()]
+    findings += check_sequences(history.sequences)
     if intervals:
         findings += check_replies(history, intervals)
     times = [transaction.start or transaction.end for transaction in history.transactions.values()]
@@ -135,6 +137,9 @@ def print_counts(history: History) -> None:
     refusals = (transaction for transaction in transactions if transaction.outcome == "refused")
     print("Refused after the body:", sum(transaction.start > 0 for transaction in refusals))
     print("IMAP operations:", dict(Counter(operation.kind for operation in history.operations)))
+    commands = [event for events in history.sequences.values() for event in events if isinstance(event, Command)]
+    print("Single-writer commands:", dict(Counter(command.kind for command in commands)))
+    print("Of those, without OK:", dict(Counter(command.kind for command in commands if command.reply != "OK")))
     errors = [failure.text for failure in history.failures if failure.source != "audit"]
     errors += [transaction.refusals[0] for transaction in transactions if transaction.refusals]
     for text, count in Counter(re.sub(r"(?<=[a-z=])\d+", "N", error) for error in errors).most_common(20):

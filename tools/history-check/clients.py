@@ -137,6 +137,8 @@ class ImapClient:
         await self.run_command("STARTTLS")
         await self.connection.writer.start_tls(tls_context)
         await self.run_command(f'LOGIN "{self.mailbox}" "{password}"')
+
+    async def select_folder(self) -> None:
         select = Operation("select", self.node, self.mailbox, self.folder, 0, 1, MAX_UID, time.time())
         for line, _ in await self.run_command(f"SELECT {self.folder}"):
             if match := re.search(r"\[UIDVALIDITY (\d+)]", line):

@@ -3,9 +3,9 @@
 import json
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Literal
+from typing import Literal, NamedTuple, get_args
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 FOLDERS = ("INBOX", "Junk")
 MAX_UID = 2**32 - 1
 
@@ -67,14 +67,68 @@ class Operation:
 class Failure:
     """An error reply outside a transaction, a failed connection, or a folder that the final audit could not read."""
 
-    source: Literal["smtp", "imap", "connection", "audit"]
+    source: Literal["reply", "connection", "audit"]
     node: int
     text: str
     end: float
 
 
-Event = Transaction | Operation | Failure
-EVENT_TYPES: dict[str, type[Event]] = {"Transaction": Transaction, "Operation": Operation, "Failure": Failure}
+class Message(NamedTuple):
+    """A copy of a message of the sample Maildir. `received_seconds`, its INTERNALDATE, identifies the content."""
+
+    folder: str
+    uid: int
+    received_seconds: int
+    flags: str
+
+
+@dataclass
+class Command:
+    """A change by the only writer of `mailbox`. `restore` exports the mailbox `source` and imports it as `mailbox`.
+
+    `reply` is empty if none arrived. `copied_uids` holds the arguments of COPYUID.
+    """
+
+    kind: Literal["import", "restore", "create", "rename", "delete", "copy", "move", "flag", "expunge"]
+    mailbox: str
+    source: str = ""
+    target: str = ""
+    low_uid: int = 1
+    high_uid: int = MAX_UID
+    node: int = -1
+    start: float = 0.0
+    reply: str = ""
+    copied_uids: str = ""
+
+
+@dataclass
+class Snapshot:
+    """The whole state of a mailbox that has one writer. A final snapshot follows the faults and reads each body.
+
+    `search_hits` holds the UIDs by folder that match the first topic, and `digests` pairs `received_seconds` with the
+    digest of a body. `rcpt_replies` pairs a declared SIZE with its reply. `idle_count` is the size of INBOX according
+    to a session in IDLE, unless that session has failed.
+    """
+
+    mailbox: str
+    node: int
+    start: float
+    is_final: bool = False
+    uid_validities: dict[str, int] = field(default_factory=dict)
+    messages: list[Message] = field(default_factory=list)
+    search_hits: dict[str, list[int]] = field(default_factory=dict)
+    digests: list[tuple[int, str]] = field(default_factory=list)
+    used_kib: int = 0
+    quota_kib: int = 0
+    rcpt_replies: list[tuple[int, str]] = field(default_factory=list)
+    idle_count: int | None = None
+
+    def __post_init__(self) -> None:
+        self.messages = [Message(*fields) for fields in self.messages]
+
+
+Event = Transaction | Operation | Failure | Command | Snapshot
+EVENT_TYPES: dict[str, type[Event]] = {event_type.__name__: event_type for event_type in get_args(Event)}
 
 
 def format_event(event: Event) -> str:

@@ -2,27 +2,21 @@
 
 import argparse
 import asyncio
-import contextlib
 import gc
 import itertools
-import json
-import ssl
 import time
-from collections.abc import AsyncIterator
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from random import Random
 
-from clients import Connection, ImapClient, Recorder, ReplyError, SmtpClient, open_connection
+from clients import ImapClient, Recorder, SmtpClient
 from history import FOLDERS, MAX_UID, Failure, Transaction, format_event
 from messages import GTUBE, TOPICS, compute_digest, create_message, create_search_keys
+from sessions import AUDIT_TIMEOUT_SECONDS, POLL_TIMEOUT_SECONDS, REQUEST_TIMEOUT_SECONDS, SessionFactory
+from single_writer import SingleWriter
 
 POLL_INTERVAL_SECONDS = 0.2
-POLL_TIMEOUT_SECONDS = 3.0
-REQUEST_TIMEOUT_SECONDS = 60.0
-RETRY_DELAY_SECONDS = 0.1
 DELIVERY_TIMEOUT_SECONDS = 30.0
-AUDIT_TIMEOUT_SECONDS = 120.0
 CONNECTIONS_PER_NODE = 10
 LARGE_MESSAGE_PROBABILITY = 0.0005
 CHUNKING_PROBABILITY = 0.3
@@ -31,48 +25,19 @@ RECENT_UID_COUNT = 40
 AUDIT_BATCH_SIZE = 200
 
 
-class Workload:
+class Workload(SessionFactory):
     """The clients of one process."""
 
     def __init__(self, options: argparse.Namespace, process_index: int, record_event: Recorder) -> None:
-        self.options = options
+        super().__init__(options, record_event)
         self.process_index = process_index
-        self.record_event = record_event
-        self.cluster = json.loads(options.cluster.read_text())
-        self.nodes = {node["id"]: node for node in self.cluster["nodes"]}
         self.random = Random(options.first_mailbox * 1000 + process_index)
-        user_numbers = range(options.first_mailbox, options.first_mailbox + options.mailboxes)
-        self.mailboxes = [f"user{number}@{self.cluster['domain']}" for number in user_numbers]
+        self.mailboxes = [self.format_mailbox(index) for index in range(options.mailboxes)]
         self.cumulative_weights = list(itertools.accumulate((rank + 1) ** -0.5 for rank in range(options.mailboxes)))
         self.connection_numbers = itertools.count()
         self.copied_keys: set[tuple[str, str]] = set()
         self.send_deadline = time.time() + options.seconds
         self.read_deadline = self.send_deadline + DELIVERY_TIMEOUT_SECONDS
-        self.tls_context = ssl.create_default_context(cafile=options.certificate)
-
-    @contextlib.asynccontextmanager
-    async def connect_node(self, node: int, protocol: str) -> AsyncIterator[Connection]:
-        with contextlib.closing(await open_connection(self.nodes[node][protocol])) as connection:
-            yield connection
-
-    @contextlib.asynccontextmanager
-    async def record_failures(self, node: int) -> AsyncIterator[None]:
-        try:
-            yield
-            return
-        except ReplyError as error:
-            self.record_event(Failure("smtp" if str(error)[0].isdigit() else "imap", node, str(error), time.time()))
-        except (OSError, EOFError) as error:
-            self.record_event(Failure("connection", node, type(error).__name__, time.time()))
-        await asyncio.sleep(RETRY_DELAY_SECONDS)
-
-    @contextlib.asynccontextmanager
-    async def select_folder(self, node: int, mailbox: str, folder: str) -> AsyncIterator[ImapClient]:
-        async with self.connect_node(node, "imap") as connection:
-            client = ImapClient(connection, self.record_event, node, mailbox, folder)
-            async with asyncio.timeout(POLL_TIMEOUT_SECONDS):
-                await client.start_session(self.cluster["imap_password"], self.tls_context)
-            yield client
 
     def create_connection_id(self) -> str:
         return f"{self.options.first_mailbox}.{self.process_index}.{next(self.connection_numbers)}"
@@ -115,7 +80,7 @@ class Workload:
         last_uid = 0
         while time.time() < self.read_deadline:
             node = self.random.choice(nodes)
-            async with self.record_failures(node), self.select_folder(node, mailbox, folder) as client:
+            async with self.record_failures(node), self.open_session(node, mailbox, folder) as client:
                 while time.time() < self.read_deadline and self.random.random() > 0.01:
                     async with asyncio.timeout(POLL_TIMEOUT_SECONDS):
                         read = await client.read_range("list", max(1, last_uid - RECENT_UID_COUNT), MAX_UID)
@@ -145,7 +110,7 @@ class Workload:
         last_uid = 0
         while time.time() < self.send_deadline:
             node = self.random.choice(list(self.nodes))
-            async with self.record_failures(node), self.select_folder(node, mailbox, folder) as client:
+            async with self.record_failures(node), self.open_session(node, mailbox, folder) as client:
                 while time.time() < self.send_deadline and self.random.random() > 0.1:
                     async with asyncio.timeout(REQUEST_TIMEOUT_SECONDS):
                         if uids := (await client.read_range("list", last_uid + 1, MAX_UID)).uids:
@@ -156,7 +121,7 @@ class Workload:
     async def fetch_readable_messages(self, node: int, mailbox: str, folder: str, uids: list[int]) -> None:
         """Bisects `uids` in new sessions when a lost chunk closes the connection."""
         try:
-            async with self.select_folder(node, mailbox, folder) as client:
+            async with self.open_session(node, mailbox, folder) as client:
                 await client.fetch_past_lost_bodies(uids[0], uids[-1])
         except EOFError:
             if len(uids) > 1:
@@ -166,12 +131,12 @@ class Workload:
     async def audit_folder(self, mailbox: str, folder: str) -> None:
         """Lists the folder through every node that answers, then fetches and searches all of it through one."""
         for node in self.nodes:
-            async with self.record_failures(node), self.select_folder(node, mailbox, folder) as client:
+            async with self.record_failures(node), self.open_session(node, mailbox, folder) as client:
                 await asyncio.wait_for(client.read_range("final", 1, MAX_UID), REQUEST_TIMEOUT_SECONDS)
         deadline = time.time() + AUDIT_TIMEOUT_SECONDS
         while time.time() < deadline:
             node = self.random.choice(list(self.nodes))
-            async with self.record_failures(node), self.select_folder(node, mailbox, folder) as client:
+            async with self.record_failures(node), self.open_session(node, mailbox, folder) as client:
                 async with asyncio.timeout(AUDIT_TIMEOUT_SECONDS):
                     uids = (await client.read_range("final", 1, MAX_UID)).uids
                     for index in range(0, len(uids), AUDIT_BATCH_SIZE):
@@ -193,7 +158,10 @@ class Workload:
             nodes = self.random.sample(list(self.nodes), len(self.nodes))
             clients += [self.run_poller(mailbox, folder, nodes[offset::2]) for offset in range(2)]
             clients.append(self.run_user(mailbox, folder))
-        await asyncio.gather(*clients)
+        writer_indexes = range(self.process_index, self.options.single_writers, self.options.processes)
+        writers = [SingleWriter(self.options, index, self.record_event) for index in writer_indexes]
+        await asyncio.gather(*clients, *(writer.run_sequences() for writer in writers))
+        await asyncio.gather(*(writer.audit_mailboxes() for writer in writers))
         await asyncio.gather(*(self.audit_folder(mailbox, folder) for mailbox, folder in folders))
 
 
@@ -214,6 +182,8 @@ def main() -> None:
     parser.add_argument("--mailboxes", type=int, default=40)
     parser.add_argument("--first-mailbox", type=int, default=0, help="the first user number; mailboxes must be empty")
     parser.add_argument("--skip-unreadable", action="store_true", help="read back past bodies that have no copy")
+    parser.add_argument("--single-writers", type=int, default=0, help="clients that need the Maildir of maildir.py")
+    parser.add_argument("--credentials", type=Path, help="the directory with admin.token and ca.pem, for HTTPS")
     options = parser.parse_args()
     options.output.mkdir(parents=True)
     with ProcessPoolExecutor(options.processes) as executor:

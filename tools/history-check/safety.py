@@ -6,7 +6,7 @@ import math
 from collections import defaultdict
 from collections.abc import Iterator
 
-from history import FOLDERS, MAX_UID, Event, Failure, Operation, Transaction
+from history import FOLDERS, MAX_UID, Command, Event, Failure, Operation, Snapshot, Transaction
 
 Finding = tuple[str, str]
 READ_KINDS = ("list", "final", "fetch", "search", "insert")
@@ -137,6 +137,10 @@ class History:
         self.transactions = {event.key: event for event in events if isinstance(event, Transaction)}
         self.failures = [event for event in events if isinstance(event, Failure)]
         self.operations = [event for event in events if isinstance(event, Operation)]
+        self.sequences: dict[str, list[Command | Snapshot]] = defaultdict(list)
+        for event in events:
+            if isinstance(event, Command | Snapshot):
+                self.sequences[event.mailbox].append(event)
         groups: dict[tuple[str, str, int], list[Operation]] = defaultdict(list)
         for operation in self.operations:
             if operation.kind != "insert" or operation.uids:
