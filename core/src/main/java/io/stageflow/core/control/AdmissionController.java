@@ -20,17 +20,14 @@ public final class AdmissionController {
     /** A pause makes one group of requests late and lowers the measured rate. Only a standing queue lasts this long. */
     private static final long MIN_LATE_NANOS = Duration.ofMillis(250).toNanos();
 
-    /** The requests in flight with the smallest window, including those of preferred clients beyond it. */
-    private static final int MAX_UNQUEUED_COUNT = 2 * MIN_WINDOW_SIZE;
-
     private static final double DRAINING_LOAD = 0.8;
     private static final double RATE_TIME_CONSTANT_NANOS = 300e6;
 
     /** Limits how fast the window shrinks, because a smaller window lowers the rate that it is computed from. */
     private static final double SHRINK_TIME_CONSTANT_NANOS = 600e6;
 
-    private static final long BASE_LATENCY_PERIOD_NANOS = Duration.ofSeconds(10).toNanos();
-    private static final long MAX_BASE_LATENCY_NANOS = Duration.ofSeconds(5).toNanos();
+    private static final double RECENT_SIZE_TIME_CONSTANT_NANOS = 30e9;
+    private static final long MAX_TARGET_DELAY_NANOS = Duration.ofSeconds(15).toNanos();
 
     private double windowSize = INITIAL_WINDOW_SIZE;
     private double completionsPerNano;
@@ -44,26 +41,20 @@ public final class AdmissionController {
     private int onTimeCount;
     private int lateCount;
 
-    /** Completions within half the target delay. Each restores one request to a window below its initial size. */
-    private int earlyCount;
+    private double latencySumNanos;
 
-    /** The latency without queueing: the minimum of one period over requests that ran with the smallest window. */
-    private long baseLatencyNanos;
+    /** The largest recent window, up to which completions before the target delay restore it. */
+    private double recentWindowSize;
 
-    private long periodMinLatencyNanos = Long.MAX_VALUE;
-    private long periodStartNanos;
-
-    /**
-     * The period's completions with at most {@link #MAX_UNQUEUED_COUNT} others in flight, less its other completions.
-     */
-    private long unqueuedBalance;
-
+    private final BaseLatencyEstimator baseLatency;
+    private long serviceTimeNanos;
+    private long drainNanosPerItem;
     private long minTargetDelayNanos;
 
     public AdmissionController(long nowNanos, Duration minTargetDelay) {
         minTargetDelayNanos = minTargetDelay.toNanos();
         lastUpdateNanos = nowNanos;
-        periodStartNanos = nowNanos;
+        baseLatency = new BaseLatencyEstimator(nowNanos);
     }
 
     public int getWindowSize() {
@@ -75,7 +66,10 @@ public final class AdmissionController {
     }
 
     public long getTargetDelayNanos() {
-        return Math.max(minTargetDelayNanos, 3 * baseLatencyNanos);
+        return Math.clamp(
+                Math.max(2 * baseLatency.getNanos(), 3 * serviceTimeNanos),
+                minTargetDelayNanos,
+                MAX_TARGET_DELAY_NANOS);
     }
 
     /**
@@ -88,13 +82,9 @@ public final class AdmissionController {
             lateCount++;
         } else {
             onTimeCount++;
-            earlyCount += latencyNanos < getTargetDelayNanos() / 2 ? 1 : 0;
         }
-        unqueuedBalance += inFlightCount <= MAX_UNQUEUED_COUNT ? 1 : -1;
-        if (inFlightCount <= MAX_UNQUEUED_COUNT) {
-            periodMinLatencyNanos = Math.min(periodMinLatencyNanos, latencyNanos);
-        }
-        baseLatencyNanos = Math.min(baseLatencyNanos, latencyNanos);
+        latencySumNanos += (double) latencyNanos;
+        baseLatency.recordCompletion(latencyNanos - inFlightCount * drainNanosPerItem, inFlightCount);
     }
 
     /** Records a request that left the window undelivered, because its partition is slow. */
@@ -115,19 +105,19 @@ public final class AdmissionController {
         double weight = 1 - Math.exp(-elapsedNanos / RATE_TIME_CONSTANT_NANOS);
         completionsPerNano += weight * (completionCount / elapsedNanos - completionsPerNano);
         meanReservationCount += weight * (reservationCount - meanReservationCount);
-        updateBaseLatency(nowNanos, serviceTimeNanos);
+        this.serviceTimeNanos = serviceTimeNanos;
+        this.drainNanosPerItem = drainNanosPerItem;
+        baseLatency.updateEstimate(nowNanos, minTargetDelayNanos / 2);
 
         double drainableCount = completionsPerNano * (double) getTargetDelayNanos();
         lateNanos = lateCount > onTimeCount ? lateNanos + (long) elapsedNanos : onTimeCount > 0 ? 0 : lateNanos;
         // Nodes that share a queue measure the same delay. This term favors the smaller window, so they converge.
         drainableCount += Math.sqrt(drainableCount);
         if (lateCount <= onTimeCount) {
-            double maxRecoveredSize =
-                    Math.min(INITIAL_WINDOW_SIZE, (double) getTargetDelayNanos() / (double) drainNanosPerItem);
-            double recoveredSize =
-                    Math.min(maxRecoveredSize, windowSize + (earlyCount == completionCount ? earlyCount : 0));
+
             double neededSize = drainableCount + Math.min(drainableCount, meanReservationCount);
-            windowSize = Math.max(windowSize, Math.max(recoveredSize, neededSize));
+            windowSize = Math.max(windowSize, Math.max(computeRestoredSize(), neededSize));
+            recentWindowSize = Math.max(recentWindowSize, neededSize);
         } else if (lateNanos > MIN_LATE_NANOS && inFlightCount + lateCount >= windowSize / 4) {
             // Latency with an almost empty window is not caused by the window.
             // A window that is not full shrinks no faster than it drains. That refuses the traffic of low priority,
@@ -140,20 +130,20 @@ public final class AdmissionController {
         lastUpdateNanos = nowNanos;
         completionCount = 0;
         onTimeCount = 0;
-        earlyCount = 0;
         lateCount = 0;
+        latencySumNanos = 0;
+        recentWindowSize *= Math.exp(-elapsedNanos / RECENT_SIZE_TIME_CONSTANT_NANOS);
     }
 
-    private void updateBaseLatency(long nowNanos, long serviceTimeNanos) {
-        if (nowNanos - periodStartNanos >= BASE_LATENCY_PERIOD_NANOS) {
-            // A few such requests in a busy period waited in the queues of other nodes.
-            if (unqueuedBalance > 0 && periodMinLatencyNanos <= MAX_BASE_LATENCY_NANOS) {
-                baseLatencyNanos = periodMinLatencyNanos;
-            }
-            unqueuedBalance = 0;
-            periodMinLatencyNanos = Long.MAX_VALUE;
-            periodStartNanos = nowNanos;
-        }
-        baseLatencyNanos = Math.max(baseLatencyNanos, Math.min(serviceTimeNanos, MAX_BASE_LATENCY_NANOS));
+    /**
+     * Within one round trip, scales the window by the ratio of the target delay to the latency, but at most doubles it.
+     * The completion rate alone cannot restore a window after a stall, because clients of low priority never fill it.
+     */
+    private double computeRestoredSize() {
+        double targetNanos = (double) getTargetDelayNanos();
+        double maxSize =
+                Math.max(recentWindowSize, Math.min(INITIAL_WINDOW_SIZE, targetNanos / (double) drainNanosPerItem));
+        double growthPerCompletion = Math.clamp(targetNanos * completionCount / (latencySumNanos + 1) - 1, 0, 1);
+        return Math.min(maxSize, windowSize + completionCount * growthPerCompletion);
     }
 }

@@ -13,6 +13,8 @@ class AdmissionControllerTest {
     private final ArrayDeque<Long> admissionMillis = new ArrayDeque<>();
     private long nowMillis;
     private long maxLatencyMillis;
+    /** The load up to which the clients are admitted. */
+    private double maxLoad = 1;
 
     /** Offers unlimited load to a server behind a fixed delay, and returns the share of its capacity that was used. */
     private double runOverload(int durationMillis, double capacityPerMilli, int fixedDelayMillis) {
@@ -30,7 +32,7 @@ class AdmissionControllerTest {
                 completedCount++;
                 credit--;
             }
-            while (admissionMillis.size() < controller.getWindowSize()) {
+            while (admissionMillis.size() < maxLoad * controller.getWindowSize()) {
                 admissionMillis.add(nowMillis);
             }
             if (nowMillis % 50 == 49) {
@@ -58,6 +60,35 @@ class AdmissionControllerTest {
         }
         controller.updateWindow(10_000_000_000L, 0, 0, 0, 0);
         assertThat(controller.getTargetDelayNanos()).isEqualTo(TARGET_DELAY.toNanos());
+    }
+
+    @Test
+    void restoresTheWindowAfterAStallForClientsThatDoNotFillIt() {
+        maxLoad = 0.75;
+        runOverload(5000, 2, 40);
+        runOverload(1000, 0.1, 130);
+        runOverload(1500, 2, 130);
+        assertThat(runOverload(1000, 2, 130)).isGreaterThan(0.95);
+    }
+
+    @Test
+    void learnsADelayThatAFewRequestsAvoid() {
+        maxLoad = 0.75;
+        double usedShare = 0;
+        for (int second = 0; second < 75; second++) {
+            controller.recordCompletion(50_000_000, admissionMillis.size());
+            double share = runOverload(1000, 1, 300);
+            usedShare += second < 15 ? 0 : share / 60;
+        }
+        assertThat(usedShare).isGreaterThan(0.9);
+    }
+
+    @Test
+    void forgetsADelayThatEndsUnderOverload() {
+        runOverload(30_000, 2, 400);
+        runOverload(50_000, 2, 40);
+        assertThat(runOverload(1000, 2, 40)).isGreaterThan(0.95);
+        assertThat(maxLatencyMillis).isLessThan(300);
     }
 
     @Test

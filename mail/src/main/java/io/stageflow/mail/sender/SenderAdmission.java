@@ -74,6 +74,7 @@ public final class SenderAdmission {
     private int connectionCount;
 
     private final ConnectionShedder shedder;
+    private final ConnectionShedder floodShedder;
 
     private final ClassShares shares;
 
@@ -91,6 +92,7 @@ public final class SenderAdmission {
         this.nanoClock = nanoClock;
         this.shares = new ClassShares(hasStrictPriority, nanoClock.getAsLong());
         this.shedder = new ConnectionShedder(nanoClock.getAsLong());
+        this.floodShedder = new ConnectionShedder(nanoClock.getAsLong());
         this.memoryPressureEndNanos = nanoClock.getAsLong();
         for (SenderClass senderClass : SenderClass.values()) {
             countsByClass.put(senderClass, new ClassCounts());
@@ -256,11 +258,22 @@ public final class SenderAdmission {
             }
         }
 
+        /**
+         * Counts a message that was refused because its mailbox is flooded, and returns whether its connection should
+         * close.
+         */
+        public boolean countFloodRefusal() {
+            synchronized (SenderAdmission.this) {
+                return floodShedder.recordRefusal(connectionCount, nanoClock.getAsLong());
+            }
+        }
+
         /** Counts a message toward the share of its class. One whose recipients were refused took no share. */
         public void recordCommit() {
             synchronized (SenderAdmission.this) {
                 shares.recordMessage(
                         classifySender(addressHigh, addressLow), !hasCommittedMessage, nanoClock.getAsLong());
+                floodShedder.recordAdmission(nanoClock.getAsLong());
                 hasCommittedMessage = true;
             }
         }

@@ -25,6 +25,9 @@ final class SmtpSession {
     static final int MAX_LINE_SIZE_BYTES = 2048;
     static final int MAX_COMMANDS_PER_MESSAGE = 10 * MailTransaction.MAX_RECIPIENT_COUNT;
 
+    /** A connection is part of a flood after this many flooded recipients in a row, without a message in between. */
+    private static final int MIN_FLOOD_RECIPIENT_COUNT = 2;
+
     private final SessionContext context;
     private final SmtpConnection connection;
     private final InetAddress clientAddress;
@@ -44,6 +47,7 @@ final class SmtpSession {
     private boolean isTlsActive;
     private boolean isSkippingLine;
     private int commandCount;
+    private int floodedRecipientCount;
 
     SmtpSession(
             SessionContext context,
@@ -97,6 +101,10 @@ final class SmtpSession {
 
     private void executeCommand(Command command) {
         switch (command) {
+            // Refusing each further message of a flood would take the CPU that other mail needs.
+            case Command.Mail _
+            when floodedRecipientCount >= MIN_FLOOD_RECIPIENT_COUNT && permit.countFloodRefusal() ->
+                connection.closeWithReply(Reply.CONNECTION_SHED);
             case Command.Mail mail -> {
                 Reply reply = openTransaction(mail);
                 if (reply == Reply.OVERLOADED && permit.countOverloadRefusal()) {
@@ -181,6 +189,7 @@ final class SmtpSession {
                 context.recipientResolver().resolveRecipient(address, message.getDeclaredSizeBytes()),
                 resolution -> {
                     Reply refusal = resolution.refusal();
+                    floodedRecipientCount = refusal == Reply.MAILBOX_FLOODED ? floodedRecipientCount + 1 : 0;
                     if (refusal != null && refusal.getLine().charAt(0) == '4') {
                         temporaryRefusal = refusal;
                     }
@@ -264,6 +273,7 @@ final class SmtpSession {
             connection.sendReply(refusal);
         } else {
             commandCount = 0;
+            floodedRecipientCount = 0;
             permit.recordCommit();
             connection.awaitCommit(message.commit());
         }

@@ -280,6 +280,18 @@ class SmtpSessionTest {
         assertThat(session.channel.isOpen()).isTrue();
     }
 
+    @Test
+    void closesAConnectionOfAPersistentFlood() {
+        source.setKeyRefusal("user1@example.test", OverloadReason.KEY_FLOODED);
+        IntStream.range(0, 14).forEach(_ -> expectCodes(ENVELOPE, 250, 452, 452));
+        for (int second = 0; second < 10; second++) {
+            expectCodes(ENVELOPE, 250, 452, 452);
+            session.nowNanos += 1_000_000_000;
+        }
+        expectCodes(MAIL, 421);
+        assertThat(session.channel.isOpen()).isFalse();
+    }
+
     private void advanceSeconds(int count) {
         IntStream.range(0, count).forEach(_ -> session.connection.checkTimeouts());
     }
