@@ -15,6 +15,7 @@ import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.membership.NodeInfo;
 import io.stageflow.cluster.raft.RaftGroups;
 import io.stageflow.cluster.rpc.Rpc;
+import io.stageflow.core.graph.Codec;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.scheduler.EventLoop;
 import java.time.Duration;
@@ -218,7 +219,7 @@ public final class DeliveryForwarder {
                     timeoutFactorsByPartitionId.put(partitionId, Math.max(1, timeoutFactor / 2));
                     leaderlessPartitionIds.clear(partitionId);
                     waitingBatches.forEach(this::forwardToLeader);
-                    BatchOutcomes outcomes = PartitionLayout.parseMessage(BatchOutcomes.parser(), result);
+                    BatchOutcomes outcomes = Codec.decodeTrusted(BatchOutcomes::parseFrom, result);
                     for (int index = 0; index < batches.size(); index++) {
                         batches.get(index).onOutcome().accept(outcomes.getOutcomes(index));
                     }

@@ -3,7 +3,6 @@ package io.stageflow.cluster.keyed;
 import static io.stageflow.cluster.keyed.PartitionLayout.createCommandKey;
 import static io.stageflow.cluster.keyed.PartitionLayout.createFloorKey;
 import static io.stageflow.cluster.keyed.PartitionLayout.createStreamKey;
-import static io.stageflow.cluster.keyed.PartitionLayout.parseMessage;
 import static io.stageflow.cluster.keyed.PartitionLayout.readNumber;
 import static io.stageflow.cluster.keyed.PartitionLayout.writeNumber;
 
@@ -63,7 +62,7 @@ public final class KeyedStateMachine<I> implements GroupStateMachine {
 
     @Override
     public byte[] applyOperation(int groupId, KeyValueTransaction state, byte[] encodedOperation) {
-        PartitionOperation operation = parseMessage(PartitionOperation.parser(), encodedOperation);
+        PartitionOperation operation = Codec.decodeTrusted(PartitionOperation::parseFrom, encodedOperation);
         return switch (operation.getKindCase()) {
             case DELIVERIES -> applyBatches(state, operation.getDeliveries());
             case COMMAND -> applyCommand(state, operation.getCommand());
@@ -76,7 +75,7 @@ public final class KeyedStateMachine<I> implements GroupStateMachine {
 
     @Override
     public byte[] runQuery(int groupId, KeyValueReader state, byte[] encodedQuery) {
-        KeyedQuery query = parseMessage(KeyedQuery.parser(), encodedQuery);
+        KeyedQuery query = Codec.decodeTrusted(KeyedQuery::parseFrom, encodedQuery);
         return query.hasKey() && getReplayId(state) == 0
                 ? CommandResult.newBuilder()
                         .setResult(UnsafeByteOperations.unsafeWrap(runStageQuery(state, query)))
@@ -113,8 +112,8 @@ public final class KeyedStateMachine<I> implements GroupStateMachine {
     }
 
     static SequenceSet readAppliedSequences(KeyValueReader state, StreamKey stream) {
-        return SequenceSet.fromDeltas(parseMessage(
-                        AppliedSequences.parser(),
+        return SequenceSet.fromDeltas(Codec.decodeTrusted(
+                        AppliedSequences::parseFrom,
                         state.get(createStreamKey(stream, PartitionLayout.APPLIED_SEQUENCES)))
                 .getDeltasList());
     }
@@ -137,7 +136,7 @@ public final class KeyedStateMachine<I> implements GroupStateMachine {
         StageTransaction transaction = new StageTransaction(state);
         BatchOutcomes.Builder outcomes = BatchOutcomes.newBuilder();
         for (ByteString encodedBatch : merged.getBatchesList()) {
-            DeliveryBatch batch = parseMessage(DeliveryBatch.parser(), encodedBatch);
+            DeliveryBatch batch = Codec.decodeTrusted(DeliveryBatch::parseFrom, encodedBatch.toByteArray());
             outcomes.addOutcomes(
                     batch.getReplayId() == replayId
                             ? applyBatch(state, transaction, batch)

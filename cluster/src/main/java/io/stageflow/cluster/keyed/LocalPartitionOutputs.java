@@ -4,6 +4,7 @@ import io.stageflow.cluster.keyed.proto.StoredOutput;
 import io.stageflow.cluster.keyed.proto.StoredOutputs;
 import io.stageflow.cluster.raft.RaftGroups;
 import io.stageflow.core.graph.BodyReference;
+import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.KeyValueReader;
 import io.stageflow.core.graph.KeyedOutput;
 import java.nio.ByteBuffer;
@@ -39,8 +40,8 @@ public final class LocalPartitionOutputs implements PartitionOutputs {
         }
         state.scan(
                 PartitionLayout.createOutputKey(startSequence), PartitionLayout.LAST_OUTPUT_KEY, (entryKey, value) -> {
-                    List<StoredOutput> stored = PartitionLayout.parseMessage(StoredOutputs.parser(), value)
-                            .getOutputsList();
+                    List<StoredOutput> stored =
+                            Codec.decodeTrusted(StoredOutputs::parseFrom, value).getOutputsList();
                     long sequence = ByteBuffer.wrap(entryKey).getLong(1) - stored.size() + 1;
                     for (StoredOutput output : stored) {
                         if (sequence >= startSequence && sequence < endSequence) {

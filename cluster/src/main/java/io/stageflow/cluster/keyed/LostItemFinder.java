@@ -14,6 +14,7 @@ import io.stageflow.cluster.raft.RaftGroups;
 import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.cluster.rpc.Rpc;
 import io.stageflow.cluster.rpc.RpcMethod;
+import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.KeyValueReader;
 import io.stageflow.core.graph.KeyValueTransaction;
 import io.stageflow.core.graph.KeyedOutput;
@@ -94,9 +95,8 @@ public final class LostItemFinder {
     /** Adds the missing sequences of {@code deliveries} to those of earlier windows and replays. */
     static void storeGaps(KeyValueTransaction state, StreamDeliveries deliveries) {
         byte[] key = PartitionLayout.createGapsKey(deliveries.getStream());
-        SequenceSet missing =
-                SequenceSet.fromDeltas(PartitionLayout.parseMessage(StreamDeliveries.parser(), state.get(key))
-                        .getMissingDeltasList());
+        SequenceSet missing = SequenceSet.fromDeltas(
+                Codec.decodeTrusted(StreamDeliveries::parseFrom, state.get(key)).getMissingDeltasList());
         missing.addAll(SequenceSet.fromDeltas(deliveries.getMissingDeltasList()));
         state.put(
                 key,
@@ -121,7 +121,7 @@ public final class LostItemFinder {
         LostItemsResponse.Builder response = LostItemsResponse.newBuilder();
         if (outputs.size() < PAGE_SIZE) {
             state.scan(PartitionLayout.GAPS_START_KEY, PartitionLayout.GAPS_END_KEY, (_, value) -> {
-                response.addGaps(PartitionLayout.parseMessage(StreamDeliveries.parser(), value));
+                response.addGaps(Codec.<StreamDeliveries>decodeTrusted(StreamDeliveries::parseFrom, value));
                 return true;
             });
         } else {

@@ -10,6 +10,7 @@ import io.stageflow.cluster.log.MessageLog;
 import io.stageflow.cluster.log.StreamId;
 import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.raft.RaftGroups;
+import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.KeyedClient;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.EventLoop;
@@ -134,7 +135,7 @@ public final class PartitionClient implements KeyedClient {
     }
 
     private static byte[] decodeResult(byte[] encodedResult) {
-        CommandResult result = PartitionLayout.parseMessage(CommandResult.parser(), encodedResult);
+        CommandResult result = Codec.decodeTrusted(CommandResult::parseFrom, encodedResult);
         if (!result.hasResult()) {
             throw new UnavailableException(
                     "the partition is replaying lost deliveries, or this node's stream was closed");

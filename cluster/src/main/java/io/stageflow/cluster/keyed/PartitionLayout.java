@@ -2,10 +2,6 @@ package io.stageflow.cluster.keyed;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.Parser;
-import com.google.protobuf.UnsafeByteOperations;
 import io.stageflow.cluster.keyed.proto.StreamKey;
 import io.stageflow.cluster.log.StreamId;
 import io.stageflow.core.graph.KeyValueReader;
@@ -13,7 +9,6 @@ import io.stageflow.core.graph.KeyValueTransaction;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** The entry keys and value encodings that {@code package-info.java} specifies. */
 final class PartitionLayout {
@@ -106,18 +101,5 @@ final class PartitionLayout {
         List<byte[]> entryKeys = new ArrayList<>();
         state.scan(startKey, endKey, (entryKey, _) -> entryKeys.add(entryKey));
         entryKeys.forEach(state::delete);
-    }
-
-    /** Parses bytes that this package encoded; an absent value is the default instance. */
-    static <M> M parseMessage(Parser<M> parser, byte @Nullable [] bytes) {
-        return parseMessage(parser, bytes == null ? ByteString.EMPTY : UnsafeByteOperations.unsafeWrap(bytes));
-    }
-
-    static <M> M parseMessage(Parser<M> parser, ByteString bytes) {
-        try {
-            return parser.parseFrom(bytes);
-        } catch (InvalidProtocolBufferException exception) {
-            throw new IllegalStateException("a checksummed partition value is malformed", exception);
-        }
     }
 }

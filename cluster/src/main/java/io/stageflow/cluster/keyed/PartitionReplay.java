@@ -20,6 +20,7 @@ import io.stageflow.cluster.log.StoredStream;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.raft.RaftGroups;
+import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.KeyValueReader;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.util.SequenceSet;
@@ -274,7 +275,7 @@ public final class PartitionReplay {
                                         .setWereFinished(wereFinished)
                                         .addStreams(deliveries))
                                 .thenApply(result -> {
-                                    if (PartitionLayout.parseMessage(BatchOutcomes.parser(), result)
+                                    if (Codec.decodeTrusted(BatchOutcomes::parseFrom, result)
                                                     .getOutcomes(0)
                                             == BatchOutcome.BATCH_REJECTED) {
                                         throw new UnavailableException("replayId=" + replayId + " was superseded");

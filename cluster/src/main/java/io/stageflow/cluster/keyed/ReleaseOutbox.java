@@ -9,6 +9,7 @@ import io.stageflow.cluster.log.MessageLog;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.raft.RaftGroups;
 import io.stageflow.core.graph.BodyReference;
+import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.KeyValueReader;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -53,7 +54,7 @@ public final class ReleaseOutbox {
             state.scan(
                     PartitionLayout.createReleaseKey(startId),
                     PartitionLayout.LAST_RELEASE_KEY,
-                    (_, value) -> releases.add(PartitionLayout.parseMessage(Release.parser(), value))
+                    (_, value) -> releases.add(Codec.decodeTrusted(Release::parseFrom, value))
                             && releases.size() < BATCH_SIZE);
         }
         if (releases.isEmpty()) {

@@ -7,7 +7,6 @@ import io.stageflow.cluster.io.KeyValueStore.Mutation;
 import io.stageflow.cluster.log.proto.BatchHeader;
 import io.stageflow.cluster.log.proto.IndexedBatch;
 import io.stageflow.cluster.log.proto.StreamState;
-import io.stageflow.core.graph.BodyReference;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -150,13 +149,12 @@ final class LogIndex {
                 location -> RecordLocation.createPairKey(location.copysetId(), location.excludedSlot() + 1));
     }
 
-    List<BodyReference> listCopies(MessageId messageId) {
+    List<RecordLocation> listCopies(MessageId messageId) {
         return listFirstOfEachPair().stream()
                 .map(pair -> new RecordLocation(pair.copysetId(), pair.excludedSlot(), false, messageId))
                 .flatMap(original -> Stream.of(
                         original, new RecordLocation(original.copysetId(), original.excludedSlot(), true, messageId)))
                 .filter(location -> findBatch(location) != null)
-                .map(RecordLocation::toReference)
                 .toList();
     }
 

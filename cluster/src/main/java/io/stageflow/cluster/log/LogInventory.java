@@ -36,12 +36,12 @@ public final class LogInventory {
             List<StoredRecord> records, SequenceSet unrelated, SequenceSet missing, long endSequence, boolean isLast) {}
 
     private final LogContext context;
-    private final ReplicaSelector selector;
+    private final CopyFinder copyFinder;
     private final PairAppender appender;
 
-    LogInventory(LogContext context, ReplicaSelector selector, PairAppender appender) {
+    LogInventory(LogContext context, CopyFinder copyFinder, PairAppender appender) {
         this.context = context;
-        this.selector = selector;
+        this.copyFinder = copyFinder;
         this.appender = appender;
     }
 
@@ -239,7 +239,7 @@ public final class LogInventory {
                 RecordLocation location = first.addToSequence(index);
                 StoredRecord record = records.computeIfAbsent(
                         location.messageId().sequence(),
-                        _ -> new StoredRecord(context, selector, appender, location.messageId()));
+                        _ -> new StoredRecord(context, copyFinder, appender, location.messageId()));
                 record.addCopy(location, batch, index);
             }
         }

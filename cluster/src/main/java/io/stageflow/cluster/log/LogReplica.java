@@ -1,6 +1,5 @@
 package io.stageflow.cluster.log;
 
-import com.google.protobuf.ByteString;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.log.StreamTable.KnownStream;
 import io.stageflow.cluster.log.proto.AppendRequest;
@@ -12,7 +11,6 @@ import io.stageflow.cluster.log.proto.ListResponse;
 import io.stageflow.cluster.log.proto.MemberRequirement;
 import io.stageflow.cluster.log.proto.ReadRequest;
 import io.stageflow.cluster.log.proto.ReadResponse;
-import io.stageflow.cluster.log.proto.RecordCopies;
 import io.stageflow.cluster.log.proto.ScanResponse;
 import io.stageflow.cluster.log.proto.StreamExchange;
 import io.stageflow.cluster.log.proto.StreamState;
@@ -51,9 +49,7 @@ final class LogReplica {
                 LogMethods.APPEND,
                 (_, request) ->
                         appendBatch(request.message(), request.attachments()).thenApply(Packet::of));
-        rpc.registerHandler(
-                LogMethods.FIND_COPIES,
-                (_, request) -> findCopies(request.message()).thenApply(Packet::of));
+
         rpc.registerHandler(LogMethods.READ, (_, request) -> readRecords(request.message()));
         rpc.registerHandler(
                 LogMethods.EXCHANGE,
@@ -105,20 +101,6 @@ final class LogReplica {
                 .map(location -> RecordLocation.decode(location.toByteArray()))
                 .toList();
         return context.readLocalRecords(locations, Priority.valueOf(request.getPriority()));
-    }
-
-    private CompletableFuture<RecordCopies> findCopies(RecordCopies request) {
-        MessageId messageId =
-                RecordLocation.decode(request.getLocations(0).toByteArray()).messageId();
-        return context.store()
-                .queryIndex(
-                        Priority.CATCH_UP,
-                        index -> RecordCopies.newBuilder()
-                                .addAllLocations(index.listCopies(messageId).stream()
-                                        .map(copy -> ByteString.copyFrom(copy.encoded()))
-                                        .filter(copy -> !copy.equals(request.getLocations(0)))
-                                        .toList())
-                                .build());
     }
 
     private CompletableFuture<StreamExchange> exchangeStreams(int senderNodeId, StreamExchange request) {

@@ -212,7 +212,15 @@ final class LogStore {
      * Returns the record at each location, {@link #RECLAIMED_RECORD}, {@link #DISCARDED_RECORD} or {@link #NO_RECORD}.
      */
     CompletableFuture<List<byte[]>> readRecords(List<RecordLocation> locations, Priority priority) {
-        return readExecutor.submit(priority, () -> reader.readRecords(locations));
+        return readExecutor.submit(priority, () -> reader.readRecords(locations, /* includesDeadRecords= */ false));
+    }
+
+    /** Returns the bytes of a dead record, or what {@link #readRecords} does if compaction has removed them. */
+    CompletableFuture<byte[]> readDeadRecord(RecordLocation location) {
+        return readExecutor.submit(
+                Priority.CATCH_UP,
+                () -> reader.readRecords(List.of(location), /* includesDeadRecords= */ true)
+                        .getFirst());
     }
 
     /**

@@ -106,10 +106,10 @@ final class ReleaseReceiver {
         });
     }
 
-    /** Discards the chunks first, because only the record lists them. */
+    /** Releases the chunks first, because only the record lists them. */
     private CompletableFuture<Boolean> releaseRecord(RecordLocation location, List<BodyReference> chunks) {
         return Futures.collectResults(chunks.stream()
-                        .map(chunk -> sender.sendRelease(RecordLocation.decode(chunk.encoded()), Releases.DISCARDED))
+                        .map(chunk -> sender.sendRelease(RecordLocation.decode(chunk.encoded()), Releases.RELEASED))
                         .toList())
                 .thenCompose(results -> results.contains(false)
                         ? CompletableFuture.completedFuture(false)

@@ -27,6 +27,12 @@ final class Releases {
         return releases.getIsDiscarded() || releases.getIsReleased();
     }
 
+    /** Whether the record is dead at this location although its keys have not released it. */
+    static boolean isOnlyDiscarded(BatchHeader batch, int recordIndex) {
+        RecordReleases releases = getReleases(batch, recordIndex);
+        return releases.getIsDiscarded() && !releases.getIsReleased();
+    }
+
     static RecordReleases mergeReleases(RecordReleases first, RecordReleases second) {
         RecordReleases.Builder merged = first.toBuilder().mergeFrom(second);
         Set<String> keys = new TreeSet<>(merged.getIsReleased() ? List.of() : merged.getKeysList());

@@ -4,7 +4,6 @@ import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.Mechanism;
 import io.stageflow.cluster.log.proto.ReadRequest;
 import io.stageflow.cluster.log.proto.ReadResponse;
-import io.stageflow.cluster.log.proto.RecordCopies;
 import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.core.graph.BodyReclaimedException;
 import io.stageflow.core.graph.UnavailableException;
@@ -60,7 +59,7 @@ final class ReplicaSelector {
     }
 
     /** Every member of the pair answered without the record, but a repair or a newer map may still provide it. */
-    private static final class RecordAbsentException extends UnavailableException {
+    static final class RecordAbsentException extends UnavailableException {
         RecordAbsentException(String message) {
             super(message);
         }
@@ -84,49 +83,6 @@ final class ReplicaSelector {
         metrics.registerCounter(
                 "log_reads", "Record reads that this node issued", () -> (double) remoteCount, "replica", "remote");
         metrics.registerCounter("log_hedged_reads", "Record reads that were late", () -> (double) hedgedCount);
-    }
-
-    /**
-     * Reads a record. If its pair lacks it, asks every node for a copy that hedging, a takeover or a replay has left on
-     * another pair.
-     */
-    CompletableFuture<byte[]> readAnyCopy(RecordLocation location, Priority priority) {
-        return readRecord(location, priority)
-                .exceptionallyCompose(failure -> Futures.unwrapFailure(failure) instanceof UnavailableException absence
-                                && (absence instanceof RecordLostException || absence instanceof RecordAbsentException)
-                        ? findCopies(location).thenCompose(copies -> readFirstIntactCopy(copies, priority, absence))
-                        : CompletableFuture.failedFuture(failure));
-    }
-
-    private CompletableFuture<List<RecordLocation>> findCopies(RecordLocation location) {
-        List<Integer> nodeIds = context.getMap().nodes().keySet().stream()
-                .filter(nodeId ->
-                        !context.isLost(nodeId) && !context.membership().isSuspected(nodeId))
-                .toList();
-        return context.rpc()
-                .callAll(
-                        nodeIds,
-                        LogMethods.FIND_COPIES,
-                        RecordCopies.newBuilder()
-                                .addLocations(location.toByteString())
-                                .build(),
-                        LogMethods.TIMEOUT,
-                        _ -> false)
-                .thenApply(responses -> responses.values().stream()
-                        .flatMap(response -> response.getLocationsList().stream())
-                        .distinct()
-                        .map(copy -> RecordLocation.decode(copy.toByteArray()))
-                        .toList());
-    }
-
-    private CompletableFuture<byte[]> readFirstIntactCopy(
-            List<RecordLocation> copies, Priority priority, UnavailableException absence) {
-        return copies.isEmpty()
-                ? CompletableFuture.failedFuture(absence)
-                : readRecord(copies.getFirst(), priority)
-                        .exceptionallyCompose(failure -> RecordLostException.isPermanent(failure)
-                                ? readFirstIntactCopy(copies.subList(1, copies.size()), priority, absence)
-                                : CompletableFuture.failedFuture(failure));
     }
 
     CompletableFuture<byte[]> readRecord(RecordLocation location, Priority priority) {

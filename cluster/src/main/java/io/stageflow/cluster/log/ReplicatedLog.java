@@ -32,7 +32,7 @@ public final class ReplicatedLog implements MessageLog {
 
     private final LogContext context;
     private final PeerTable.Peer self;
-    private final ReplicaSelector selector;
+    private final CopyFinder copyFinder;
     private final PairAppender appender;
     private final RecordPush recordPush;
     private final StreamOpener opener;
@@ -47,7 +47,8 @@ public final class ReplicatedLog implements MessageLog {
         self = context.peers().getPeer(environment.getNodeId());
         self.incarnation = environment.getRandom().nextLong() | 1;
         recordPush = new RecordPush(environment, membership, store.readExecutor, store::isFull);
-        selector = new ReplicaSelector(context, recordPush);
+        ReplicaSelector selector = new ReplicaSelector(context, recordPush);
+        copyFinder = new CopyFinder(context, selector);
         releases = new ReleaseSender(context);
         appender = new PairAppender(context, releases);
         opener = new StreamOpener(context);
@@ -58,6 +59,7 @@ public final class ReplicatedLog implements MessageLog {
     public void start() {
         context.streams().restoreStreams(context.store().open());
         new LogReplica(context).registerHandlers();
+        copyFinder.registerHandler();
         new ReleaseReceiver(context, releases).registerHandler();
         context.rpc()
                 .registerHandler(
@@ -74,7 +76,7 @@ public final class ReplicatedLog implements MessageLog {
     }
 
     public LogInventory getInventory() {
-        return new LogInventory(context, selector, appender);
+        return new LogInventory(context, copyFinder, appender);
     }
 
     /** Reads a body, and returns whether a part of it has no copy left although it was not reclaimed. */
@@ -214,7 +216,11 @@ public final class ReplicatedLog implements MessageLog {
     /** Returns a reference for each copy of {@code messageId} in this node's index. Thread-safe. */
     public CompletableFuture<List<BodyReference>> findLocalCopies(MessageId messageId) {
         return CompletableFuture.supplyAsync(
-                        () -> context.store().queryIndex(Priority.CATCH_UP, index -> index.listCopies(messageId)),
+                        () -> copyFinder
+                                .listLocalCopies(messageId)
+                                .thenApply(copies -> copies.stream()
+                                        .map(RecordLocation::toReference)
+                                        .toList()),
                         context.environment().getEventLoop())
                 .thenCompose(Function.identity());
     }
@@ -226,7 +232,9 @@ public final class ReplicatedLog implements MessageLog {
 
     private CompletableFuture<byte[]> readRecord(BodyReference reference, Priority priority) {
         return CompletableFuture.supplyAsync(
-                        () -> selector.readAnyCopy(RecordLocation.decode(reference.encoded()), priority),
+                        () -> copyFinder
+                                .readAnyCopy(List.of(RecordLocation.decode(reference.encoded())), priority)
+                                .thenApply(CopyFinder.Copy::record),
                         context.environment().getEventLoop())
                 .thenCompose(Function.identity());
     }

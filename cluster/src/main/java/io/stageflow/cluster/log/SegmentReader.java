@@ -32,12 +32,12 @@ final class SegmentReader {
     }
 
     /** See {@link LogStore#readRecords}. */
-    List<byte[]> readRecords(List<RecordLocation> locations) throws IOException {
+    List<byte[]> readRecords(List<RecordLocation> locations, boolean includesDeadRecords) throws IOException {
         deletionLock.readLock().lock();
         try (RecordCursor cursor = new RecordCursor()) {
             List<byte[]> records = new ArrayList<>(locations.size());
             for (RecordLocation location : locations) {
-                records.add(cursor.readRecord(location));
+                records.add(cursor.readRecord(location, includesDeadRecords));
             }
             return records;
         } finally {
@@ -105,7 +105,7 @@ final class SegmentReader {
         private @Nullable DiskFile file;
         private long segmentId;
 
-        byte[] readRecord(RecordLocation location) throws IOException {
+        byte[] readRecord(RecordLocation location, boolean includesDeadRecords) throws IOException {
             IndexedBatch batch =
                     lastBatch != null && location.isIn(lastBatch.getHeader()) ? lastBatch : index.findBatch(location);
             lastBatch = batch;
@@ -114,10 +114,11 @@ final class SegmentReader {
             }
             BatchHeader header = batch.getHeader();
             int recordIndex = location.getIndexIn(header);
-            if (Releases.isDead(header, recordIndex)) {
-                return Releases.getReleases(header, recordIndex).getIsReleased()
-                        ? LogStore.RECLAIMED_RECORD
-                        : LogStore.DISCARDED_RECORD;
+            if (Releases.isDead(header, recordIndex)
+                    && (!includesDeadRecords || header.getRecordSizes(recordIndex) == 0)) {
+                return Releases.isOnlyDiscarded(header, recordIndex)
+                        ? LogStore.DISCARDED_RECORD
+                        : LogStore.RECLAIMED_RECORD;
             }
             long position = batch.getPosition();
             for (int earlierIndex = 0; earlierIndex < recordIndex; earlierIndex++) {

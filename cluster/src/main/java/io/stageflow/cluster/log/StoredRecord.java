@@ -14,7 +14,7 @@ import java.util.function.Predicate;
 /** A record with an input, and all its copies. */
 public final class StoredRecord {
     private final LogContext context;
-    private final ReplicaSelector selector;
+    private final CopyFinder copyFinder;
     private final PairAppender appender;
     private final MessageId messageId;
     private final long mapEpoch;
@@ -23,9 +23,9 @@ public final class StoredRecord {
     boolean isReleased;
     long predecessorDistance = Long.MAX_VALUE;
 
-    StoredRecord(LogContext context, ReplicaSelector selector, PairAppender appender, MessageId messageId) {
+    StoredRecord(LogContext context, CopyFinder copyFinder, PairAppender appender, MessageId messageId) {
         this.context = context;
-        this.selector = selector;
+        this.copyFinder = copyFinder;
         this.appender = appender;
         this.messageId = messageId;
         this.mapEpoch = context.getMap().epoch();
@@ -51,40 +51,33 @@ public final class StoredRecord {
      * empty if there is no such key. Fails with {@link RecordLostException} if no copy is intact.
      */
     public CompletableFuture<Optional<StreamRecovery.RecoveredRecord>> recover(Predicate<String> keyFilter) {
-        CompletableFuture<Optional<StreamRecovery.RecoveredRecord>> result = CompletableFuture.failedFuture(
-                new RecordLostException("messageId=" + messageId + " has no copy", /* isDiscarded= */ false));
-        for (RecordLocation location : locations) {
-            result = result.exceptionallyCompose(failure -> RecordLostException.isPermanent(failure)
-                    ? recoverFrom(location, keyFilter)
-                    : CompletableFuture.failedFuture(failure));
-        }
-        return result.exceptionallyCompose(failure -> {
-            LogInventory.checkMapEpoch(mapEpoch, context.getMap().epoch());
-            return CompletableFuture.failedFuture(failure);
-        });
+        return copyFinder
+                .readAnyCopy(List.copyOf(locations), Priority.CATCH_UP)
+                .exceptionallyCompose(failure -> {
+                    LogInventory.checkMapEpoch(mapEpoch, context.getMap().epoch());
+                    return CompletableFuture.failedFuture(failure);
+                })
+                .thenCompose(copy -> recoverFrom(copy.location(), copy.record(), keyFilter));
     }
 
     private CompletableFuture<Optional<StreamRecovery.RecoveredRecord>> recoverFrom(
-            RecordLocation location, Predicate<String> keyFilter) {
-        return selector.readRecord(location, Priority.CATCH_UP).thenCompose(record -> {
-            RecordContent stored = RecordCodec.decodeRecord(record);
-            List<String> keys = stored.keys().stream()
-                    .filter(key -> keyFilter.test(key) && !releasedKeys.contains(key))
-                    .toList();
-            if (keys.isEmpty()) {
-                return CompletableFuture.completedFuture(Optional.empty());
-            }
-            RecordContent content = new RecordContent(
-                    stored.predecessorSequence(), keys, stored.input(), stored.chunks(), stored.tail());
-            // A drained leader has no partner at all. Its append fails, and the next leader replays.
-            List<Integer> partnerIds = context.getMap().listPartners(context.getNodeId());
-            boolean needsCopy = partnerIds.isEmpty() || !partnerIds.stream().allMatch(context::isLost);
-            CompletableFuture<RecordLocation> copied = needsCopy
-                    ? appender.appendBatch(
-                            new PairAppender.Batch(messageId, List.of(record), List.of(predecessorDistance)), null)
-                    : CompletableFuture.completedFuture(location);
-            return copied.thenApply(
-                    copy -> Optional.of(new StreamRecovery.RecoveredRecord(content, copy.toReference())));
-        });
+            RecordLocation location, byte[] record, Predicate<String> keyFilter) {
+        RecordContent stored = RecordCodec.decodeRecord(record);
+        List<String> keys = stored.keys().stream()
+                .filter(key -> keyFilter.test(key) && !releasedKeys.contains(key))
+                .toList();
+        if (keys.isEmpty()) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+        RecordContent content =
+                new RecordContent(stored.predecessorSequence(), keys, stored.input(), stored.chunks(), stored.tail());
+        // A drained leader has no partner at all. Its append fails, and the next leader replays.
+        List<Integer> partnerIds = context.getMap().listPartners(context.getNodeId());
+        boolean needsCopy = partnerIds.isEmpty() || !partnerIds.stream().allMatch(context::isLost);
+        CompletableFuture<RecordLocation> copied = needsCopy
+                ? appender.appendBatch(
+                        new PairAppender.Batch(messageId, List.of(record), List.of(predecessorDistance)), null)
+                : CompletableFuture.completedFuture(location);
+        return copied.thenApply(copy -> Optional.of(new StreamRecovery.RecoveredRecord(content, copy.toReference())));
     }
 }

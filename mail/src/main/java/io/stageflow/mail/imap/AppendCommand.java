@@ -31,7 +31,7 @@ final class AppendCommand {
 
     private AppendCommand() {}
 
-    /** Returns the response code. */
+    /** Returns the text of the OK response. Its queue id is what {@code cluster list-lost} reports. */
     static String appendMessage(
             ImapContext context, ImapConnection connection, UserDirectory.Account account, CommandReader reader)
             throws IOException {
@@ -69,7 +69,10 @@ final class AppendCommand {
             throw failure;
         }
         long appendId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
-        MailboxCommand.Builder command = MailboxCommand.newBuilder().setFolderId(folderId);
+        MailboxCommand.Builder command = MailboxCommand.newBuilder()
+                .setFolderId(folderId)
+                .setFolderName(folderName)
+                .setReplayCount(target.getReplayCount());
         command.getAppendBuilder()
                 .setFlags(flags)
                 .getMessageBuilder()
@@ -77,8 +80,12 @@ final class AppendCommand {
                 .setSizeBytes(sizeBytes)
                 .setReceivedEpochSeconds(epochSeconds);
         // The message may appear despite a failure, so the IOException ends the connection without a NO (I3).
-        MessageUploads.awaitCompletion(MessageUploads.commitMessage(upload, account.mailbox(), command));
-        return awaitResponseCode(client, folderId, target.getState().getLastUid() + 1, appendId);
+        String queueId =
+                MessageUploads.awaitCompletion(MessageUploads.commitMessage(upload, account.mailbox(), command));
+        return ImapSession.formatCompletion(
+                        "APPEND",
+                        awaitResponseCode(client, folderId, target.getState().getLastUid() + 1, appendId))
+                + ", queued as " + queueId;
     }
 
     /** Defines the keywords, so that the folder cannot reject the message, and returns the folder's state. */

@@ -86,10 +86,12 @@ final class ImapSession implements Runnable {
                 SslContext tlsContext = requireTlsContext();
                 connection.writeLine(tag + " OK Begin TLS negotiation");
                 connection.startTls(tlsContext);
+            } else if (name.equals("APPEND")) {
+                String text = AppendCommand.appendMessage(context, connection, requireAccount(), reader);
+                synchronizeIfAvailable(true);
+                connection.writeLine(tag + " OK " + text);
             } else {
-                String responseCode = dispatchCommand(name, reader);
-                connection.writeLine(
-                        tag + " OK " + (responseCode.isEmpty() ? "" : "[" + responseCode + "] ") + name + " completed");
+                connection.writeLine(tag + " OK " + formatCompletion(name, dispatchCommand(name, reader)));
             }
         } catch (ImapException rejection) {
             connection.writeLine(tag + " " + rejection.getMessage());
@@ -101,6 +103,10 @@ final class ImapSession implements Runnable {
                     tag + " NO [UNAVAILABLE] A server that this command needs did not answer; try again later");
         }
         reader.skipRemainder();
+    }
+
+    static String formatCompletion(String commandName, String responseCode) {
+        return (responseCode.isEmpty() ? "" : "[" + responseCode + "] ") + commandName + " completed";
     }
 
     /** Runs a command and returns its response code, which may be empty. */
@@ -157,9 +163,8 @@ final class ImapSession implements Runnable {
                 return runMessageCommand(name, false, reader);
             }
             default -> {
-                String responseCode = name.equals("APPEND")
-                        ? AppendCommand.appendMessage(context, connection, requireAccount(), reader)
-                        : new FolderCommands(connection, createClient(), requireAccount()).runCommand(name, reader);
+                String responseCode =
+                        new FolderCommands(connection, createClient(), requireAccount()).runCommand(name, reader);
                 synchronizeIfAvailable(true);
                 return responseCode;
             }

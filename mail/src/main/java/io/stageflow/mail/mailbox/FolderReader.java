@@ -59,6 +59,10 @@ class FolderReader {
         return folderId + reader.getLossGeneration() + folder.getUidValidityOffset();
     }
 
+    final void describeFolder(MailboxReply.Builder reply) {
+        reply.setState(folder).setUidValidity(getUidValidity()).setReplayCount(reader.getReplayCount());
+    }
+
     final List<StoredMessage> readMessages(SequenceSet uids) {
         List<StoredMessage> messages = new ArrayList<>();
         KeyValueReader.EntryVisitor visitor =

@@ -39,7 +39,7 @@ public final class Folders {
                 .toList();
     }
 
-    static int getLastFolderId(FolderCatalog catalog) {
+    private static int getLastFolderId(FolderCatalog catalog) {
         return JUNK.getFolderId() + catalog.getCreatedCount();
     }
 

@@ -120,7 +120,7 @@ public final class MailboxStage implements KeyedStage<Delivery> {
     }
 
     private static void readFolder(FolderReader reader, StateQuery query, MailboxReply.Builder reply) {
-        reply.setState(reader.folder).setUidValidity(reader.getUidValidity());
+        reader.describeFolder(reply);
         switch (query.getSubjectCase()) {
             case STATE -> {}
             case SNAPSHOT -> reader.readSnapshot(reply);
@@ -170,7 +170,7 @@ public final class MailboxStage implements KeyedStage<Delivery> {
             return;
         }
         FolderWriter writer = new FolderWriter(state, command.getFolderId(), NO_SUCH_FOLDER);
-        reply.setState(writer.folder).setUidValidity(writer.getUidValidity());
+        writer.describeFolder(reply);
         if (command.getUidValidity() != 0 && command.getUidValidity() != reply.getUidValidity()) {
             throw new MailboxException(MailboxReply.Status.UID_VALIDITY_CHANGED);
         }
@@ -214,11 +214,29 @@ public final class MailboxStage implements KeyedStage<Delivery> {
 
     private static void applyUpload(KeyedState state, MailboxCommand.Builder command, BodyReference body) {
         MessageUploads.getMessage(command).setBodyReference(ByteString.copyFrom(body.encoded()));
-        // A replay restores the message, but not the command that created its folder.
-        if (command.hasAppend() && command.getFolderId() > Folders.getLastFolderId(readCatalog(state))) {
-            command.setFolderId(Folders.INBOX.getFolderId());
+        if (command.getReplayCount() != state.getReplayCount()) {
+            // A replay restores the message, but its folder and the import's previous message may be lost.
+            command.setFolderId(findOrCreateFolder(state, command.getFolderName()));
+            if (command.hasImportMessages()) {
+                command.getImportMessagesBuilder().clearPreviousSourceUid();
+            }
         }
         buildReply(reply -> addMessages(state, command.build(), reply));
+    }
+
+    /** Returns the id of INBOX if the catalog has no room for the folder. */
+    private static int findOrCreateFolder(KeyedState state, String name) {
+        buildReply(_ -> state.put(
+                CATALOG_KEY,
+                changeCatalog(
+                                state,
+                                MailboxCommand.newBuilder()
+                                        .setCreateFolder(name)
+                                        .build())
+                        .toByteArray()));
+        return Folders.findFolder(readCatalog(state), name)
+                .orElse(Folders.INBOX)
+                .getFolderId();
     }
 
     private static void addMessages(KeyedState state, MailboxCommand command, MailboxReply.Builder reply) {

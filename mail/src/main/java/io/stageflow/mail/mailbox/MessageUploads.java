@@ -27,22 +27,25 @@ public final class MessageUploads {
                 .getMessageBuilder();
     }
 
-    /** Completes when {@code command}, which has one message, is applied. After a failure it may still be applied. */
-    public static CompletableFuture<Void> commitMessage(
+    /**
+     * Returns the queue id once {@code command}, which has one message, is applied. After a failure it may still be
+     * applied.
+     */
+    public static CompletableFuture<String> commitMessage(
             Upload<Envelope> upload, String mailbox, MailboxCommand.Builder command) {
         CompletableFuture<Void> applied = new CompletableFuture<>();
         return upload.commit(
                         List.of(mailbox),
                         Envelope.newBuilder().setMailboxCommand(command).build(),
                         () -> applied.complete(null))
-                .thenCompose(_ -> applied)
+                .thenCompose(queueId -> applied.thenApply(_ -> queueId))
                 .orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
     }
 
     /** Waits for a write or a commit of an upload. */
-    public static void awaitCompletion(CompletableFuture<Void> future) throws IOException {
+    public static <T> T awaitCompletion(CompletableFuture<T> future) throws IOException {
         try {
-            future.join();
+            return future.join();
         } catch (CompletionException failure) {
             throw new IOException("[UNAVAILABLE] A server that must store the message did not answer", failure);
         }

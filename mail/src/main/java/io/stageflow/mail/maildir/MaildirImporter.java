@@ -32,6 +32,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One call of an import. It uses only the lower half of the node's admission window, so inbound mail comes first. */
 public final class MaildirImporter {
@@ -44,8 +45,10 @@ public final class MaildirImporter {
     private final BooleanSupplier mayContinue;
     private final List<String> warnings = new ArrayList<>();
     private final Map<String, Integer> unlistedFileCounts = new TreeMap<>();
-    private final ArrayDeque<CompletableFuture<Void>> pendingCommits = new ArrayDeque<>();
+    private final ArrayDeque<CompletableFuture<String>> pendingCommits = new ArrayDeque<>();
     private long messageCount;
+    private @Nullable String firstQueueId;
+    private String lastQueueId = "";
 
     /** Creates an importer that stops between messages once {@code mayContinue} returns false. */
     public MaildirImporter(GraphRuntime<Envelope> runtime, String mailbox, BooleanSupplier mayContinue) {
@@ -58,7 +61,7 @@ public final class MaildirImporter {
         for (MaildirFolder folder : MaildirFolder.listFolders(root)) {
             try {
                 if (!importFolder(folder)) {
-                    return new TransferProgress(messageCount, false, warnings);
+                    return createProgress(/* isComplete= */ false);
                 }
             } catch (MailboxException rejection) {
                 throw new IOException(
@@ -78,7 +81,15 @@ public final class MaildirImporter {
                             .formatted(unlistedFileCounts, client.mailbox()));
             throw new IOException(String.join("\n", warnings));
         }
-        return new TransferProgress(messageCount, true, warnings);
+        return createProgress(/* isComplete= */ true);
+    }
+
+    private TransferProgress createProgress(boolean isComplete) {
+        return new TransferProgress(
+                messageCount,
+                isComplete,
+                warnings,
+                firstQueueId == null ? List.of() : List.of(firstQueueId + " to " + lastQueueId));
     }
 
     private boolean importFolder(MaildirFolder folder) throws IOException, InterruptedException {
@@ -186,7 +197,8 @@ public final class MaildirImporter {
 
     private void awaitCommits(int maxPendingCount) throws IOException {
         while (pendingCommits.size() > maxPendingCount) {
-            MessageUploads.awaitCompletion(pendingCommits.remove());
+            lastQueueId = MessageUploads.awaitCompletion(pendingCommits.remove());
+            firstQueueId = Objects.requireNonNullElse(firstQueueId, lastQueueId);
         }
     }
 

@@ -83,7 +83,7 @@ class ImapServerTest {
         Client client = fixture.selectInbox();
         assertThat(client.tryCommand("APPEND INBOX (\\Draft $Work) \" 5-jan-2027 10:00:00 +0100\" {" + message.length()
                         + "+}\n" + message))
-                .contains("* 1 EXISTS", "[APPENDUID 1 1]");
+                .contains("* 1 EXISTS", "[APPENDUID 1 1] APPEND completed, queued as ");
         assertThat(client.runCommand("UID FETCH 9:* (FLAGS INTERNALDATE BODY.PEEK[])"))
                 .contains("(\\Draft \\Recent $Work)", "\"05-Jan-2027 09:00:00 +0000\"")
                 .endsWith("}\n" + message + ")\n");

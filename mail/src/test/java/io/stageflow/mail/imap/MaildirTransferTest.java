@@ -30,14 +30,17 @@ class MaildirTransferTest {
         try (ImapFixture first = new ImapFixture(directory.resolve("a"));
                 ImapFixture second = new ImapFixture(directory.resolve("b"))) {
             int[] remainingChecks = {1};
-            assertThat(new MaildirImporter(first.runtime, ImapFixture.USER, () -> remainingChecks[0]-- > 0)
-                            .importMailbox(maildir))
-                    .isEqualTo(
-                            new TransferProgress(
-                                    1,
-                                    false,
-                                    List.of(
-                                            "folder=INBOX: dovecot-uidlist names absent files, up to uid=5. They count as expunged, and no later run imports them.")));
+            TransferProgress progress = new MaildirImporter(
+                            first.runtime, ImapFixture.USER, () -> remainingChecks[0]-- > 0)
+                    .importMailbox(maildir);
+            assertThat(progress.queueIdRanges()).singleElement().asString().matches("(\\S+) to \\1");
+            assertThat(progress)
+                    .isEqualTo(new TransferProgress(
+                            1,
+                            false,
+                            List.of(
+                                    "folder=INBOX: dovecot-uidlist names absent files, up to uid=5. They count as expunged, and no later run imports them."),
+                            progress.queueIdRanges()));
             assertThat(importAll(first, maildir)).isEqualTo(3);
             assertThat(importAll(first, maildir)).isZero();
             new MaildirExporter(first.runtime, ImapFixture.USER, () -> true).exportMailbox(directory.resolve("export"));

@@ -3,6 +3,8 @@ package io.stageflow.mail.imap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.mail.imap.ImapFixture.Client;
+import io.stageflow.mail.mailbox.MessageUploads;
+import io.stageflow.mail.proto.MailboxCommand;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AutoClose;
@@ -90,11 +92,41 @@ class UidValidityTest {
     }
 
     @Test
+    void replayRestoresUploadsWhoseFolderOrPreviousMessageIsLost() throws IOException {
+        fixture.runtime.getKeyedClient().setReplayCount(1);
+        for (long uid : new long[] {2, 5}) {
+            MailboxCommand.Builder command =
+                    MailboxCommand.newBuilder().setFolderId(4).setFolderName("Imported");
+            command.getImportMessagesBuilder()
+                    .setSourceUidValidity(77)
+                    .setPreviousSourceUid(uid - 1)
+                    .addMessagesBuilder()
+                    .getMessageBuilder()
+                    .setUid(uid);
+            uploadMessage(command);
+        }
+        uploadMessage(MailboxCommand.newBuilder()
+                .setFolderId(3)
+                .setFolderName("Sent")
+                .setAppend(MailboxCommand.Append.getDefaultInstance()));
+
+        assertThat(client.runCommand("STATUS Sent (MESSAGES)")).contains("MESSAGES 1");
+        client.runCommand("SELECT Imported");
+        assertThat(client.runCommand("UID SEARCH ALL")).isEqualTo("* SEARCH 2 5\n");
+        assertThat(fixture.runtime.getKeyedClient().listReleases()).isEmpty();
+    }
+
+    @Test
     void endsAnIdleSession() throws IOException {
         client.sendLine("tag IDLE");
         client.readUntil("+");
         fixture.runtime.getKeyedClient().setLossGeneration(1);
         assertThat(client.readUntil("* BYE")).contains("UIDVALIDITY");
+    }
+
+    private void uploadMessage(MailboxCommand.Builder command) {
+        MessageUploads.commitMessage(fixture.runtime.uploadBody(new byte[] {'\r', '\n'}), ImapFixture.USER, command)
+                .join();
     }
 
     private long readUidValidity(String folderName) throws IOException {

@@ -120,6 +120,7 @@ final class MailboxTransfer {
     private void transferMailbox(AdminClient client, String direction, Entry entry) throws InterruptedException {
         long messageCount = 0;
         Set<String> warnings = new LinkedHashSet<>();
+        List<String> queueIdRanges = new ArrayList<>();
         MigrationRoutes.Result step;
         do {
             step = client.sendRequest(
@@ -128,6 +129,10 @@ final class MailboxTransfer {
                     Map.of("address", entry.address, "maildir", entry.maildir),
                     MigrationRoutes.Result.class);
             messageCount += step.progress().messageCount();
+            queueIdRanges.addAll(step.progress().queueIdRanges());
+            step.progress()
+                    .queueIdRanges()
+                    .forEach(range -> System.err.printf("%s: queued as %s%n", entry.address, range));
             for (String warning : step.progress().warnings()) {
                 if (warnings.add(warning)) {
                     System.err.printf("Warning: %s: %s%n", entry.address, warning);
@@ -138,7 +143,7 @@ final class MailboxTransfer {
             }
         } while (!step.progress().isComplete());
         MigrationRoutes.Result total = new MigrationRoutes.Result(
-                step.directory(), new TransferProgress(messageCount, true, List.copyOf(warnings)));
+                step.directory(), new TransferProgress(messageCount, true, List.copyOf(warnings), queueIdRanges));
         admin.printResult(
                 total,
                 () -> System.out.printf(

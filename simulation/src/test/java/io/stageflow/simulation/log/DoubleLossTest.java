@@ -140,6 +140,10 @@ class DoubleLossTest {
             assertThat(isListed || isInGap)
                     .as("%s is reported for partitionId=%d", request, partitionId)
                     .isTrue();
+            assertThat(cluster.machines.listMachines())
+                    .as("machines with the bytes of the lost %s, isListed=%s", request, isListed)
+                    .noneMatch(machine ->
+                            machine.isRunning() && cluster.hasBodyBytes(machine.getNodeId(), request.requestId));
             for (ClusterNode<Integer> node : cluster.machines.listRunningNodes()) {
                 assertThat(cluster.simulation.awaitResult(node.getLog().findLocalCopies(request.messageId)))
                         .as("copies of the lost %s, isListed=%s", request, isListed)

@@ -18,6 +18,7 @@ import io.stageflow.simulation.log.ReferenceStage.Element;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -188,16 +189,28 @@ final class LogCluster {
     }
 
     long getLogSizeBytes(int nodeId) {
+        return readLogFiles(nodeId).length();
+    }
+
+    /** Searches the files themselves, whatever the index says. Random bodies are stored uncompressed. */
+    boolean hasBodyBytes(int nodeId, int requestId) {
+        return readLogFiles(nodeId).contains(new String(bodies.get(requestId), StandardCharsets.ISO_8859_1));
+    }
+
+    /** Returns one character for each byte. */
+    private String readLogFiles(int nodeId) {
         SimulatedDisk disk = machines.getMachine(nodeId).getDisk();
-        long sizeBytes = 0;
+        StringBuilder content = new StringBuilder();
         for (String name : disk.listFiles("log")) {
             try (DiskFile file = disk.openFile("log/" + name)) {
-                sizeBytes += file.getSizeBytes();
+                ByteBuffer bytes = ByteBuffer.allocate((int) file.getSizeBytes());
+                file.read(0, bytes);
+                content.append(new String(bytes.array(), StandardCharsets.ISO_8859_1));
             } catch (IOException exception) {
                 throw new UncheckedIOException(exception);
             }
         }
-        return sizeBytes;
+        return content.toString();
     }
 
     long getTotalLogSizeBytes() {
