@@ -5,9 +5,11 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.OptionalDouble;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -19,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LocalCluster implements AutoCloseable {
     private static final int SIGNATURE_COUNT = 10_000;
+    private static final String LAUNCHER = Path.of(System.getProperty("stageflow.home", ".."), "bin", "stageflow")
+            .toString();
 
     /**
      * The CPU of each node.
@@ -35,6 +39,7 @@ public final class LocalCluster implements AutoCloseable {
     private final @Nullable CpuQuotas quotas;
     private final List<String> allowedCpus;
     private final int nodeCpuCount;
+    private final Set<Integer> lostNodeIds = new HashSet<>();
     private boolean isCpuLimited;
     private boolean keepsDirectory;
 
@@ -94,6 +99,9 @@ public final class LocalCluster implements AutoCloseable {
     public void removeCpuLimits() throws IOException {
         isCpuLimited = false;
         for (ClusterFile.Node node : openMonitor().cluster().nodes()) {
+            if (lostNodeIds.contains(node.id())) {
+                continue;
+            }
             if (allowance.isPinned()) {
                 pinProcess(node.pid(), String.join(",", allowedCpus));
             }
@@ -106,6 +114,13 @@ public final class LocalCluster implements AutoCloseable {
     public void restartNode(int nodeId) throws IOException {
         runClusterCommand(List.of("restart-node", "--id", String.valueOf(nodeId)));
         setCpuSpeed(List.of(nodeId), 1);
+    }
+
+    /** Sends the declaration to the first node, which must be running. */
+    public void declareLost(int nodeId) throws IOException {
+        String url = "http://" + openMonitor().cluster().nodes().getFirst().http();
+        runCommand(List.of(LAUNCHER, "node", "declare-lost", "--url", url, "--id", String.valueOf(nodeId)));
+        lostNodeIds.add(nodeId);
     }
 
     /** Sends SIGKILL to the nodes at once, and waits until they are gone. */
@@ -234,10 +249,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     private void runClusterCommand(List<String> arguments) throws IOException {
-        List<String> command = new ArrayList<>(List.of(
-                Path.of(System.getProperty("stageflow.home", ".."), "bin", "stageflow")
-                        .toString(),
-                "cluster"));
+        List<String> command = new ArrayList<>(List.of(LAUNCHER, "cluster"));
         command.addAll(arguments);
         command.addAll(List.of("--dir", directory.toString()));
         runCommand(command);

@@ -116,6 +116,39 @@ final class DeliveryScenarios {
         }
     }
 
+    /**
+     * Kills the last node and declares it lost after {@code outage}. The cost of the repair is relative to that outage.
+     */
+    static void runRepair(BenchRun run, Duration outage) throws IOException, InterruptedException {
+        int nodeId = run.listNodeIds().getLast();
+        try (LoadGenerator generator = run.startLoad(run.traffic, FAILOVER_LOAD_FACTOR * PeakScenario.findPeak(run))) {
+            run.observePhase("fault_free", outage, generator).reportTo(run);
+            generator.setFaultyNodes(List.of(nodeId));
+            run.getLocalCluster().killNodes(List.of(nodeId));
+            Phase down = run.observePhase("one_node_down", outage, generator).reportTo(run);
+            double startBytes = sumCopiedBytes(run);
+            Phase repair = run.observePhase(
+                            "repair",
+                            () -> {
+                                run.getLocalCluster().declareLost(nodeId);
+                                run.monitor.waitUntilZero(
+                                        run.listNodeIds().size() - 1, List.of("membership_unsettled_copysets"));
+                            },
+                            generator)
+                    .reportTo(run);
+            run.addFigure("repair.seconds", repair.getTotal().seconds());
+            run.addFigure(
+                    "repair.megabytes_per_second",
+                    (sumCopiedBytes(run) - startBytes) / 1e6 / repair.getTotal().seconds());
+            run.addFigure("repair.goodput_cost", 1 - repair.getGoodput() / down.getGoodput());
+        }
+    }
+
+    private static double sumCopiedBytes(BenchRun run) {
+        ClusterMonitor.Sample sample = run.monitor.takeSample();
+        return sample.sumMetric("log_repaired_bytes") + sample.sumMetric("raft_state_sent_bytes");
+    }
+
     /** Applies each kind of fault to a random node, with concurrent IMAP readers. */
     static void runFaults(BenchRun run, Duration outage) throws IOException, InterruptedException {
         SplittableRandom random = new SplittableRandom(run.options.seed);

@@ -20,6 +20,7 @@ public enum Scenario {
     BAD_DAY(600, 100),
     ABLATION(15, 100),
     FAILOVER(10, 100),
+    REPAIR(20, 100),
     FAULTS(5, 10),
     ROUND_TRIP(20, 1),
     SWEEP(600, 100),
@@ -40,7 +41,7 @@ public enum Scenario {
 
     /** Whether the scenario needs processes that the benchmark started. */
     public boolean injectsFaults() {
-        return Set.of(STRAGGLERS, BAD_DAY, ABLATION, FAILOVER, FAULTS, KILL_ALL, KILL_ONE)
+        return Set.of(STRAGGLERS, BAD_DAY, ABLATION, FAILOVER, REPAIR, FAULTS, KILL_ALL, KILL_ONE)
                 .contains(this);
     }
 
@@ -62,6 +63,7 @@ public enum Scenario {
             case BAD_DAY -> SlowNodeScenarios.runBadDay(run, duration);
             case ABLATION -> AblationScenario.runScenario(run, duration);
             case FAILOVER -> DeliveryScenarios.runFailover(run, duration);
+            case REPAIR -> DeliveryScenarios.runRepair(run, duration);
             case FAULTS -> DeliveryScenarios.runFaults(run, duration);
             case ROUND_TRIP -> DeliveryScenarios.runRoundTrip(run, duration);
             case SWEEP -> DeliveryScenarios.runSweep(run, duration);
@@ -73,7 +75,7 @@ public enum Scenario {
         run.reportFreeDisk();
         run.report.formatFigures().lines().forEach(line -> System.out.println("unchecked: " + line));
         // In `load`, a fault from elsewhere may have destroyed nodes.
-        int nodeCount = this == LOAD ? 1 : run.listNodeIds().size();
+        int nodeCount = this == LOAD ? 1 : run.listNodeIds().size() - (this == REPAIR ? 1 : 0);
         run.addFigure(
                 "drain_seconds",
                 (run.monitor.waitUntilZero(nodeCount, ClusterMonitor.BACKLOGS).timeNanos() - loadEndNanos) / 1e9);

@@ -50,6 +50,10 @@ public final class ClusterAdministration {
 
     /** Called on the event loop. */
     public void start() {
+        environment
+                .getMetrics()
+                .registerGauge("membership_unsettled_copysets", "Copysets with a lost member or a moving slot", () ->
+                        (double) countUnsettledCopysets(membership.getMap()));
         healthProbe.start();
         controller.scheduleRound();
         membership.addMapListener(this::haltIfExcluded);
@@ -184,6 +188,13 @@ public final class ClusterAdministration {
             }
         }
         return obstacles;
+    }
+
+    private static long countUnsettledCopysets(ClusterMap map) {
+        return map.copysets().stream()
+                .filter(copyset ->
+                        copyset.move() != null || copyset.nodeIds().stream().anyMatch(map::isLost))
+                .count();
     }
 
     /** A node that is merely absent may be newer than {@code map}. */

@@ -51,11 +51,11 @@ public final class InMemoryRuntime<I> implements GraphRuntime<I> {
 
     /** Uploads and commits one request, as a front end does. The source must admit it and not hold commits. */
     public void submitRequest(List<String> keys, I input, byte[] body) {
-uploadBody(body).commit(keys, input).join();
-}
+        uploadBody(body).commit(keys, input).join();
+    }
 
-/// Uploads a body and leaves the commit to the caller. The source must admit the request.
-public Upload<I> uploadBody(byte[] body) {
+    /** Uploads a body and leaves the commit to the caller. The source must admit the request. */
+    public Upload<I> uploadBody(byte[] body) {
         Admission<I> admission = getSource().openSession().admitRequest(body.length, 1);
         if (!(admission instanceof Admission.Admitted<I>(Upload<I> upload))) {
             throw new IllegalStateException("The source refused the request: admission=" + admission);
