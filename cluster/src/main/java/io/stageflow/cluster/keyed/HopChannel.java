@@ -103,8 +103,7 @@ final class HopChannel {
             List<PendingBatch> batches,
             long lingerNanos,
             Consumer<Boolean> onResponse) {
-        long timeoutNanos =
-                method.equals(TO_RELAY) ? timeouts.getSharedTimeoutNanos() : timeouts.getPeerTimeoutNanos(nodeId);
+        long timeoutNanos = timeouts.getTimeoutNanos(nodeId);
         long dueNanos = eventLoop.getNanoTime() + lingerNanos + PROGRESS_INTERVAL_NANOS;
         SentRequest request = new SentRequest(batches, timeoutNanos);
         HopRequest.Builder message = HopRequest.newBuilder().setRequestId(request.requestId);

@@ -8,8 +8,9 @@ import java.util.Map;
 /**
  * Computes how long a peer may be overdue before its batches take another path. Owned by the event loop.
  *
- * <p>The input is the lateness of each response. A timeout counts as its own length, so consecutive timeouts grow
- * exponentially. When most peers are late, the cluster is saturated, and another path would only add work.
+ * <p>It follows the lateness of that peer's responses, or the median of all peers if that is greater. A timeout counts
+ * as its own length, so consecutive timeouts grow exponentially. When most peers are late, the cluster is saturated,
+ * and another path would only add work.
  */
 final class SilenceTimeouts {
     private static final long MIN_TIMEOUT_NANOS = Duration.ofMillis(500).toNanos();
@@ -28,20 +29,11 @@ final class SilenceTimeouts {
                 nodeId, sampleNanos, (peakNanos, _) -> Math.max(sampleNanos, peakNanos * 3 / 4));
     }
 
-    /** Returns the timeout of a peer that others can replace. It follows the median of all peers. */
-    long getSharedTimeoutNanos() {
+    long getTimeoutNanos(int nodeId) {
         long[] sortedNanos = recentLatenessNanos.clone();
         Arrays.sort(sortedNanos);
-        return computeTimeoutNanos(sortedNanos[SAMPLE_COUNT / 2]);
-    }
-
-    /** Returns the timeout of a peer that would get the retry too. It also follows that peer's own lateness. */
-    long getPeerTimeoutNanos(int nodeId) {
-        return Math.max(
-                getSharedTimeoutNanos(), computeTimeoutNanos(peakLatenessNanosByNodeId.getOrDefault(nodeId, 0L)));
-    }
-
-    private static long computeTimeoutNanos(long latenessNanos) {
+        long latenessNanos =
+                Math.max(sortedNanos[SAMPLE_COUNT / 2], peakLatenessNanosByNodeId.getOrDefault(nodeId, 0L));
         return Math.min(MAX_TIMEOUT_NANOS, MIN_TIMEOUT_NANOS + 3 * latenessNanos);
     }
 }

@@ -9,6 +9,7 @@ import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -32,6 +33,8 @@ final class RequestRouter {
     private static final long FIRST_ATTEMPT_TIMEOUT_NANOS =
             Duration.ofMillis(1500).toNanos();
 
+    private static final long UNAVAILABLE_RETRY_DELAY_NANOS =
+            Duration.ofMillis(700).toNanos();
     private static final long MIN_RETRY_DELAY_NANOS = Duration.ofMillis(2).toNanos();
     private static final long BASE_RETRY_DELAY_NANOS = Duration.ofMillis(100).toNanos();
 
@@ -42,6 +45,14 @@ final class RequestRouter {
 
     /** When many groups are late, this node or the whole cluster is saturated, and more lookups would make it worse. */
     private static final int MAX_LOOKUP_NODE_COUNT_PER_TICK = 2;
+
+    private static final long NORMAL_RESPONSE_NANOS = Duration.ofMillis(30).toNanos();
+    private static final long MAX_AVOIDANCE_NANOS = Duration.ofSeconds(8).toNanos();
+
+    /**
+     * A member is avoided for this multiple of its response time, because a slow one needs its CPU to vote and commit.
+     */
+    private static final int AVOIDANCE_FACTOR = 20;
 
     private static final class Request {
         final RpcMethod<GroupRequest, LeaderHint> method;
@@ -77,6 +88,9 @@ final class RequestRouter {
 
         long lastLookupNanos;
 
+        /** Whether a request has timed out since the last success or change of leader. */
+        boolean isUnavailable;
+
         Route(int groupId, int targetId, long nowNanos) {
             this.lastLookupNanos = nowNanos;
             this.groupId = groupId;
@@ -89,6 +103,7 @@ final class RequestRouter {
     private final Map<Integer, Route> routes = new HashMap<>();
     private final Set<Route> activeRoutes = new LinkedHashSet<>();
     private final Set<Integer> lookupNodeIds = new HashSet<>();
+    private final Map<Integer, Long> avoidanceEndNanosByNodeId = new HashMap<>();
     private long retryCount;
 
     RequestRouter(RaftContext context) {
@@ -121,6 +136,7 @@ final class RequestRouter {
         Route route = getRoute(groupId);
         if (term > route.term) {
             route.term = term;
+            route.isUnavailable = false;
             route.targetId = leaderId;
             redirectRequests(route);
         }
@@ -140,7 +156,9 @@ final class RequestRouter {
                 .sorted(Comparator.comparingLong(route -> route.lastLookupNanos))
                 .toList()) {
             for (int nodeId : context.getCopysetNodeIds(route.groupId)) {
-                if (nodeId != route.targetId && !lookupNodeIds.contains(nodeId)) {
+                if (nodeId != route.targetId
+                        && !lookupNodeIds.contains(nodeId)
+                        && getRemainingAvoidanceNanos(nodeId) == 0) {
                     routesByNodeId
                             .computeIfAbsent(nodeId, _ -> new ArrayList<>())
                             .add(route);
@@ -155,7 +173,9 @@ final class RequestRouter {
     private boolean isLookupDue(Route route) {
         Request oldestRequest = route.pendingRequests.getFirst();
         long nowNanos = eventLoop.getNanoTime();
-        return nowNanos - oldestRequest.sendTimeNanos > (route.term == 0 ? BASE_RETRY_DELAY_NANOS : LOOKUP_DELAY_NANOS)
+        return !oldestRequest.isBackingOff
+                && nowNanos - oldestRequest.sendTimeNanos
+                        > (route.term == 0 ? BASE_RETRY_DELAY_NANOS : LOOKUP_DELAY_NANOS)
                 && nowNanos - route.lastLookupNanos > getBackoffNanos(oldestRequest);
     }
 
@@ -166,7 +186,12 @@ final class RequestRouter {
     /** The calls share a socket write, and {@code nodeId} gets no others until it has answered them. */
     private void findLeaders(int nodeId, List<Route> lateRoutes) {
         lookupNodeIds.add(nodeId);
-        lateRoutes.forEach(route -> route.lastLookupNanos = eventLoop.getNanoTime());
+        long startNanos = eventLoop.getNanoTime();
+        Runnable endLookup = () -> {
+            lookupNodeIds.remove(nodeId);
+            avoidMember(nodeId, startNanos);
+        };
+        lateRoutes.forEach(route -> route.lastLookupNanos = startNanos);
         Futures.handleResult(
                 context.environment,
                 Futures.awaitAll(lateRoutes.stream()
@@ -178,8 +203,23 @@ final class RequestRouter {
                                         LOOKUP_TIMEOUT)
                                 .thenAccept(response -> applyHint(route, response.message())))
                         .toList()),
-                _ -> lookupNodeIds.remove(nodeId),
-                _ -> lookupNodeIds.remove(nodeId));
+                _ -> endLookup.run(),
+                _ -> endLookup.run());
+    }
+
+    private void avoidMember(int nodeId, long sendTimeNanos) {
+        long nowNanos = eventLoop.getNanoTime();
+        avoidanceEndNanosByNodeId.put(
+                nodeId,
+                nowNanos
+                        + Math.min(
+                                MAX_AVOIDANCE_NANOS,
+                                AVOIDANCE_FACTOR * (nowNanos - sendTimeNanos - NORMAL_RESPONSE_NANOS)));
+    }
+
+    private long getRemainingAvoidanceNanos(int nodeId) {
+        long nowNanos = eventLoop.getNanoTime();
+        return Math.max(0, avoidanceEndNanosByNodeId.getOrDefault(nodeId, nowNanos) - nowNanos);
     }
 
     private void sendRequest(Route route, Request request) {
@@ -187,6 +227,7 @@ final class RequestRouter {
         request.sendTimeNanos = eventLoop.getNanoTime();
         long remainingNanos = request.deadlineNanos - request.sendTimeNanos;
         if (remainingNanos <= 0) {
+            route.isUnavailable = true;
             route.pendingRequests.remove(request);
             request.future.completeExceptionally(
                     new UnavailableException("No leader of groupId=%d on nodeIds=%s answered before the timeout"
@@ -208,6 +249,7 @@ final class RequestRouter {
                         handleRefusal(route, request, attempt, response.message());
                     } else {
                         route.pendingRequests.remove(request);
+                        route.isUnavailable = false;
                         applyHint(route, response.message());
                         retryOldestRequest(route);
                         request.future.complete(response.attachments().getFirst());
@@ -232,22 +274,30 @@ final class RequestRouter {
             return;
         }
         if (request.targetId == route.targetId) {
-            List<Integer> nodeIds = context.getCopysetNodeIds(route.groupId);
-            route.targetId = hint.hasLeaderId()
-                    ? hint.getLeaderId()
-                    : nodeIds.get((nodeIds.indexOf(route.targetId) + 1) % nodeIds.size());
+            avoidMember(request.targetId, request.sendTimeNanos);
+            route.targetId = hint.hasLeaderId() ? hint.getLeaderId() : selectNextMember(route);
             boolean isNewLeader = hint.getTerm() > route.term;
             route.term = hint.getTerm();
             if (isNewLeader) {
+                route.isUnavailable = false;
                 redirectRequests(route);
             }
         }
         if (eventLoop.getNanoTime() - request.sendTimeNanos >= request.attemptTimeoutNanos) {
             request.attemptTimeoutNanos *= 2;
         }
+        if (route.isUnavailable && !hint.hasLeaderId()) {
+            request.retryDelayNanos = Math.max(request.retryDelayNanos, UNAVAILABLE_RETRY_DELAY_NANOS);
+        }
         scheduleRetry(route, request);
         request.retryDelayNanos =
                 Math.min(2 * request.retryDelayNanos, Math.max(BASE_RETRY_DELAY_NANOS, getBackoffNanos(request)));
+    }
+
+    private int selectNextMember(Route route) {
+        List<Integer> nodeIds = new ArrayList<>(context.getCopysetNodeIds(route.groupId));
+        Collections.rotate(nodeIds, -1 - nodeIds.indexOf(route.targetId));
+        return Collections.min(nodeIds, Comparator.comparingLong(this::getRemainingAvoidanceNanos));
     }
 
     private void scheduleRetry(Route route, Request request) {
