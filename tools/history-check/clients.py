@@ -210,8 +210,8 @@ class ImapClient:
             write.end = time.time()
             self.record_event(write)
 
-    async def insert_message(self, folder: str, content: tuple[str, str], command: str, message: bytes = b"") -> None:
-        """Runs a `command` that adds the message with the key and digest in `content` to `folder`."""
+    async def insert_message(self, folder: str, content: tuple[str, str], command: str, message: bytes = b"") -> str:
+        """Runs a `command` that adds the message with the key and digest in `content` to `folder`. Returns the OK."""
         write = Operation("insert", self.node, self.mailbox, folder, 0, 0, 0, time.time(), contents=[content])
         try:
             for line, _ in await self.run_command(command, message):
@@ -219,6 +219,7 @@ class ImapClient:
                     write.uid_validity, write.uids = int(match[1]), [int(match[2])]
                     write.low_uid = write.high_uid = int(match[2])
             write.is_confirmed = True
+            return line
         finally:
             write.end = time.time()
             self.record_event(write)
@@ -241,8 +242,8 @@ class ImapClient:
         transaction.start, transaction.outcome = time.time(), "unanswered"
         try:
             content = (transaction.key, transaction.digest)
-            await self.insert_message(self.folder, content, f"APPEND {self.folder}", message)
-            transaction.outcome = "accepted"
+            reply = await self.insert_message(self.folder, content, f"APPEND {self.folder}", message)
+            transaction.outcome, transaction.queue_id = "accepted", reply.partition("queued as ")[2]
         finally:
             transaction.end = time.time()
             self.record_event(transaction)

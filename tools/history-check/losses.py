@@ -61,7 +61,7 @@ class LossChecker:
                 self.unmatched_items.append((queue_id, mailbox))
 
     def find_transaction_without_id(self, queue_id: str, mailbox: str) -> Transaction | None:
-        """Returns an unmatched APPEND or unanswered transaction that was open on the node that assigned `queue_id`."""
+        """Returns an unmatched, unanswered transaction that was open on the node that assigned `queue_id`."""
         stream, sequence = parse_queue_id(queue_id)
         min_time, max_time = -math.inf, math.inf
         candidates: list[Transaction] = []
@@ -72,8 +72,7 @@ class LossChecker:
             elif other_stream == stream:
                 max_time = min(max_time, transaction.end)
             elif (
-                not transaction.queue_id
-                and transaction.outcome in ("accepted", "unanswered")
+                transaction.outcome == "unanswered"
                 and stream.startswith(f"{transaction.node}-")
                 and mailbox in transaction.mailboxes
                 and (transaction.key, mailbox) not in self.readable_deliveries
@@ -91,7 +90,8 @@ class LossChecker:
         if transaction.is_append:
             insert = min(self.history.inserts[transaction.key, mailbox], key=lambda operation: operation.start)
             folder = self.history.folders.get((mailbox, insert.folder, insert.uid_validity))
-            return folder is not None and insert.low_uid > folder.last_retained_uid
+            if folder is None or insert.low_uid <= folder.last_retained_uid:
+                return False
         ranges = [id_range for id_range in self.ranges if id_range.contains_id(transaction.queue_id)]
         if mailbox in self.history.reset_mailboxes:
             return bool(ranges)

@@ -124,7 +124,8 @@ class MailboxModel:
         for name, uid_validity in snapshot.uid_validities.items():
             allowed = {self.uid_validities.get(name), None if is_confirmed else self.previous_uid_validities.get(name)}
             is_changed = name not in wrong_names and allowed.isdisjoint((uid_validity, ANY_UID_VALIDITY))
-            if is_changed or (name, uid_validity) in self.deleted_folders:
+            is_reused = uid_validity not in allowed and (name, uid_validity) in self.deleted_folders
+            if is_changed or is_reused:
                 yield "changed_uid_validity", f"{context}: {name} has uid_validity={uid_validity}, expected {allowed}"
         self.messages, self.uid_validities = set(snapshot.messages), dict(snapshot.uid_validities)
         self.quota_bytes = snapshot.quota_kib * 1024

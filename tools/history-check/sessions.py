@@ -77,4 +77,4 @@ class SessionFactory:
                     if json.load(reply)["progress"]["is_complete"]:
                         return
         except urllib.error.HTTPError as error:
-            raise ReplyError(f"{direction} {error.code} {error.read().decode().strip()}") from error
+            raise ReplyError(f"{direction} {error.code} {json.load(error)}") from error

@@ -53,7 +53,7 @@ class CheckerTest(unittest.TestCase):
         self.copy_last_message(is_confirmed, junk_uids)
 
     def append_last_message(self) -> None:
-        self.transactions[2].is_append, self.transactions[2].queue_id = True, ""
+        self.transactions[2].is_append = True
         self.events.append(Operation("insert", 0, "user", "INBOX", 1, 3, 3, 1, 1.1, True, [3], [], [("c", "C")]))
 
     def make_last_message_unreadable(self) -> None:
@@ -112,8 +112,9 @@ class CheckerTest(unittest.TestCase):
         self.change_uid_validity()
         self.assert_rules()
 
-    def test_matches_listed_append_by_node_mailbox_and_time(self) -> None:
+    def test_matches_unanswered_append_by_node_mailbox_and_time(self) -> None:
         self.append_last_message()
+        self.transactions[2].outcome, self.transactions[2].queue_id = "unanswered", ""
         self.make_last_message_unreadable()
         self.transactions[2].start, self.transactions[2].end = 1.2, 1.3
         self.loss_report = "0-7-21  user"
@@ -121,13 +122,15 @@ class CheckerTest(unittest.TestCase):
         for self.loss_report in "1-7-21  user", "0-7-21  other", "0-7-19  user":
             self.assert_rules("lost", "wrong_loss_list")
 
-    def test_accepts_missing_append_only_after_retained_prefix(self) -> None:
+    def test_accepts_missing_append_only_in_range_and_after_retained_prefix(self) -> None:
         self.loss_report = "0 messages have no copy left."
         self.append_last_message()
         self.events.append(replace(self.transactions[0], key="d", digest="D", index=3, outcome="unanswered"))
         self.set_folder("abcd")
         self.change_uid_validity()
         self.final.uids = self.fetch.uids = [1, 2]
+        self.assert_rules("lost")
+        self.loss_report = PARTITION_RANGE
         self.assert_rules()
         self.final.uids = self.fetch.uids = [1, 2, 4]
         self.fetch.contents = [("a", "A"), ("b", "B"), ("d", "D")]
