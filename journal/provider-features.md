@@ -50,6 +50,10 @@ in turn. The price is a delay of about 32 messages after a quota is lowered belo
 paper: sampling without gossip, because each of 300 nodes would have to find a full mailbox by itself; and a sketch of
 all mailbox sizes on every node, which needs tens of megabytes and constant updates.
 
+RCPT first accepted on a read of the local replica, and confirmed only a refusal with a linearizable read. The history check
+found 2 of about 500 probes accepted over their quota, on a node that had just resumed from a pause. That read is now always
+linearizable. Only small and nearly full mailboxes pay for it, and in a large cluster they rarely had a local replica.
+
 ## TLS between nodes, again
 
 Two five-node clusters on that machine took `inbound` at 1,200 messages a second in turn, for 30 s each after 90 s of

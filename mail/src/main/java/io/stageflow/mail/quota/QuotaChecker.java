@@ -12,7 +12,7 @@ import java.util.random.RandomGenerator;
  *
  * <p>RCPT reads the usage only of mailboxes that have a small quota or are known to be nearly full. The others are read
  * after a random sample of their messages, in proportion to size, so mail crosses the margin unnoticed with probability
- * e^-32. Only a linearizable read refuses a recipient.
+ * e^-32. Those samples may be stale; the read at RCPT is linearizable.
  */
 public final class QuotaChecker {
     static final long MARGIN_BYTES = 64 << 20;
@@ -44,31 +44,25 @@ public final class QuotaChecker {
     /** Returns whether the mailbox has space for the message. Fails if its usage cannot be read. */
     public CompletableFuture<Boolean> checkSpace(Account account, long declaredSizeBytes) {
         long maxUsageBytes = account.quotaBytes() - Math.max(1, declaredSizeBytes);
-        return readStaleUsageBytes(account)
-                .thenCompose(usageBytes -> usageBytes <= maxUsageBytes
-                        ? CompletableFuture.completedFuture(true)
-                        : new MailboxClient(keyedClient, account.mailbox())
-                                .readUsage()
-                                .thenApply(usage -> usage.getSizeBytes() <= maxUsageBytes));
+        return new MailboxClient(keyedClient, account.mailbox()).readUsage().thenApply(usage -> {
+            recordUsage(account, usage.getSizeBytes());
+            return usage.getSizeBytes() <= maxUsageBytes;
+        });
     }
 
     public void recordMessage(Account account, long sizeBytes) {
         if (account.quotaBytes() > MAX_SMALL_QUOTA_BYTES
                 && random.nextLong(MEAN_BYTES_PER_SAMPLE) < Math.max(sizeBytes, MIN_COUNTED_SIZE_BYTES)) {
             // A later sample replaces a failed one.
-            var _ = readStaleUsageBytes(account);
+            var _ = new MailboxClient(keyedClient, account.mailbox())
+                    .readStaleUsage()
+                    .thenAccept(usage -> recordUsage(account, usage.getSizeBytes()));
         }
     }
 
-    private CompletableFuture<Long> readStaleUsageBytes(Account account) {
-        return new MailboxClient(keyedClient, account.mailbox())
-                .readStaleUsage()
-                .thenApply(usage -> {
-                    if (account.quotaBytes() > MAX_SMALL_QUOTA_BYTES
-                            && usage.getSizeBytes() > account.quotaBytes() - MARGIN_BYTES) {
-                        nearlyFullMailboxes.addMailbox(account.mailbox());
-                    }
-                    return usage.getSizeBytes();
-                });
+    private void recordUsage(Account account, long usageBytes) {
+        if (account.quotaBytes() > MAX_SMALL_QUOTA_BYTES && usageBytes > account.quotaBytes() - MARGIN_BYTES) {
+            nearlyFullMailboxes.addMailbox(account.mailbox());
+        }
     }
 }
