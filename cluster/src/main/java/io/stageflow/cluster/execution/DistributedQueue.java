@@ -1,12 +1,10 @@
 package io.stageflow.cluster.execution;
 
 import com.google.protobuf.ByteString;
-import io.stageflow.cluster.execution.proto.ConsumerReport;
 import io.stageflow.cluster.execution.proto.StageItem;
 import io.stageflow.cluster.execution.proto.StageRequest;
 import io.stageflow.cluster.execution.proto.StageResponse;
 import io.stageflow.cluster.io.Futures;
-import io.stageflow.cluster.io.Mechanism;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.log.RecordContent;
 import io.stageflow.cluster.membership.Membership;
@@ -28,7 +26,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,11 +46,6 @@ final class DistributedQueue<I, O> {
     private static final double HEDGE_TOKENS_PER_ITEM = 0.05;
     private static final double MAX_HEDGE_TOKENS = 1000;
     private static final int MAX_FAILURE_COUNT = 2;
-
-    /**
-     * After this many batches without a response an item stays on its producer, since it may be killing its consumers.
-     */
-    private static final int MAX_UNANSWERED_COUNT = 1;
 
     private static final int MAX_BATCH_SIZE_BYTES = 256 * 1024;
     private static final Duration RETRY_DELAY = Duration.ofMillis(20);
@@ -81,8 +73,7 @@ final class DistributedQueue<I, O> {
     private final Membership membership;
     private final Graph.StatelessVertex<I, O> vertex;
     private final StageConsumer<I, O> localConsumer;
-    private final ConsumerEstimate localEstimate;
-    private final Map<Integer, ConsumerEstimate> partnerEstimates = new TreeMap<>();
+    private final ConsumerSelector consumers;
     private final List<BiConsumer<I, O>> outputListeners = new CopyOnWriteArrayList<>();
     private List<Task> pendingTasks = new ArrayList<>();
     private double hedgeTokens = MAX_HEDGE_TOKENS;
@@ -104,9 +95,7 @@ final class DistributedQueue<I, O> {
         this.membership = membership;
         this.vertex = vertex;
         this.localConsumer = localConsumer;
-        this.localEstimate = new ConsumerEstimate(environment.getNodeId());
-        membership.addMapListener(
-                map -> partnerEstimates.keySet().retainAll(map.listPartners(environment.getNodeId())));
+        this.consumers = new ConsumerSelector(environment, membership, vertex.stage());
         Metrics metrics = environment.getMetrics();
         metrics.registerCounter(
                 "stage_remote_items",
@@ -151,15 +140,8 @@ final class DistributedQueue<I, O> {
         return vertex.stage().createFallback(input);
     }
 
-    void updateReport(int partnerNodeId, ConsumerReport report) {
-        partnerEstimates.computeIfAbsent(partnerNodeId, _ -> new ConsumerEstimate(partnerNodeId)).report = report;
-    }
-
-    boolean hasAvailableConsumer() {
-        return vertex.stage().isAvailable()
-                || partnerEstimates.values().stream()
-                        .anyMatch(
-                                partner -> partner.report.getCredits() > 0 && !membership.isSuspected(partner.nodeId));
+    ConsumerSelector getConsumers() {
+        return consumers;
     }
 
     private void enqueueTask(Task task) {
@@ -181,12 +163,11 @@ final class DistributedQueue<I, O> {
         pendingTasks = new ArrayList<>();
         tasks.removeIf(task -> task.isDone);
         long nowNanos = eventLoop.getNanoTime();
-        localEstimate.report = localConsumer.createReport();
-        localEstimate.outstandingCount = 0;
+        consumers.updateLocalReport(localConsumer.createReport());
         Map<Integer, Batch> batches = new TreeMap<>();
 
         for (Task task : tasks) {
-            ConsumerEstimate consumer = selectConsumer(task, nowNanos);
+            ConsumerEstimate consumer = consumers.selectConsumer(task.lastNodeId, task.unansweredCount, nowNanos);
             if (consumer == null) {
                 pendingTasks.add(task);
                 continue;
@@ -205,38 +186,6 @@ final class DistributedQueue<I, O> {
         if (!pendingTasks.isEmpty()) {
             retryTimer = eventLoop.schedule(RETRY_DELAY.toNanos(), this::scheduleDispatch);
         }
-    }
-
-    private @Nullable ConsumerEstimate selectConsumer(Task task, long nowNanos) {
-        boolean hasLocalCapacity = localEstimate.report.getCredits() > 0;
-        ConsumerEstimate best = hasLocalCapacity ? localEstimate : null;
-        // Moving work costs CPU, so a partner must be twice as fast and save half the hedge delay.
-        double bestNanos = hasLocalCapacity && task.lastNodeId != localEstimate.nodeId
-                ? (localEstimate.getCompletionNanos(nowNanos) - MIN_HEDGE_DELAY_NANOS / 2) / 2
-                : Double.POSITIVE_INFINITY;
-        if (bestNanos <= 0
-                || !environment.isEnabled(Mechanism.DISTRIBUTED_QUEUE)
-                || (task.unansweredCount >= MAX_UNANSWERED_COUNT
-                        && vertex.stage().isAvailable())) {
-            return best;
-        }
-        // The local estimate changes only when the stage runs, so an occasional item probes it.
-        if (hasLocalCapacity && task.lastNodeId < 0 && environment.getRandom().nextInt(256) == 0) {
-            return best;
-        }
-        for (ConsumerEstimate partner : partnerEstimates.values()) {
-            double completionNanos = partner.getCompletionNanos(nowNanos);
-            if (completionNanos >= bestNanos || membership.isAvoided(partner.nodeId)) {
-                continue;
-            }
-            if (partner.hasCredit()) {
-                best = partner;
-                bestNanos = completionNanos;
-            } else if (partner.outstandingCount > 0 && localEstimate.equals(best)) {
-                best = null; // The partner returns a credit before the local queue would reach this item.
-            }
-        }
-        return best;
     }
 
     private void completeTask(Task task, O output) {

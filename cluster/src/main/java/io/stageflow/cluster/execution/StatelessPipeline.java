@@ -72,7 +72,7 @@ final class StatelessPipeline<I> {
     }
 
     boolean isAvailable() {
-        return queues.stream().allMatch(DistributedQueue::hasAvailableConsumer);
+        return queues.stream().allMatch(queue -> queue.getConsumers().hasAvailableConsumer());
     }
 
     long getBlockingNanos() {
@@ -96,7 +96,7 @@ final class StatelessPipeline<I> {
 
     void updateReports(int partnerNodeId, List<ConsumerReport> reports) {
         for (int index = 0; index < Math.min(queues.size(), reports.size()); index++) {
-            queues.get(index).updateReport(partnerNodeId, reports.get(index));
+            queues.get(index).getConsumers().updateReport(partnerNodeId, reports.get(index));
         }
     }
 

@@ -9,17 +9,10 @@ import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.raft.proto.AppendEntries;
 import io.stageflow.cluster.raft.proto.GroupMessage;
 import io.stageflow.cluster.raft.proto.GroupMessageBatch;
-import io.stageflow.cluster.raft.proto.GroupRequest;
-import io.stageflow.cluster.raft.proto.LeaderHint;
 import io.stageflow.cluster.raft.proto.RaftEntry;
-import io.stageflow.cluster.raft.proto.ReplicaReport;
-import io.stageflow.cluster.raft.proto.StateChunk;
-import io.stageflow.cluster.raft.proto.StateChunkRequest;
 import io.stageflow.cluster.raft.proto.WalRecord;
-import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.cluster.rpc.Rpc;
 import io.stageflow.core.graph.KeyValueReader;
-import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.metrics.Metrics;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -31,7 +24,6 @@ import java.util.Locale;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -100,15 +92,7 @@ public final class MicroRaftGroups implements RaftGroups {
         }
         Rpc rpc = context.rpc;
         rpc.registerListener(RaftMethods.MESSAGES, (senderId, request) -> handleMessages(senderId, request.message()));
-        rpc.registerHandler(RaftMethods.REPLICATE, (_, request) -> serveRequest(request, GroupMember::replicate));
-        rpc.registerHandler(RaftMethods.QUERY, (_, request) -> serveRequest(request, GroupMember::runQuery));
-        rpc.registerHandler(
-                RaftMethods.FIND_LEADER,
-                (_, request) -> CompletableFuture.completedFuture(
-                        createResponse(request.message().getGroupId(), null)));
-        rpc.registerHandler(
-                RaftMethods.PROBE, (_, request) -> answerProbe(request.message().getGroupId()));
-        rpc.registerHandler(RaftMethods.READ_STATE, (senderId, request) -> readState(senderId, request.message()));
+        new GroupRequestHandler(context, wal, replicas, stateSender).registerHandlers();
         rpc.addDisconnectListener(nodeId -> replicas.values().forEach(replica -> replica.onDisconnect(nodeId)));
         context.membership.registerHeartbeatExtension(Membership.HeartbeatTopic.RAFT, new Heartbeats());
         context.membership.addMapListener(this::updateMap);
@@ -233,55 +217,6 @@ public final class MicroRaftGroups implements RaftGroups {
         AppendEntries append = message.getAppend();
         return message.hasAppendResult()
                 || (append.getEntriesCount() > 0 && append.getPrevious().getIndex() >= append.getCommitIndex());
-    }
-
-    private CompletableFuture<Packet<LeaderHint>> serveRequest(
-            Packet<GroupRequest> request,
-            BiFunction<GroupMember, byte[], CompletableFuture<byte @Nullable []>> action) {
-        int groupId = request.message().getGroupId();
-        Replica replica = replicas.get(groupId);
-        GroupMember member = replica == null ? null : replica.getMember();
-        return member != null && wal.hasCapacity()
-                ? action.apply(member, request.attachments().getFirst())
-                        .thenApply(result -> createResponse(groupId, result))
-                : CompletableFuture.completedFuture(createResponse(groupId, null));
-    }
-
-    private Packet<LeaderHint> createResponse(int groupId, byte @Nullable [] result) {
-        LeaderHint.Builder hint = LeaderHint.newBuilder();
-        Replica replica = replicas.get(groupId);
-        if (replica != null && replica.getLeaderId() != null) {
-            hint.setLeaderId(replica.getLeaderId()).setTerm(replica.log.getCurrentTerm());
-        }
-        return new Packet<>(hint.build(), result == null ? List.of() : List.of(result));
-    }
-
-    /** Reports only what is durable, so that no member waits for an entry that a crash can still take back. */
-    private CompletableFuture<Packet<ReplicaReport>> answerProbe(int groupId) {
-        CompletableFuture<Packet<ReplicaReport>> response = new CompletableFuture<>();
-        Replica replica = replicas.get(groupId);
-        if (replica != null) {
-            if (!wal.hasCapacity()) {
-                throw new UnavailableException("the Raft log is not writable");
-            }
-            // The sender may have lost its copy, so this one must not depend on log records that were never read back.
-            context.requestStoreFlush();
-            ReplicaReport report = replica.createReport();
-            replica.log.runWhenDurable(() -> response.complete(Packet.of(report)));
-        } else {
-            response.complete(Packet.of(ReplicaReport.newBuilder()
-                    .setMapEpoch(context.membership.getMap().epoch())
-                    .build()));
-        }
-        return response;
-    }
-
-    private CompletableFuture<Packet<StateChunk>> readState(int receiverId, StateChunkRequest request) {
-        Replica replica = replicas.get(request.getGroupId());
-        if (replica != null && replica.canSendState()) {
-            return stateSender.readChunk(receiverId, request, replica.state).thenApply(Packet::of);
-        }
-        throw new UnavailableException("groupId=" + request.getGroupId() + " has no complete replica here");
     }
 
     private void onTick() {

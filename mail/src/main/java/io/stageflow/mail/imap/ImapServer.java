@@ -112,7 +112,7 @@ public final class ImapServer implements AutoCloseable {
         channels.close().awaitUninterruptibly();
     }
 
-    private int getConnectionCount() {
+    int getConnectionCount() {
         return Math.max(0, channels.size() - 1);
     }
 

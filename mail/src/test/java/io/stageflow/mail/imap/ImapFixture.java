@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SelectStrategy;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.handler.ssl.SslContext;
 import io.stageflow.core.graph.Body;
@@ -31,6 +32,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
 /** An IMAP server on the real mailbox and index stages, in one process. */
@@ -41,7 +43,14 @@ final class ImapFixture implements AutoCloseable {
     final InMemoryRuntime<Envelope> runtime;
     volatile SslContext tlsContext;
     volatile long quotaBytes;
-    private final EventLoopGroup eventLoops = new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
+    /** Each iteration of the event loop takes one permit. */
+    final Semaphore iterationPermits = new Semaphore(Integer.MAX_VALUE);
+
+    private final EventLoopGroup eventLoops =
+            new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory(0, () -> (pollEvents, hasTasks) -> {
+                iterationPermits.acquire();
+                return hasTasks ? pollEvents.get() : SelectStrategy.SELECT;
+            }));
     private final ImapServer server;
     private final List<Client> clients = new ArrayList<>();
 
@@ -109,8 +118,16 @@ final class ImapFixture implements AutoCloseable {
                 bytes);
     }
 
-    Client connectClient(String... initialLines) throws IOException {
+    int getConnectionCount() {
+        return server.getConnectionCount();
+    }
+
+    void openClient() throws IOException {
         clients.add(new Client(new Socket(InetAddress.getLoopbackAddress(), getPort())));
+    }
+
+    Client connectClient(String... initialLines) throws IOException {
+        openClient();
         for (String line : initialLines) {
             clients.getLast().sendLine(line);
         }
