@@ -116,15 +116,14 @@ final class DeliveryScenarios {
         }
     }
 
-    /**
-     * Kills the last node and declares it lost after {@code outage}. The cost of the repair is relative to that outage.
-     */
+    /** Kills the last node and declares it lost. The cost of the repair is relative to the phase before it. */
     static void runRepair(BenchRun run, Duration outage) throws IOException, InterruptedException {
         int nodeId = run.listNodeIds().getLast();
         try (LoadGenerator generator = run.startLoad(run.traffic, FAILOVER_LOAD_FACTOR * PeakScenario.findPeak(run))) {
-            run.observePhase("fault_free", outage, generator).reportTo(run);
+            run.observePhase("fault_free", outage.dividedBy(2), generator).reportTo(run);
             generator.setFaultyNodes(List.of(nodeId));
             run.getLocalCluster().killNodes(List.of(nodeId));
+            run.observePhase("takeover", outage.dividedBy(2), generator).reportTo(run);
             Phase down = run.observePhase("one_node_down", outage, generator).reportTo(run);
             double startBytes = sumCopiedBytes(run);
             Phase repair = run.observePhase(

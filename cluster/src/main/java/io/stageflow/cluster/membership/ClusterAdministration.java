@@ -192,8 +192,7 @@ public final class ClusterAdministration {
 
     private static long countUnsettledCopysets(ClusterMap map) {
         return map.copysets().stream()
-                .filter(copyset ->
-                        copyset.move() != null || copyset.nodeIds().stream().anyMatch(map::isLost))
+                .filter(copyset -> !copyset.isSettled(map))
                 .count();
     }
 

@@ -41,6 +41,11 @@ public record Copyset(
                         .toList();
     }
 
+    /** Whether no slot is moving and no member is lost. */
+    public boolean isSettled(ClusterMap map) {
+        return move == null && nodeIds.stream().noneMatch(map::isLost);
+    }
+
     public boolean isMoveTarget(int nodeId) {
         return move != null && move.targetNodeId() == nodeId;
     }

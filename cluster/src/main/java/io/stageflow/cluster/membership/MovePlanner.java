@@ -155,9 +155,7 @@ final class MovePlanner {
     }
 
     private boolean isSettled(Copyset copyset) {
-        return copyset.move() == null
-                && copyset.nodeIds().stream()
-                        .allMatch(memberId -> !map.isLost(memberId) && isComplete(copyset, memberId));
+        return copyset.isSettled(map) && copyset.nodeIds().stream().allMatch(memberId -> isComplete(copyset, memberId));
     }
 
     private List<Slot> listSlotsToTake(Candidate target) {

@@ -11,6 +11,7 @@ import io.stageflow.core.util.OverlayTransaction;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 
 /**
@@ -107,9 +108,18 @@ final class GroupState {
         }
     }
 
-    /** Thread-safe. */
+    /**
+     * Skips an empty generation, because a range deletion empties the store's cache and slows its reads. Thread-safe.
+     */
     void deleteGeneration(int generation) {
-        store.deleteRange(createPrefix(generation), createPrefix(generation + 1));
+        AtomicBoolean hasEntries = new AtomicBoolean();
+        store.scan(createPrefix(generation), createPrefix(generation + 1), (_, _) -> {
+            hasEntries.set(true);
+            return false;
+        });
+        if (hasEntries.get()) {
+            store.deleteRange(createPrefix(generation), createPrefix(generation + 1));
+        }
     }
 
     /** Stores the entries of {@code chunk} in the unused {@code generation}. Thread-safe. */

@@ -23,7 +23,7 @@ final class LeadershipBalancer {
         this.context = context;
         this.avoidsSlowNodes = context.environment.isEnabled(Mechanism.LEADERSHIP_TRANSFER);
         context.membership.addMapListener(_ -> {
-            if (ticksUntilReturn == 0) {
+            if (ticksUntilReturn <= RETURN_INTERVAL_TICKS) {
                 delayNextReturn();
             }
         });
@@ -63,7 +63,7 @@ final class LeadershipBalancer {
 
     private void delayNextReturn() {
         ticksUntilReturn = context.membership.getMap().listCopysets(context.nodeId).stream()
-                        .anyMatch(copyset -> copyset.move() != null)
+                        .anyMatch(copyset -> !copyset.isSettled(context.membership.getMap()))
                 ? context.environment.getRandom().nextInt(RETURN_INTERVAL_TICKS, MAX_RETURN_INTERVAL_TICKS_DURING_MOVE)
                 : RETURN_INTERVAL_TICKS;
     }

@@ -21,6 +21,13 @@ final class StateReceiver {
     /** The group commits without the target of a slot move, so a saturated target copies slowly. */
     private static final Duration SATURATED_MOVE_PAUSE = Duration.ofMillis(400);
 
+    /**
+     * A map change invalidates much of the compiled code, so a saturated target starts its copies later, and not
+     * together.
+     */
+    private static final long MIN_SATURATED_MOVE_DELAY_NANOS =
+            Duration.ofSeconds(3).toNanos();
+
     private static final int MAX_ATTEMPT_COUNT = 3;
     private static final Logger LOGGER = LoggerFactory.getLogger(StateReceiver.class);
 
@@ -45,7 +52,13 @@ final class StateReceiver {
 
     void start() {
         LOGGER.info("Copying the state of groupId={} from nodeId={}", request.getGroupId(), sourceId);
-        context.runInBackground(() -> state.deleteGeneration(generation), () -> requestChunk(1), this::abortTransfer);
+        long delayNanos = scaleMovePause(context.environment
+                .getRandom()
+                .nextLong(MIN_SATURATED_MOVE_DELAY_NANOS, 3 * MIN_SATURATED_MOVE_DELAY_NANOS));
+        context.runInBackground(
+                () -> state.deleteGeneration(generation),
+                () -> context.environment.getEventLoop().schedule(delayNanos, () -> requestChunk(1)),
+                this::abortTransfer);
     }
 
     void cancel() {
@@ -101,15 +114,15 @@ final class StateReceiver {
                     .setPreviousIndex(chunk.getApplied().getIndex());
             EventLoop eventLoop = context.environment.getEventLoop();
             boolean isMostlyChanges = chunk.getSerializedSize() > 2 * StateSender.CHUNK_SIZE_BYTES;
-            long pauseNanos = eventLoop.getNanoTime() - startNanos;
-            if (context.membership
-                    .getMap()
-                    .getGroupCopyset(request.getGroupId())
-                    .isMoveTarget(context.nodeId)) {
-                pauseNanos += BatchController.scaleInterval(0, SATURATED_MOVE_PAUSE.toNanos(), context.sourceLoad);
-            }
+            long pauseNanos = eventLoop.getNanoTime() - startNanos + scaleMovePause(SATURATED_MOVE_PAUSE.toNanos());
             eventLoop.schedule(isMostlyChanges ? 0 : pauseNanos, () -> requestChunk(1));
         }
+    }
+
+    private long scaleMovePause(long saturatedPauseNanos) {
+        return context.membership.getMap().getGroupCopyset(request.getGroupId()).isMoveTarget(context.nodeId)
+                ? BatchController.scaleInterval(0, saturatedPauseNanos, context.sourceLoad)
+                : 0;
     }
 
     private void abortTransfer(Throwable failure) {
