@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * with one call, of its callback or of the failure handler.
  */
 public final class SmtpClient {
-    /** The server answered MAIL with 421, which ends the connection. */
+    /** The server answered MAIL or DATA with 421, which ends the connection. */
     public static final class RefusedException extends IOException {
         private static final long serialVersionUID = 1;
     }
@@ -113,6 +113,8 @@ public final class SmtpClient {
             readRecipientReplies(mailboxes, 0, accepted, dataCode -> {
                 if (dataCode == 354) {
                     callback.accept(accepted.toIntArray());
+                } else if (dataCode == 421) {
+                    fail(new RefusedException());
                 } else if (senderCode == 250) {
                     sendCommand("RSET\r\n", _ -> callback.accept(new int[0]));
                 } else {

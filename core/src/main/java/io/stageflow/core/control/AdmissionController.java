@@ -84,7 +84,7 @@ public final class AdmissionController {
             onTimeCount++;
         }
         latencySumNanos += (double) latencyNanos;
-        baseLatency.recordCompletion(latencyNanos - inFlightCount * drainNanosPerItem, inFlightCount);
+        baseLatency.recordCompletion(latencyNanos, inFlightCount, inFlightCount * drainNanosPerItem);
     }
 
     /** Records a request that left the window undelivered, because its partition is slow. */

@@ -19,8 +19,18 @@ final class BaseLatencyEstimator {
 
     private static final long MIN_PERIOD_NANOS = Duration.ofMillis(500).toNanos();
     private static final double DECAY_TIME_CONSTANT_NANOS = 30e9;
-    private static final double MIN_RATE_SHARE = 0.8;
-    private static final double RATE_SMOOTHING = 0.1;
+    private static final double MIN_RATE_SHARE = 0.85;
+    private static final double RATE_SMOOTHING = 0.2;
+    private static final double MIN_GROWTH_RATIO = 1.1;
+
+    /** The rate also falls for other reasons, so each return to the measurement keeps only this share of it. */
+    private static final double RETAINED_SHARE = 0.9;
+
+    /** More requests do not queue either while the stages are idle but for this share of the time. */
+    private static final double MAX_IDLE_STAGE_UTILIZATION = 0.015;
+
+    /** Bounds the queue in front of a bottleneck that is not a stage. */
+    private static final int MAX_IDLE_STAGE_COUNT = AdmissionController.INITIAL_WINDOW_SIZE / 2;
 
     /** The period's latest samples, as a ring buffer. */
     private final long[] unqueuedLatenciesNanos = new long[MIN_PERIOD_COMPLETION_COUNT];
@@ -32,6 +42,9 @@ final class BaseLatencyEstimator {
     private long estimateNanos;
     private double meanCompletionsPerNano;
 
+    /** The highest mean since the estimate last equalled the measurement. */
+    private double maxCompletionsPerNano;
+
     BaseLatencyEstimator(long nowNanos) {
         periodStartNanos = nowNanos;
     }
@@ -40,11 +53,16 @@ final class BaseLatencyEstimator {
         return estimateNanos;
     }
 
-    /** Records a request that started with {@code inFlightCount} others in the window. */
-    void recordCompletion(long latencyNanos, int inFlightCount) {
+    /**
+     * Records a request that started with {@code inFlightCount} others in the window, whose stages take
+     * {@code stageQueueNanos}, or 0 if that is unknown.
+     */
+    void recordCompletion(long latencyNanos, int inFlightCount, long stageQueueNanos) {
         completionCount++;
-        if (inFlightCount <= MAX_UNQUEUED_COUNT) {
-            unqueuedLatenciesNanos[unqueuedCount++ % unqueuedLatenciesNanos.length] = latencyNanos;
+        boolean areStagesIdle =
+                stageQueueNanos > 0 && stageQueueNanos < MAX_IDLE_STAGE_UTILIZATION * (double) latencyNanos;
+        if (inFlightCount <= (areStagesIdle ? MAX_IDLE_STAGE_COUNT : MAX_UNQUEUED_COUNT)) {
+            unqueuedLatenciesNanos[unqueuedCount++ % unqueuedLatenciesNanos.length] = latencyNanos - stageQueueNanos;
         }
     }
 
@@ -65,15 +83,17 @@ final class BaseLatencyEstimator {
             measuredNanos = unqueuedLatenciesNanos[sampleCount / 2];
             estimateNanos = measuredNanos;
             meanCompletionsPerNano = completionsPerNano;
-        } else if (estimateNanos > negligibleNanos
-                && 3 * estimateNanos < 2 * measuredNanos
-                && completionsPerNano < MIN_RATE_SHARE * meanCompletionsPerNano) {
-            estimateNanos = measuredNanos;
-        } else {
+            maxCompletionsPerNano = 0;
+        } else if (estimateNanos > negligibleNanos && completionsPerNano < MIN_RATE_SHARE * maxCompletionsPerNano) {
+            estimateNanos = Math.max(estimateNanos, measuredNanos);
+            measuredNanos = (long) (RETAINED_SHARE * (double) measuredNanos);
+            maxCompletionsPerNano = 0;
+        } else if (completionsPerNano < MIN_GROWTH_RATIO * maxCompletionsPerNano) {
             estimateNanos =
                     (long) ((double) estimateNanos * Math.exp((double) -elapsedNanos / DECAY_TIME_CONSTANT_NANOS));
         }
         meanCompletionsPerNano += RATE_SMOOTHING * (completionsPerNano - meanCompletionsPerNano);
+        maxCompletionsPerNano = Math.max(maxCompletionsPerNano, meanCompletionsPerNano);
         unqueuedCount = 0;
         completionCount = 0;
         periodStartNanos = nowNanos;

@@ -16,6 +16,9 @@ final class ClassShares {
     /** The mail of preferred senders fits while they offer less than this share of the admitted rate. */
     private static final double MAX_FITTING_SHARE = 0.75;
 
+    /** In a storm it fits while the lower classes get more than their guaranteed share. */
+    private static final double MAX_FITTING_SHARE_IN_STORM = 0.9;
+
     /** The messages that the lower classes are guaranteed per preferred message: always, and at most in a surge. */
     private static final double MIN_CREDIT_PER_MESSAGE = 0.1;
 
@@ -23,6 +26,11 @@ final class ClassShares {
 
     /** In a storm, the lower classes open more connections than this per message that preferred senders offer. */
     private static final double STORM_RATIO = 4;
+
+    /** A surge starts with this many connections of preferred senders, at this multiple of their sustained rate. */
+    private static final int MIN_SURGE_ATTEMPT_COUNT = 20;
+
+    private static final double MIN_SURGE_RATIO = 2;
 
     /** The credit of this many preferred messages may be saved or overdrawn. */
     private static final int CREDIT_MESSAGE_COUNT = 40;
@@ -37,6 +45,7 @@ final class ClassShares {
     private final RateEstimate connections;
     private final RateEstimate preferredConnections;
     private final RateEstimate preferredAttempts;
+    private final RateEstimate currentPreferredAttempts;
     private final RateEstimate lowerAttempts;
     private double credit;
     private double creditPerMessage = MIN_CREDIT_PER_MESSAGE;
@@ -49,11 +58,17 @@ final class ClassShares {
         connections = new RateEstimate(SUSTAINED_TIME_CONSTANT, nowNanos);
         preferredConnections = new RateEstimate(SUSTAINED_TIME_CONSTANT, nowNanos);
         preferredAttempts = new RateEstimate(SUSTAINED_TIME_CONSTANT, nowNanos);
+        currentPreferredAttempts = new RateEstimate(CURRENT_TIME_CONSTANT, nowNanos);
         lowerAttempts = new RateEstimate(SUSTAINED_TIME_CONSTANT, nowNanos);
     }
 
     void recordConnection(SenderClass senderClass, boolean isAdmitted, long nowNanos) {
-        (senderClass.isPreferred() ? preferredAttempts : lowerAttempts).recordEvent(nowNanos);
+        if (senderClass.isPreferred()) {
+            preferredAttempts.recordEvent(nowNanos);
+            currentPreferredAttempts.recordEvent(nowNanos);
+        } else {
+            lowerAttempts.recordEvent(nowNanos);
+        }
         if (!isAdmitted) {
             return;
         }
@@ -90,8 +105,19 @@ final class ClassShares {
      */
     boolean hasCapacityForPreferred(long nowNanos) {
         double admittedRate = messages.getEventsPerSecond(nowNanos);
-        return estimatePreferredOfferedRate(nowNanos) < MAX_FITTING_SHARE * admittedRate
+        double offeredRate = estimatePreferredOfferedRate(nowNanos);
+        if (lowerAttempts.getEventsPerSecond(nowNanos) > STORM_RATIO * offeredRate && !isSurgeStarting(nowNanos)) {
+            return offeredRate < MAX_FITTING_SHARE_IN_STORM * admittedRate;
+        }
+        return offeredRate < MAX_FITTING_SHARE * admittedRate
                 && currentPreferredMessages.getEventsPerSecond(nowNanos) < admittedRate;
+    }
+
+    /** Whether preferred senders suddenly open far more connections, which neither a stall nor a storm causes. */
+    boolean isSurgeStarting(long nowNanos) {
+        return currentPreferredAttempts.getRecentCount(nowNanos) > MIN_SURGE_ATTEMPT_COUNT
+                && currentPreferredAttempts.getEventsPerSecond(nowNanos)
+                        > MIN_SURGE_RATIO * preferredAttempts.getEventsPerSecond(nowNanos);
     }
 
     double getMessagesPerConnection(long nowNanos) {
@@ -101,7 +127,9 @@ final class ClassShares {
     private double computeCreditPerMessage(long nowNanos) {
         boolean hasPreferredRefusals =
                 preferredAttempts.getRecentCount(nowNanos) > preferredConnections.getRecentCount(nowNanos) + 1;
-        if (hasStrictPriority || !hasPreferredRefusals || hasCapacityForPreferred(nowNanos)) {
+        if (hasStrictPriority
+                || !hasPreferredRefusals
+                || (hasCapacityForPreferred(nowNanos) && !isSurgeStarting(nowNanos))) {
             return MIN_CREDIT_PER_MESSAGE;
         }
         double offeredRatio = lowerAttempts.getEventsPerSecond(nowNanos) / estimatePreferredOfferedRate(nowNanos);

@@ -74,7 +74,7 @@ public final class SenderAdmission {
     private int connectionCount;
 
     private final ConnectionShedder shedder;
-    private final ConnectionShedder floodShedder;
+    private final FloodDetector floodDetector;
 
     private final ClassShares shares;
 
@@ -92,7 +92,7 @@ public final class SenderAdmission {
         this.nanoClock = nanoClock;
         this.shares = new ClassShares(hasStrictPriority, nanoClock.getAsLong());
         this.shedder = new ConnectionShedder(nanoClock.getAsLong());
-        this.floodShedder = new ConnectionShedder(nanoClock.getAsLong());
+        this.floodDetector = new FloodDetector(nanoClock.getAsLong());
         this.memoryPressureEndNanos = nanoClock.getAsLong();
         for (SenderClass senderClass : SenderClass.values()) {
             countsByClass.put(senderClass, new ClassCounts());
@@ -136,7 +136,11 @@ public final class SenderAdmission {
         }
         double currentLoad = load.estimateLoad(nowNanos, shares.getMessagesPerConnection(nowNanos));
         load.recordLoad(currentLoad, nowNanos);
-        boolean isOverloaded = currentLoad >= computeLoadLimit(senderClass, maxLoad, nowNanos)
+
+        boolean isOverloaded = currentLoad
+                        >= (shares.isSurgeStarting(nowNanos)
+                                ? load.addSurgeAllowance(maxLoad)
+                                : computeLoadLimit(senderClass, maxLoad, nowNanos))
                 || (!isGuaranteed
                         && getCounts(senderClass)
                                 .getSurplusDetector(isOverShare)
@@ -209,7 +213,8 @@ public final class SenderAdmission {
         private final long addressLow;
         private final long senderKey;
         private boolean hasRequestedMessage;
-        private boolean hasCommittedMessage;
+        private long committedCount;
+        private long floodedCount;
 
         private Permit(long addressHigh, long addressLow) {
             this.addressHigh = addressHigh;
@@ -264,7 +269,7 @@ public final class SenderAdmission {
          */
         public boolean countFloodRefusal() {
             synchronized (SenderAdmission.this) {
-                return floodShedder.recordRefusal(connectionCount, nanoClock.getAsLong());
+                return floodDetector.recordRefusal(nanoClock.getAsLong()) && ++floodedCount > committedCount;
             }
         }
 
@@ -272,9 +277,9 @@ public final class SenderAdmission {
         public void recordCommit() {
             synchronized (SenderAdmission.this) {
                 shares.recordMessage(
-                        classifySender(addressHigh, addressLow), !hasCommittedMessage, nanoClock.getAsLong());
-                floodShedder.recordAdmission(nanoClock.getAsLong());
-                hasCommittedMessage = true;
+                        classifySender(addressHigh, addressLow), committedCount == 0, nanoClock.getAsLong());
+                floodDetector.recordCommit(nanoClock.getAsLong());
+                committedCount++;
             }
         }
 

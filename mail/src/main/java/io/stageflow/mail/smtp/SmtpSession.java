@@ -25,9 +25,6 @@ final class SmtpSession {
     static final int MAX_LINE_SIZE_BYTES = 2048;
     static final int MAX_COMMANDS_PER_MESSAGE = 10 * MailTransaction.MAX_RECIPIENT_COUNT;
 
-    /** A connection is part of a flood after this many flooded recipients in a row, without a message in between. */
-    private static final int MIN_FLOOD_RECIPIENT_COUNT = 2;
-
     private final SessionContext context;
     private final SmtpConnection connection;
     private final InetAddress clientAddress;
@@ -47,7 +44,6 @@ final class SmtpSession {
     private boolean isTlsActive;
     private boolean isSkippingLine;
     private int commandCount;
-    private int floodedRecipientCount;
 
     SmtpSession(
             SessionContext context,
@@ -101,18 +97,7 @@ final class SmtpSession {
 
     private void executeCommand(Command command) {
         switch (command) {
-            // Refusing each further message of a flood would take the CPU that other mail needs.
-            case Command.Mail _
-            when floodedRecipientCount >= MIN_FLOOD_RECIPIENT_COUNT && permit.countFloodRefusal() ->
-                connection.closeWithReply(Reply.CONNECTION_SHED);
-            case Command.Mail mail -> {
-                Reply reply = openTransaction(mail);
-                if (reply == Reply.OVERLOADED && permit.countOverloadRefusal()) {
-                    connection.closeWithReply(Reply.CONNECTION_SHED);
-                } else {
-                    connection.sendReply(reply);
-                }
-            }
+            case Command.Mail mail -> replyOrShedConnection(openTransaction(mail));
             case Command.Recipient(String address) -> addRecipient(address);
             case Command.Keyword keyword -> executeKeyword(keyword);
             case Command.Hello greeting -> greetClient(greeting);
@@ -123,9 +108,18 @@ final class SmtpSession {
         }
     }
 
+    private void replyOrShedConnection(Reply reply) {
+        if ((reply == Reply.OVERLOADED && permit.countOverloadRefusal())
+                || (reply == Reply.MAILBOX_FLOODED && permit.countFloodRefusal())) {
+            connection.closeWithReply(Reply.CONNECTION_SHED);
+        } else {
+            connection.sendReply(reply);
+        }
+    }
+
     private void executeKeyword(Command.Keyword keyword) {
         switch (keyword) {
-            case DATA -> connection.sendReply(startData());
+            case DATA -> replyOrShedConnection(startData());
             case STARTTLS -> startTls();
             case QUIT -> connection.closeWithReply(Reply.CLOSING);
             case RSET -> {
@@ -189,7 +183,6 @@ final class SmtpSession {
                 context.recipientResolver().resolveRecipient(address, message.getDeclaredSizeBytes()),
                 resolution -> {
                     Reply refusal = resolution.refusal();
-                    floodedRecipientCount = refusal == Reply.MAILBOX_FLOODED ? floodedRecipientCount + 1 : 0;
                     if (refusal != null && refusal.getLine().charAt(0) == '4') {
                         temporaryRefusal = refusal;
                     }
@@ -273,7 +266,6 @@ final class SmtpSession {
             connection.sendReply(refusal);
         } else {
             commandCount = 0;
-            floodedRecipientCount = 0;
             permit.recordCommit();
             connection.awaitCommit(message.commit());
         }

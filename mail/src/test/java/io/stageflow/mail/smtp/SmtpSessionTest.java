@@ -281,14 +281,10 @@ class SmtpSessionTest {
     }
 
     @Test
-    void closesAConnectionOfAPersistentFlood() {
+    void closesAConnectionOfAHeavyFlood() {
         source.setKeyRefusal("user1@example.test", OverloadReason.KEY_FLOODED);
-        IntStream.range(0, 14).forEach(_ -> expectCodes(ENVELOPE, 250, 452, 452));
-        for (int second = 0; second < 10; second++) {
-            expectCodes(ENVELOPE, 250, 452, 452);
-            session.nowNanos += 1_000_000_000;
-        }
-        expectCodes(MAIL, 421);
+        IntStream.range(0, 250).forEach(_ -> expectCodes(ENVELOPE, 250, 452, 452));
+        expectCodes(ENVELOPE, 250, 452, 421);
         assertThat(session.channel.isOpen()).isFalse();
     }
 
