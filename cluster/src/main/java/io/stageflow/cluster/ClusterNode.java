@@ -126,6 +126,17 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
                                     .sorted()
                                     .toList()));
         }
+        List<Integer> silentMemberIds = membership.getMap().listCopysets(environment.getNodeId()).stream()
+                .filter(copyset -> copyset.isMoveTarget(environment.getNodeId()))
+                .flatMap(copyset -> copyset.nodeIds().stream())
+                .filter(nodeId ->
+                        membership.isSuspected(nodeId) && !membership.getMap().isLost(nodeId))
+                .distinct()
+                .sorted()
+                .toList();
+        if (!silentMemberIds.isEmpty()) {
+            problems.add("a slot move to this node may need nodes " + silentMemberIds);
+        }
         replay.describeProblem().ifPresent(problems::add);
         return problems;
     }

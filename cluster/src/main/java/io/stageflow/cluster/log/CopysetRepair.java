@@ -62,6 +62,7 @@ final class CopysetRepair {
         this.copysetId = copysetId;
         this.ownSlot = listMembers().indexOf(context.getNodeId());
         this.self = context.peers().getPeer(context.getNodeId());
+        context.peers().completeSourceCopysetIds.remove(copysetId);
     }
 
     Set<Integer> getAwaitedNodeIds() {
@@ -73,13 +74,15 @@ final class CopysetRepair {
         isStopped = listMembers().get(ownSlot) != context.getNodeId();
         if (isStopped) {
             self.readyCopysetIds.remove(copysetId);
-            self.repairedCopysetIds.remove(copysetId);
+            if (self.repairedCopysetIds.remove(copysetId)) {
+                context.peers().completeSourceCopysetIds.add(copysetId);
+            }
         }
         return isStopped;
     }
 
     void catchUp() {
-        runForBothPairs(this::catchUpPair, this::catchUp, () -> {
+        runForBothPairs(this::listSources, this::catchUpPair, this::catchUp, () -> {
             self.readyCopysetIds.add(copysetId);
             repair();
         });
@@ -106,6 +109,7 @@ final class CopysetRepair {
         isIdle = false;
         isRepairRequested = false;
         runForBothPairs(
+                this::listRepairSources,
                 (nodeId, excludedSlot) -> copyRange(
                         nodeId,
                         RecordLocation.createPairKey(copysetId, excludedSlot),
@@ -140,23 +144,48 @@ final class CopysetRepair {
                 .filter(nodeId -> !context.isLost(nodeId));
     }
 
+    /**
+     * A target that has run since before its move holds all later records of a pair, and the source all earlier ones.
+     * It then does without a silent peer.
+     */
+    private Stream<Integer> listRepairSources(int peerNodeId, int excludedSlot) {
+
+        Copyset.Move move = getCopyset().move();
+        boolean sourceReplacesPeer = move != null
+                && move.targetIncarnation() == self.incarnation
+                && move.sourceNodeIds().size() == 1
+                && !context.isLost(move.sourceNodeIds().getFirst())
+                && !hasLostMember()
+                && context.membership().isSuspected(peerNodeId);
+        return sourceReplacesPeer ? move.sourceNodeIds().stream() : listSources(peerNodeId, excludedSlot);
+    }
+
+    private boolean hasLostMember() {
+        return listMembers().stream().anyMatch(context::isLost);
+    }
+
     private MemberRequirement createRequirement(int nodeId, boolean isRepair) {
-        boolean reliesOnNode =
-                getCopyset().isMoveTarget(context.getNodeId()) && listMembers().contains(nodeId);
+        boolean isTarget = getCopyset().isMoveTarget(context.getNodeId());
+        boolean reliesOnNode = isTarget && listMembers().contains(nodeId);
         return MemberRequirement.newBuilder()
                 .setCopysetId(copysetId)
                 .setIsReady(reliesOnNode)
                 .setIsRepaired(reliesOnNode && isRepair)
+                .setIsCompleteSource(isTarget && !reliesOnNode && !hasLostMember())
                 .build();
     }
 
     private void runForBothPairs(
-            BiFunction<Integer, Integer, CompletableFuture<?>> task, Runnable retry, Runnable onSuccess) {
+            BiFunction<Integer, Integer, Stream<Integer>> sourceLister,
+            BiFunction<Integer, Integer, CompletableFuture<?>> task,
+            Runnable retry,
+            Runnable onSuccess) {
         List<CompletableFuture<?>> futures = new ArrayList<>();
         for (int slot = 0; slot < Placement.COPYSET_SIZE && !isStopped; slot++) {
             if (slot != ownSlot) {
                 int excludedSlot = 3 - slot - ownSlot;
-                listSources(listMembers().get(slot), excludedSlot)
+                sourceLister
+                        .apply(listMembers().get(slot), excludedSlot)
                         .forEach(nodeId -> futures.add(task.apply(nodeId, excludedSlot)));
             }
         }

@@ -250,6 +250,8 @@ final class LogReplica {
     private void checkRequirement(MemberRequirement requirement) {
         int copysetId = requirement.getCopysetId();
         if ((requirement.getIsReady() && !self.readyCopysetIds.contains(copysetId))
+                || (requirement.getIsCompleteSource()
+                        && !context.peers().completeSourceCopysetIds.contains(copysetId))
                 || (requirement.getIsRepaired() && !self.repairedCopysetIds.contains(copysetId))) {
             throw new UnavailableException("this node is still copying in copysetId=" + copysetId);
         }

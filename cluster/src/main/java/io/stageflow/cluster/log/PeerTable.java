@@ -3,12 +3,16 @@ package io.stageflow.cluster.log;
 import io.stageflow.core.control.LatencyEstimate;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 
 /** The log state of this node and, from heartbeats, of its partners. Owned by the event loop. */
 final class PeerTable {
+    /** The copysets that this process had repaired when it last left them. */
+    final Set<Integer> completeSourceCopysetIds = new HashSet<>();
+
     static final long UNKNOWN_EPOCH = -1;
     /** One node. */
     static final class Peer {

@@ -45,7 +45,7 @@ public final class ReplicatedLog implements MessageLog {
         LogStore store = new LogStore(environment);
         context = new LogContext(environment, rpc, membership, store, new StreamTable(store), new PeerTable());
         self = context.peers().getPeer(environment.getNodeId());
-        self.incarnation = environment.getRandom().nextLong() | 1;
+        self.incarnation = membership.getIncarnation();
         recordPush = new RecordPush(environment, membership, store.readExecutor, store::isFull);
         ReplicaSelector selector = new ReplicaSelector(context, recordPush);
         copyFinder = new CopyFinder(context, selector);

@@ -13,9 +13,9 @@ public record Copyset(
         int copysetId, List<Integer> nodeIds, @Nullable Move move) {
     /**
      * A slot that has passed to {@code targetNodeId}. The sources are its last complete holder and each replaced
-     * target.
+     * target. {@code targetIncarnation} names the target's process when the move was planned.
      */
-    public record Move(List<Integer> sourceNodeIds, int targetNodeId) {}
+    public record Move(List<Integer> sourceNodeIds, int targetNodeId, long targetIncarnation) {}
 
     public List<Integer> listMoveSources() {
         return move == null ? List.of() : move.sourceNodeIds();
@@ -54,7 +54,7 @@ public record Copyset(
      * Gives the slot of {@code memberId} to {@code targetNodeId}. A replaced target already holds new bodies, so it
      * becomes another source.
      */
-    public Copyset replaceMember(int memberId, int targetNodeId) {
+    public Copyset replaceMember(int memberId, int targetNodeId, long targetIncarnation) {
         if (move != null && move.targetNodeId() != memberId) {
             throw new IllegalStateException(
                     "copysetId=%d cannot replace memberId=%d during %s".formatted(copysetId, memberId, move));
@@ -68,6 +68,7 @@ public record Copyset(
                         Stream.concat(listMoveSources().stream(), Stream.of(memberId))
                                 .distinct()
                                 .toList(),
-                        targetNodeId));
+                        targetNodeId,
+                        targetIncarnation));
     }
 }

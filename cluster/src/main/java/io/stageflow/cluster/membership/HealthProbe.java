@@ -73,6 +73,7 @@ final class HealthProbe {
         ClusterMap map = membership.getMap();
         NodeHealth.Builder health = NodeHealth.newBuilder()
                 .setMapEpoch(map.epoch())
+                .setIncarnation(membership.getIncarnation())
                 .setIsDegraded(isDegraded.getAsBoolean() || degradation.requestsReplacement())
                 .setRequestsReplacement(degradation.requestsReplacement());
         map.listCopysets(environment.getNodeId()).stream()

@@ -60,7 +60,8 @@ public final class MapCodec {
         if (copyset.move() != null) {
             record.getMoveBuilder()
                     .addAllSourceNodeIds(copyset.move().sourceNodeIds())
-                    .setTargetNodeId(copyset.move().targetNodeId());
+                    .setTargetNodeId(copyset.move().targetNodeId())
+                    .setTargetIncarnation(copyset.move().targetIncarnation());
         }
         return record.build();
     }
@@ -72,7 +73,8 @@ public final class MapCodec {
                 record.hasMove()
                         ? new Copyset.Move(
                                 List.copyOf(record.getMove().getSourceNodeIdsList()),
-                                record.getMove().getTargetNodeId())
+                                record.getMove().getTargetNodeId(),
+                                record.getMove().getTargetIncarnation())
                         : null);
     }
 }

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  */
 final class MapFile {
     private static final Logger LOGGER = LoggerFactory.getLogger(MapFile.class);
-    private static final int FORMAT_VERSION = 3;
+    private static final int FORMAT_VERSION = 4;
     private static final String DIRECTORY = "membership";
     private static final String FILE_NAME = "map";
     private static final String PATH = DIRECTORY + "/" + FILE_NAME;

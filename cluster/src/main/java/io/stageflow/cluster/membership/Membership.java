@@ -35,6 +35,9 @@ public interface Membership {
     /** Calls {@code listener} after each change of {@link #getMap}. */
     void addMapListener(Consumer<ClusterMap> listener);
 
+    /** Returns the random number, never 0, that distinguishes this process from the node's earlier ones. */
+    long getIncarnation();
+
     void registerHeartbeatExtension(HeartbeatTopic topic, HeartbeatExtension extension);
 
     /**

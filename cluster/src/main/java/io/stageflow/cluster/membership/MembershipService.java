@@ -49,6 +49,7 @@ public final class MembershipService implements Membership {
 
     private final NodeEnvironment environment;
     private final Rpc rpc;
+    private final long incarnation;
     private final FailureDetector failureDetector;
     private final MapFile mapFile;
     private final Map<HeartbeatTopic, HeartbeatExtension> extensions = new EnumMap<>(HeartbeatTopic.class);
@@ -75,6 +76,7 @@ public final class MembershipService implements Membership {
     public MembershipService(NodeEnvironment environment, Rpc rpc, ClusterMap initialMap) {
         this.environment = environment;
         this.rpc = rpc;
+        this.incarnation = environment.getRandom().nextLong() | 1;
         this.failureDetector = new FailureDetector(environment.getEventLoop());
         this.mapFile = new MapFile(environment, this::encodeKnowledge);
         MapKnowledge stored = MapFile.readKnowledge(environment.getDisk());
@@ -124,6 +126,11 @@ public final class MembershipService implements Membership {
     @Override
     public ClusterMap getMap() {
         return map;
+    }
+
+    @Override
+    public long getIncarnation() {
+        return incarnation;
     }
 
     @Override

@@ -230,7 +230,10 @@ final class MovePlanner {
     private void startMove(Copyset copyset, int memberId, Candidate target) {
         if (target.incomingMoveCount < MAX_INCOMING_MOVE_COUNT) {
             startedMoveCount++;
-            updateCopyset(copyset.replaceMember(memberId, target.node.nodeId()));
+            updateCopyset(copyset.replaceMember(
+                    memberId,
+                    target.node.nodeId(),
+                    getHealth(target.node.nodeId()).getIncarnation()));
         }
     }
 

@@ -74,7 +74,8 @@ class MovePlannerTest {
         map = Placement.createInitialMap(PlacementTest.createNodes(3, 3), 3);
         PlacementTest.createNodes(5, 5).forEach(node -> map = map.withNode(node));
         Map<Integer, NodeHealth> healthBeforeCopy = createHealth();
-        map.copysets().forEach(copyset -> map = map.withCopyset(copyset.replaceMember(0, 3)));
+        map.copysets()
+                .forEach(copyset -> map = map.withCopyset(copyset.replaceMember(0, 3, /* targetIncarnation= */ 0)));
         assertThat(MovePlanner.planMap(map, healthBeforeCopy)).isEqualTo(map);
     }
 

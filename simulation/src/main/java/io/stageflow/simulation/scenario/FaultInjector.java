@@ -78,7 +78,8 @@ final class FaultInjector {
         this.dataLossMachine = cluster.drawMachine();
     }
 
-    void start() {
+    /** Before each fault, saves an image of every disk for later rollbacks. */
+    void injectFaultsRepeatedly() {
         cluster.listMachines()
                 .forEach(machine -> imagesByNodeId
                         .computeIfAbsent(machine.getNodeId(), _ -> new ArrayList<>())
@@ -91,7 +92,7 @@ final class FaultInjector {
             simulation.schedule(cluster.drawLogUniformDuration(Duration.ofMillis(50)), () -> {
                 if (!isStopped) {
                     injectFault(enabledFaults.get(random.nextInt(enabledFaults.size())), machine);
-                    start();
+                    injectFaultsRepeatedly();
                 }
             });
         });

@@ -34,7 +34,7 @@ public final class Scenario {
 
     /** {@code trace} receives one line for each fault, restart and administrative command. */
     public Scenario(long seed, Consumer<String> trace) {
-        this.cluster = new ScenarioCluster(seed, true, trace);
+        this.cluster = new ScenarioCluster(seed, /* hasRandomSettings= */ true, trace);
         this.simulation = cluster.simulation;
         this.history = cluster.history;
     }
@@ -55,8 +55,8 @@ public final class Scenario {
         Workload workload = new Workload(cluster, faultPhaseDuration.dividedBy(80));
         Operator operator = new Operator(cluster);
         FaultInjector injector = new FaultInjector(cluster, workload, operator);
-        workload.start();
-        injector.start();
+        workload.runActionsRepeatedly();
+        injector.injectFaultsRepeatedly();
         checkMemoryRepeatedly();
         simulation.advanceTime(faultPhaseDuration);
         cluster.traceEvent("all faults end");

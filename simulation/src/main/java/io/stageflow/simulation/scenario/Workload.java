@@ -38,7 +38,7 @@ final class Workload {
         this.causesCompaction = random.nextInt(8) == 0 && !cluster.hasSmallMemory;
     }
 
-    void start() {
+    void runActionsRepeatedly() {
         if (isStopped) {
             return;
         }
@@ -57,7 +57,7 @@ final class Workload {
                 default -> startSession(client);
             }
         });
-        simulation.schedule(cluster.drawDuration(maxActionInterval), this::start);
+        simulation.schedule(cluster.drawDuration(maxActionInterval), this::runActionsRepeatedly);
     }
 
     void stop() {

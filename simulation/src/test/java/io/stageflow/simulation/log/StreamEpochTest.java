@@ -44,7 +44,8 @@ class StreamEpochTest {
                     .orElseThrow();
             NodeInfo node = map.getNode(writerId);
             return map.withNode(new NodeInfo(writerId, node.address(), node.failureDomain(), 0.25, node.state()))
-                    .withCopyset(copyset.replaceMember(copyset.nodeIds().getFirst(), writerId));
+                    .withCopyset(
+                            copyset.replaceMember(copyset.nodeIds().getFirst(), writerId, /* targetIncarnation= */ 0));
         }));
         writer.start();
         cluster.simulation.advanceTime(Duration.ofSeconds(3));
