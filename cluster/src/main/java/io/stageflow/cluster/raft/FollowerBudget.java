@@ -28,6 +28,9 @@ final class FollowerBudget {
     /** Shedding work removes the delay, so only taking work again shows whether the node has recovered. */
     private static final long STARVATION_HOLD_NANOS = 5_000_000_000L;
 
+    private static final long LATE_TICK_NANOS = 400_000_000;
+
+    private boolean isTickLate;
     private long starvationNanosLeft;
     private double meanLoopDelayNanos;
     private long tickHandlingNanos;
@@ -52,6 +55,7 @@ final class FollowerBudget {
      * faster.
      */
     void onTick(long tickNanos, boolean isNodeSlow, int replicaCount) {
+        isTickLate = tickNanos > LATE_TICK_NANOS;
         if (tickNanos > MAX_TICK_NANOS) {
             tickHandlingNanos = 0;
             return;
@@ -93,6 +97,7 @@ final class FollowerBudget {
     }
 
     SpeedReport.Builder addLimits(SpeedReport.Builder report) {
+        report.setIsEventLoopLate(isTickLate);
         return isCongested
                 ? report.setBudgetBytesPerSecond(bytesPerSecond).setMaxBatchSizeBytes(maxBatchSizeBytes)
                 : report;

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 final class FollowerContacts {
     private static final int QUORUM_TIMEOUT_TICKS = 12;
     private static final int SLOW_QUORUM_TIMEOUT_TICKS = 50;
+    /** An election would need three round trips to the same follower. */
+    private static final int LATE_EVENT_LOOP_QUORUM_TIMEOUT_TICKS = 150;
+
     private static final int LIVE_FOLLOWER_TICKS = 5;
 
     private static final int THROTTLE_TIMEOUT_TICKS = 6;
@@ -85,10 +88,16 @@ final class FollowerContacts {
     }
 
     boolean hasQuorum(boolean isTransferActive) {
-        return hasMajority(id -> getContact(id).silentTicks
-                < (context.slowNodes.isPartnerSlow(id) || isTransferActive
-                        ? SLOW_QUORUM_TIMEOUT_TICKS
-                        : QUORUM_TIMEOUT_TICKS));
+        return hasMajority(id -> getContact(id).silentTicks < getQuorumTimeoutTicks(id, isTransferActive));
+    }
+
+    private int getQuorumTimeoutTicks(int followerId, boolean isTransferActive) {
+        if (context.slowNodes.isEventLoopLate(followerId)) {
+            return LATE_EVENT_LOOP_QUORUM_TIMEOUT_TICKS;
+        }
+        return context.slowNodes.isPartnerSlow(followerId) || isTransferActive
+                ? SLOW_QUORUM_TIMEOUT_TICKS
+                : QUORUM_TIMEOUT_TICKS;
     }
 
     void onTick() {

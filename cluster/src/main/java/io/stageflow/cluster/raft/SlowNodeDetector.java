@@ -80,7 +80,13 @@ final class SlowNodeDetector {
     boolean isPartnerSlow(int partnerId) {
         Peer peer = getPeer(partnerId);
         return peer.report.getIsSenderSlow()
+                || isEventLoopLate(partnerId)
                 || (!isLocalNodeSlow() && tick < peer.measurementExpiryTick && peer.slowWindowCount > 0);
+    }
+
+    /** Whether the partner's last heartbeat said that it takes seconds to answer. */
+    boolean isEventLoopLate(int partnerId) {
+        return getPeer(partnerId).report.getIsEventLoopLate();
     }
 
     /** Returns the follower's {@link FollowerBudget} per group, or 0 for no limit. */

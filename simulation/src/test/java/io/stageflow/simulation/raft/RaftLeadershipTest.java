@@ -138,6 +138,26 @@ class RaftLeadershipTest {
     }
 
     @Test
+    void leaderWaitsForFollowersWhoseEventLoopsAreLate() {
+        RaftCluster cluster = startCluster(_ -> {});
+        int leaderId = cluster.nodes.getNode(0).groups().getLeaderHint(0);
+        int term = getStatus(cluster, leaderId).term();
+        var followers = listFollowerIds(cluster, leaderId).stream()
+                .map(cluster.nodes::getMachine)
+                .toList();
+
+        for (int pauseMillis : new int[] {500, 500, 500, 8_000}) {
+            followers.forEach(SimulatedMachine::pause);
+            cluster.simulation.advanceTime(Duration.ofMillis(pauseMillis));
+            followers.forEach(SimulatedMachine::resume);
+            cluster.simulation.advanceTime(Duration.ofMillis(20));
+        }
+
+        assertThat(getStatus(cluster, leaderId).phase()).isEqualTo(ReplicaStatus.Phase.LEADER);
+        assertThat(getStatus(cluster, leaderId).term()).isEqualTo(term);
+    }
+
+    @Test
     void electionOutlastsARoundTripOfSeveralSeconds() {
         RaftCluster cluster = startCluster(_ -> {});
         int leaderId = cluster.nodes.getNode(0).groups().getLeaderHint(0);
