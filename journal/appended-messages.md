@@ -36,3 +36,20 @@ mailboxes of 30 messages cost the client 6.7 s in all. One run each, on a satura
 An export was never synced, and a second run kept the files of expunged messages, which Dovecot then showed again. One
 `syncfs` at the end replaces an fsync per file, which was not measured. The first version of the deletion listed the
 directory again and so deleted the files that the same run had written; the round-trip test caught that.
+
+## After two lost members
+
+The documents said that `list-lost` does not report an APPEND whose mailbox record was lost. That was half right. Its record
+has a sequence like any other, so a range did cover it, but no client had ever seen that id. The OK of an APPEND and the
+output of an import now name the ids.
+
+Reading the code for this showed a real loss. A replay restores records, not the CREATE before them. An APPEND then fell back
+to INBOX, but an imported message was rejected and its body released. So was every imported message after one without a copy.
+
+- Creating the folder under its old id fails with two lost folders: the lower id then looks like a deleted folder.
+- Always resolving the name would bring back a folder that a client deletes during the upload.
+- Chosen: the command carries the folder's name and the partition's replay count. Only if the count has changed, the name
+  decides and the previous UID is not required.
+
+A replay has no order between writers. If an import continued through another node, its later messages can come first, and
+the earlier ones then look like repetitions. That case remains.

@@ -69,3 +69,21 @@ members are voters: every majority of the three or four voters includes one of t
 A move waited for its target until an operator declared that node lost. Simply choosing another target is unsafe: the old
 one holds the second copy of the bodies that were written during the move, and a member that returns with an old disk must
 copy from it. A move therefore has a list of sources, and a replaced target joins it.
+
+## Another member that stays down
+
+The target copied each pair from its peer, never from the source, which may be dead. If that peer stopped, the move could not
+end, and the peer could not be replaced during a move. Only `declare-lost` ended that.
+
+The pair's records from before the move are on the source, and the later ones on the target. So the peer is unnecessary,
+unless one of those two disks was rolled back, which no node can rule out after a restart (I11).
+
+| Option | Verdict |
+|---|---|
+| Cancel the move | The source becomes a target and awaits the same peer |
+| Copy from the source whenever the peer is silent | Unsafe after a restart of either node: replacing the peer would drop the only copy |
+| The target checks that it saw the move begin | Unsafe: a rolled-back disk has the old map too, so the new process also sees the move begin |
+| The map records the target's process; the source remembers in memory that it left complete | Chosen |
+
+With a dead source, the silent peer has the only copy, so no design can do without it. `SlotMoveTest` covers the copy from
+the source and both restarts.

@@ -126,3 +126,18 @@ Only the holders of a stream depend on the map. The list of streams, their settl
 whatever is appended later is delivered by its writer. The leader now keeps them, and after a failure only locates the
 remaining streams: two rounds of requests instead of four, and no window twice. A further declared loss or another leader
 starts again from the partition's applied sequences.
+
+## Discarded copies
+
+In a run on seven machines, 21 deliveries were listed as lost although a survivor's segments held their bytes.
+`DoubleLossTest` had asked the log for copies, so it shared the log's blind spot. It now searches the segment files, and 10
+of 45 runs failed: the loser of a hedged append had been discarded, and the winner's pair was lost afterwards.
+
+| Option | Verdict |
+|---|---|
+| Read discarded copies | Rejected before: compaction would later remove a message that the list had not named |
+| Stop compaction for streams with a lost pair | A stream that closed before the loss never gets that mark, and its space would never return |
+| Restore on demand | Chosen. A node that is asked for other copies rewrites a discarded one as a copy, which nothing discards. `list-lost` reads every body, so whatever it does not name is safe |
+
+The chunks of a released record were marked as discarded, so a late reader would have restored them. They are now marked as
+released. The replay and ordinary reads now share one search, `CopyFinder`. All of 250 seeds then passed.

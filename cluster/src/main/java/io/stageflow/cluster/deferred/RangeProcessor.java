@@ -2,7 +2,6 @@ package io.stageflow.cluster.deferred;
 
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.NodeEnvironment;
-import io.stageflow.cluster.log.RecordLostException;
 import io.stageflow.cluster.proto.HolderOutcome;
 import io.stageflow.cluster.proto.ProcessRangeRequest;
 import io.stageflow.cluster.proto.ProcessRangeResponse;
@@ -231,7 +230,7 @@ final class RangeProcessor {
                 lastRead = bodyReader.openBody(output.body(), priority);
             }
             return lastRead.handle((body, failure) -> {
-                if (failure != null && !RecordLostException.isPermanent(Futures.unwrapFailure(failure))) {
+                if (failure != null && !UnavailableException.isPermanentLoss(failure)) {
                     throw new CompletionException(Futures.unwrapFailure(failure));
                 }
                 return new Item(output, body);
@@ -269,7 +268,7 @@ final class RangeProcessor {
                     return;
                 }
             } catch (RuntimeException | StackOverflowError failure) {
-                if (Futures.isOperatingError(failure) && !RecordLostException.isPermanent(failure)) {
+                if (Futures.isOperatingError(failure) && !UnavailableException.isPermanentLoss(failure)) {
                     throw failure;
                 }
                 failures.add(failure);

@@ -14,7 +14,6 @@ import io.stageflow.cluster.keyed.proto.StreamDeliveries;
 import io.stageflow.cluster.keyed.proto.StreamKey;
 import io.stageflow.cluster.log.LogInventory;
 import io.stageflow.cluster.log.RecordContent;
-import io.stageflow.cluster.log.RecordLostException;
 import io.stageflow.cluster.log.StoredRecord;
 import io.stageflow.cluster.log.StoredStream;
 import io.stageflow.cluster.membership.ClusterMap;
@@ -235,7 +234,7 @@ public final class PartitionReplay {
         private CompletableFuture<Optional<DeliveryRecord>> processRecord(StoredRecord record, SequenceSet missing) {
             return record.recover(key -> membership.getMap().findPartitionId(key) == partitionId)
                     .exceptionallyCompose(failure -> {
-                        if (!RecordLostException.isPermanent(failure)) {
+                        if (!UnavailableException.isPermanentLoss(failure)) {
                             return CompletableFuture.failedFuture(failure);
                         }
                         // A discarded copy counts too: the copy that replaced it may be lost.

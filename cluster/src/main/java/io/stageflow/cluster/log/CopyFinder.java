@@ -5,6 +5,7 @@ import io.stageflow.cluster.log.proto.BatchHeader;
 import io.stageflow.cluster.log.proto.IndexedBatch;
 import io.stageflow.cluster.log.proto.RecordCopies;
 import io.stageflow.cluster.rpc.Packet;
+import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.Priority;
 import java.util.List;
 import java.util.Optional;
@@ -63,7 +64,7 @@ final class CopyFinder {
                             ? CompletableFuture.failedFuture(failure)
                             : readFirstIntactCopy(copies, priority))
                     .exceptionallyCompose(otherFailure -> CompletableFuture.failedFuture(
-                            RecordLostException.isPermanent(otherFailure) ? failure : otherFailure));
+                            UnavailableException.isPermanentLoss(otherFailure) ? failure : otherFailure));
         });
     }
 
@@ -72,7 +73,7 @@ final class CopyFinder {
                 .thenApply(record -> new Copy(locations.getFirst(), record));
         return locations.size() == 1
                 ? first
-                : first.exceptionallyCompose(failure -> RecordLostException.isPermanent(failure)
+                : first.exceptionallyCompose(failure -> UnavailableException.isPermanentLoss(failure)
                         ? readFirstIntactCopy(locations.subList(1, locations.size()), priority)
                         : CompletableFuture.failedFuture(failure));
     }

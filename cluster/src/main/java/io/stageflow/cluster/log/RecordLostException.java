@@ -1,6 +1,5 @@
 package io.stageflow.cluster.log;
 
-import io.stageflow.cluster.io.Futures;
 import io.stageflow.core.graph.UnavailableException;
 
 /** Each member of a record's pair lacks an intact copy or has been declared lost. */
@@ -19,10 +18,5 @@ public final class RecordLostException extends UnavailableException {
     @Override
     public boolean isPermanent() {
         return true;
-    }
-
-    /** Whether a read that failed with {@code failure} can never succeed, because the record is lost or reclaimed. */
-    public static boolean isPermanent(Throwable failure) {
-        return Futures.unwrapFailure(failure) instanceof UnavailableException cause && cause.isPermanent();
     }
 }

@@ -84,7 +84,7 @@ public final class ReplicatedLog implements MessageLog {
         return readContent(reference, Priority.CATCH_UP)
                 .thenCompose(this::readChunks)
                 .thenApply(_ -> false)
-                .exceptionallyCompose(failure -> RecordLostException.isPermanent(failure)
+                .exceptionallyCompose(failure -> UnavailableException.isPermanentLoss(failure)
                         ? CompletableFuture.completedFuture(
                                 Futures.unwrapFailure(failure) instanceof RecordLostException)
                         : CompletableFuture.failedFuture(failure));
@@ -94,7 +94,7 @@ public final class ReplicatedLog implements MessageLog {
     public CompletableFuture<Boolean> hasUnreadableChunk(RecordContent content) {
         return readChunks(content)
                 .thenApply(_ -> false)
-                .exceptionallyCompose(failure -> RecordLostException.isPermanent(failure)
+                .exceptionallyCompose(failure -> UnavailableException.isPermanentLoss(failure)
                         ? CompletableFuture.completedFuture(true)
                         : CompletableFuture.failedFuture(failure));
     }
