@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One TCP connection, which carries frames in both directions. Owned by the event loop. */
 final class PeerConnection extends ChannelInboundHandlerAdapter {
-    private static final int PROTOCOL_VERSION = 3;
+    private static final int PROTOCOL_VERSION = 4;
     private static final int MIN_BUFFER_SIZE_BYTES = 4096;
     private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(10);
 
