@@ -82,11 +82,10 @@ public final class DeferredRunner {
      * settles at 1; above 1 the stages cannot keep up at any share, and intake must slow.
      */
     public double getBacklogPressure() {
-        double pressure = 0;
-        for (StageDriver driver : drivers.values()) {
-            pressure = Math.max(pressure, driver.deferral.getPressure());
-        }
-        return pressure;
+        return drivers.values().stream()
+                .mapToDouble(driver -> driver.deferral.getPressure())
+                .max()
+                .orElse(0);
     }
 
     /** Returns the age of the oldest output that the partitions led by this node have not processed. */

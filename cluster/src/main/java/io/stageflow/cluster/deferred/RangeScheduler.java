@@ -4,7 +4,6 @@ import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.Mechanism;
 import io.stageflow.cluster.keyed.proto.PushedRecord;
 import io.stageflow.cluster.log.RecordPush;
-import io.stageflow.cluster.proto.DeferredTarget;
 import io.stageflow.cluster.proto.HolderOutcome;
 import io.stageflow.cluster.proto.ProcessRangeRequest;
 import io.stageflow.cluster.proto.ProcessRangeRequest.Urgency;
@@ -34,8 +33,6 @@ final class RangeScheduler {
     static final int MIN_RANGE_LENGTH = 64;
 
     static final Duration PROCESS_TIMEOUT = Duration.ofSeconds(30);
-    private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
-    private static final long POLL_INTERVAL_NANOS = Duration.ofSeconds(3).toNanos();
     private static final long RETRY_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
     private static final long MIN_HEDGE_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
     private static final long SLOW_HOLDER_NANOS = Duration.ofMillis(500).toNanos();
@@ -61,15 +58,13 @@ final class RangeScheduler {
         }
     }
 
+    final PartitionCoverage coverage;
+
     private final DeferredContext context;
-    private final DeferredTarget target;
     private final OutputHistory history;
     private final DeferralController deferral;
-    /** The two preferred holders, then the spare. */
-    private final List<MemberView> members;
 
     private final List<Assignment> assignments = new ArrayList<>();
-    private long lastSequence;
     private int rangeLength;
     private boolean isStopped;
 
@@ -83,44 +78,19 @@ final class RangeScheduler {
             OutputHistory history,
             DeferralController deferral) {
         this.context = context;
-        this.target = context.createTarget(partitionId, context.outputs().getLossGeneration(partitionId));
+        this.coverage = new PartitionCoverage(context, partitionId, memberIds);
         this.history = history;
         this.rangeLength = context.vertex().stage().getMaxBatchLength();
         this.deferral = deferral;
-        this.members = memberIds.stream()
-                .map(nodeId -> new MemberView(nodeId, context.getNanoTime()))
-                .toList();
-    }
-
-    boolean isCurrent(List<Integer> memberIds) {
-        return listMemberIds().equals(memberIds) && context.hasLocalGeneration(target);
-    }
-
-    private List<Integer> listMemberIds() {
-        return members.stream().map(member -> member.nodeId).toList();
     }
 
     void stop() {
         isStopped = true;
     }
 
-    /** Whether enough members have reported their coverage for ranges to be assigned. */
-    boolean isReady() {
-        return !isStopped
-                && members.stream().allMatch(member -> member.wasPolled)
-                && listLiveMembers().size() >= 2;
-    }
-
-    /** Returns the sequences that no live member covers. */
-    SequenceSet findUncovered() {
-        SequenceSet covered = new SequenceSet();
-        listLiveMembers().forEach(member -> covered.addAll(member.coverage));
-        return findComplement(covered);
-    }
-
     /** Returns the uncovered sequences that were emitted within the {@link OutputHistory}. */
     SequenceSet findRecentBacklog() {
-        SequenceSet backlog = findUncovered();
+        SequenceSet backlog = coverage.findUncovered();
         backlog.removeRange(1, history.getOldestSequence() + 1);
         return backlog;
     }
@@ -132,17 +102,6 @@ final class RangeScheduler {
         return backlog;
     }
 
-    /** Returns the sequences that fewer than two live members cover. */
-    SequenceSet findUnderReplicated() {
-        SequenceSet coveredOnce = new SequenceSet();
-        SequenceSet coveredTwice = new SequenceSet();
-        for (MemberView member : listLiveMembers()) {
-            coveredTwice.addAll(SequenceSets.computeIntersection(coveredOnce, member.coverage));
-            coveredOnce.addAll(member.coverage);
-        }
-        return findComplement(coveredTwice);
-    }
-
     /** Returns the age of the oldest of {@code sequences}, or 0 if there is none. */
     long getAgeNanos(SequenceSet sequences) {
         return sequences.isEmpty()
@@ -151,65 +110,30 @@ final class RangeScheduler {
                         context.getNanoTime(), sequences.listRanges().getFirst().start());
     }
 
-    long getLastSequence() {
-        return lastSequence;
-    }
-
     void setLastSequence(long lastSequence) {
-        if (this.lastSequence == 0 || !deferral.isAtCap()) {
+        if (coverage.getLastSequence() == 0 || !deferral.isAtCap()) {
             lastDeferredSequence = lastSequence;
         }
-        this.lastSequence = lastSequence;
+        coverage.setLastSequence(lastSequence);
     }
 
     void onTick() {
         long nowNanos = context.getNanoTime();
-        for (MemberView member : members) {
-            member.onTick();
-            if (!member.isPolling && nowNanos - member.nextPollNanos >= 0) {
-                pollMember(member);
-            }
-        }
+        coverage.onTick();
         assignments.removeIf(assignment ->
                 assignment.outstandingCount == 0 && nowNanos - assignment.lastStartNanos > RETRY_DELAY_NANOS);
-        if (isReady()) {
+        if (coverage.isReady()) {
             reassignLateRanges(nowNanos);
             assignRanges();
         }
-    }
-
-    private SequenceSet findComplement(SequenceSet sequences) {
-        return SequenceSets.computeDifference(SequenceSets.createRange(1, lastSequence + 1), sequences);
-    }
-
-    private List<MemberView> listLiveMembers() {
-        return members.stream()
-                .filter(member -> member.isReachable && !context.membership().isSuspected(member.nodeId))
-                .toList();
     }
 
     private boolean isAvoided(MemberView member) {
         return context.membership().isAvoided(member.nodeId);
     }
 
-    private void pollMember(MemberView member) {
-        member.isPolling = true;
-        Futures.handleResult(
-                context.environment(),
-                context.rpc()
-                        .call(member.nodeId, DeferredMethods.GET_COVERAGE, Packet.of(target), POLL_TIMEOUT)
-                        .whenComplete((reply, _) -> {
-                            member.isPolling = false;
-                            member.wasPolled = true;
-                            member.nextPollNanos =
-                                    context.getNanoTime() + (reply != null ? POLL_INTERVAL_NANOS : RETRY_DELAY_NANOS);
-                        }),
-                reply -> member.recordStatus(reply.message()),
-                _ -> member.isReachable = false);
-    }
-
     private void reassignLateRanges(long nowNanos) {
-        double fastestNanos = listLiveMembers().stream()
+        double fastestNanos = coverage.listLiveMembers().stream()
                 .mapToDouble(member -> member.processLatencyNanos)
                 .min()
                 .orElse(0);
@@ -239,7 +163,7 @@ final class RangeScheduler {
     private boolean assignSequences(SequenceSet sequences, Urgency urgency) {
         for (Range range = findNextRange(sequences); range != null; range = findNextRange(sequences)) {
 
-            if (range.start() > findLastDueSequence() && range.start() + rangeLength > lastSequence + 1) {
+            if (range.start() > findLastDueSequence() && range.start() + rangeLength > coverage.getLastSequence() + 1) {
                 break;
             }
             if (!assignRange(range, urgency, selectHolders(range))) {
@@ -251,19 +175,19 @@ final class RangeScheduler {
 
     private void assignRepair() {
         // A member that is down probably returns with its copies, or else it is replaced.
-        boolean areAllLive =
-                listLiveMembers().size() == members.size() && members.stream().noneMatch(this::isAvoided);
-        Range range = findNextRange(removeNewest(findUncovered()));
+        boolean areAllLive = coverage.listLiveMembers().size() == coverage.members.size()
+                && coverage.members.stream().noneMatch(this::isAvoided);
+        Range range = findNextRange(removeNewest(coverage.findUncovered()));
         if (range == null && areAllLive) {
-            range = findNextRange(removeNewest(findUnderReplicated()));
+            range = findNextRange(removeNewest(coverage.findUnderReplicated()));
         }
         if (range != null) {
             assignRange(range, Urgency.REPAIR, selectHolders(range));
             return;
         }
-        for (MemberView member : listLiveMembers()) {
+        for (MemberView member : coverage.listLiveMembers()) {
             if (member.status.getCoverageCount() > 2 * MAX_COVERAGE_RANGE_COUNT) {
-                findComplement(member.coverage).listRanges().stream()
+                coverage.findComplement(member.coverage).listRanges().stream()
                         .min(Comparator.comparingLong(gap -> gap.end() - gap.start()))
                         .map(gap -> findNextRange(SequenceSets.createRange(gap.start(), gap.end())))
                         .ifPresent(gap -> assignRange(gap, Urgency.REPAIR, List.of(member)));
@@ -277,7 +201,7 @@ final class RangeScheduler {
     }
 
     private SequenceSet removeNewest(SequenceSet sequences) {
-        sequences.removeRange(findLastDueSequence() + 1, lastSequence + 1);
+        sequences.removeRange(findLastDueSequence() + 1, coverage.getLastSequence() + 1);
         return sequences;
     }
 
@@ -293,11 +217,11 @@ final class RangeScheduler {
 
     /** Returns the members that must store {@code range} for it to have two copies. */
     private List<MemberView> selectHolders(Range range) {
-        List<MemberView> candidates = new ArrayList<>(listLiveMembers());
+        List<MemberView> candidates = new ArrayList<>(coverage.listLiveMembers());
         int liveCount = candidates.size();
         candidates.removeIf(member -> member.coverage.findNextAbsent(range.start()) >= range.end());
-        double slowNanos =
-                SLOW_HOLDER_NANOS + 3 * Math.min(members.get(0).storeLatencyNanos, members.get(1).storeLatencyNanos);
+        double slowNanos = SLOW_HOLDER_NANOS
+                + 3 * Math.min(coverage.members.get(0).storeLatencyNanos, coverage.members.get(1).storeLatencyNanos);
         candidates.sort(Comparator.comparingDouble(member -> Math.max(member.storeLatencyNanos, slowNanos)));
         int copyCount = liveCount - candidates.size();
         candidates.removeIf(this::isAvoided);
@@ -324,7 +248,7 @@ final class RangeScheduler {
     private boolean startAttempt(Assignment assignment, List<MemberView> holders) {
         double followerPenaltyNanos = getFollowerPenaltyNanos(assignment.range);
         // A holder that processes the range saves one transfer of the results.
-        MemberView processor = listLiveMembers().stream()
+        MemberView processor = coverage.listLiveMembers().stream()
                 .filter(member -> (followerPenaltyNanos > 0 ? !member.hasFailed : member.hasCredit())
                         && !isAvoided(member)
                         && !assignment.processors.contains(member))
@@ -338,7 +262,7 @@ final class RangeScheduler {
             return false;
         }
         ProcessRangeRequest.Builder request = ProcessRangeRequest.newBuilder()
-                .setTarget(target)
+                .setTarget(coverage.target)
                 .setStartSequence(assignment.range.start())
                 .setEndSequence(assignment.range.end())
                 .setUrgency(assignment.urgency);
@@ -378,7 +302,7 @@ final class RangeScheduler {
     }
 
     private List<BodyReference> listBodies(Range range) {
-        return context.outputs().readOutputs(target.getPartitionId(), range.start(), range.end()).stream()
+        return context.outputs().readOutputs(coverage.target.getPartitionId(), range.start(), range.end()).stream()
                 .map(KeyedOutput::body)
                 .toList();
     }
@@ -394,13 +318,13 @@ final class RangeScheduler {
                 context.vertex().stage().getMaxBatchLength());
         long storeNanos = 0;
         for (HolderOutcome outcome : response.getOutcomesList()) {
-            members.get(listMemberIds().indexOf(outcome.getNodeId())).recordOutcome(outcome);
+            coverage.getMember(outcome.getNodeId()).recordOutcome(outcome);
             storeNanos = Math.max(storeNanos, outcome.getLatencyNanos());
         }
         processor.recordProcessLatency(Math.max(0, latencyNanos - storeNanos));
         deferral.recordCost(response.getOutputCount(), response.getCostNanos());
         assignments.remove(assignment);
-        if (isReady()) {
+        if (!isStopped && coverage.isReady()) {
             assignRanges();
         }
     }

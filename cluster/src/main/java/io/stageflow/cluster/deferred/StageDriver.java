@@ -58,12 +58,12 @@ final class StageDriver implements DeferredClient {
         metrics.registerGauge(
                 "deferred_backlog_items",
                 "Outputs of the partitions that this node leads that no live member has processed.",
-                () -> countOutputs(RangeScheduler::findUncovered),
+                () -> countOutputs(PartitionCoverage::findUncovered),
                 labels);
         metrics.registerGauge(
                 "deferred_under_replicated_items",
                 "Outputs of those partitions with results on fewer than two live members.",
-                () -> countOutputs(RangeScheduler::findUnderReplicated),
+                () -> countOutputs(PartitionCoverage::findUnderReplicated),
                 labels);
         metrics.registerGauge(
                 "deferred_backlog_age_seconds",
@@ -99,14 +99,15 @@ final class StageDriver implements DeferredClient {
     }
 
     /** Counts the selected outputs of the led partitions, and those that were emitted since the last tick. */
-    private double countOutputs(Function<RangeScheduler, SequenceSet> selector) {
+    private double countOutputs(Function<PartitionCoverage, SequenceSet> selector) {
         long count = 0;
         for (int partitionId : listLocalPartitions()) {
             RangeScheduler scheduler = schedulers.get(partitionId);
             if (groups.isLocalLeader(partitionId)) {
                 count += context.outputs().getLastSequence(partitionId);
                 if (scheduler != null) {
-                    count += SequenceSets.countSequences(selector.apply(scheduler)) - scheduler.getLastSequence();
+                    count += SequenceSets.countSequences(selector.apply(scheduler.coverage))
+                            - scheduler.coverage.getLastSequence();
                 }
             }
         }
@@ -129,7 +130,7 @@ final class StageDriver implements DeferredClient {
         histories.keySet().retainAll(partitionIds);
         for (Map.Entry<Integer, RangeScheduler> entry : new TreeMap<>(schedulers).entrySet()) {
             if (!groups.isLocalLeader(entry.getKey())
-                    || !entry.getValue().isCurrent(holderOrders.get(entry.getKey()))) {
+                    || !entry.getValue().coverage.isCurrent(holderOrders.get(entry.getKey()))) {
                 entry.getValue().stop();
                 schedulers.remove(entry.getKey());
             }
@@ -152,15 +153,17 @@ final class StageDriver implements DeferredClient {
                     partitionId,
                     _ -> new RangeScheduler(context, partitionId, holderOrders.get(partitionId), history, deferral));
             // A new leader inherits the backlog, which is not intake.
-            newOutputCount += scheduler.getLastSequence() == 0 ? 0 : lastSequence - scheduler.getLastSequence();
+            newOutputCount +=
+                    scheduler.coverage.getLastSequence() == 0 ? 0 : lastSequence - scheduler.coverage.getLastSequence();
             scheduler.setLastSequence(lastSequence);
-            if (scheduler.isReady()) {
+            if (scheduler.coverage.isReady()) {
                 SequenceSet excess = scheduler.findExcessBacklog();
                 excessCount += SequenceSets.countSequences(excess);
 
-                totalCount += SequenceSets.countSequences(scheduler.findUncovered());
+                SequenceSet uncovered = scheduler.coverage.findUncovered();
+                totalCount += SequenceSets.countSequences(uncovered);
                 recentCount += SequenceSets.countSequences(scheduler.findRecentBacklog());
-                backlogAgeNanos = Math.max(backlogAgeNanos, scheduler.getAgeNanos(scheduler.findUncovered()));
+                backlogAgeNanos = Math.max(backlogAgeNanos, scheduler.getAgeNanos(uncovered));
             }
         }
         double load = environment.isEnabled(Mechanism.DEFERRAL) ? sourceLoad.getAsDouble() : 0;
@@ -169,7 +172,7 @@ final class StageDriver implements DeferredClient {
                 load,
                 new DeferralController.Backlog(totalCount, recentCount, excessCount),
                 newOutputCount);
-        // The oldest backlog has the first claim on the budget.
+        // The oldest backlog has the first claim on the members' credits.
         schedulers.values().stream()
                 .map(scheduler -> Map.entry(-scheduler.getAgeNanos(scheduler.findRecentBacklog()), scheduler))
                 .sorted(Map.Entry.comparingByKey())

@@ -107,7 +107,7 @@ public final class AdmissionController {
         meanReservationCount += weight * (reservationCount - meanReservationCount);
         this.serviceTimeNanos = serviceTimeNanos;
         this.drainNanosPerItem = drainNanosPerItem;
-        baseLatency.updateEstimate(nowNanos, minTargetDelayNanos / 2);
+        baseLatency.updateEstimate(nowNanos);
 
         double drainableCount = completionsPerNano * (double) getTargetDelayNanos();
         lateNanos = lateCount > onTimeCount ? lateNanos + (long) elapsedNanos : onTimeCount > 0 ? 0 : lateNanos;

@@ -231,22 +231,18 @@ public final class SenderAdmission {
                         declaredSizeBytes, computeLoadLimit(senderClass, getMaxMessageLoad(senderClass), nowNanos));
 
                 hasRequestedMessage = true;
-                boolean isAdmitted = admission instanceof Admission.Admitted;
-                getCounts(senderClass)
-                        .getSurplusDetector(isOverShare(senderClass))
-                        .recordMessage(
-                                admission instanceof Admission.Refused(OverloadReason reason)
-                                        && reason == OverloadReason.WINDOW_FULL,
-                                load.getWindowSize(),
-                                nowNanos);
+                OverloadReason refusalReason =
+                        admission instanceof Admission.Refused(OverloadReason reason) ? reason : null;
+                boolean isAdmitted = refusalReason == null;
+                ClassCounts counts = getCounts(senderClass);
+                counts.getSurplusDetector(isOverShare(senderClass))
+                        .recordMessage(refusalReason == OverloadReason.WINDOW_FULL, load.getWindowSize(), nowNanos);
                 registry.countAttempt(senderKey, isAdmitted);
-                (isAdmitted ? getCounts(senderClass).admittedMessages : getCounts(senderClass).refusedMessages)
-                        .increment();
+                (isAdmitted ? counts.admittedMessages : counts.refusedMessages).increment();
                 if (isAdmitted) {
                     shedder.recordAdmission(nowNanos);
 
-                } else if (admission instanceof Admission.Refused(OverloadReason reason)
-                        && reason == OverloadReason.MEMORY_FULL) {
+                } else if (refusalReason == OverloadReason.MEMORY_FULL) {
                     reportMemoryPressure();
                 }
                 return admission;

@@ -7,6 +7,7 @@ import io.netty.channel.epoll.EpollIoHandle;
 import io.netty.channel.epoll.EpollIoOps;
 import io.netty.channel.unix.FileDescriptor;
 import io.netty.channel.unix.Socket;
+import io.stageflow.mail.net.IpRange;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.TimeUnit;
@@ -34,8 +35,6 @@ final class Acceptor implements EpollIoHandle {
     private static final int MAX_ADMISSIONS_PER_BATCH = 256;
     /** Netty encodes an accepted address as a length byte, the address, an IPv6 scope id and the port. */
     private static final int IPV4_ENCODED_LENGTH = 8;
-
-    private static final long IPV4_MAPPED_PREFIX = 0xffffL << 32;
 
     private final IoEventLoop eventLoop;
     private final Socket socket;
@@ -159,7 +158,7 @@ final class Acceptor implements EpollIoHandle {
             }
             boolean isAdmitted = peerAddressBytes[0] == IPV4_ENCODED_LENGTH
                     ? handler.handleSocket(
-                            descriptor, 0, IPV4_MAPPED_PREFIX | Integer.toUnsignedLong(peerAddress.getInt(1)))
+                            descriptor, 0, IpRange.IPV4_MAPPED_PREFIX | Integer.toUnsignedLong(peerAddress.getInt(1)))
                     : handler.handleSocket(descriptor, peerAddress.getLong(1), peerAddress.getLong(1 + Long.BYTES));
             long endNanos = System.nanoTime();
             if (isAdmitted) {

@@ -5,7 +5,7 @@ package io.stageflow.mail.smtp;
  * stretches on a slow or throttled node, so the same share holds there. Not thread-safe.
  */
 final class RefusalBudget {
-    static final double MAX_TIME_SHARE = 0.5;
+    private static final double MAX_TIME_SHARE = 0.5;
     private static final double STARVED_TIME_SHARE = 0.05;
 
     private static final double MAX_CREDIT_NANOS = 25e6;

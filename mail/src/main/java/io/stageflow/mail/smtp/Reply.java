@@ -60,6 +60,10 @@ enum Reply {
         return line;
     }
 
+    boolean isTemporaryRefusal() {
+        return line.charAt(0) == '4';
+    }
+
     static Reply fromOverloadReason(OverloadReason reason) {
         return switch (reason) {
             case NOT_READY -> NOT_READY;

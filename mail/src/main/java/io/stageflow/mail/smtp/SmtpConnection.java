@@ -106,7 +106,7 @@ final class SmtpConnection extends ChannelInboundHandlerAdapter {
 
     void sendReply(Reply reply) {
         context.metrics().countReply(reply);
-        mayPause |= reply.getLine().charAt(0) == '4';
+        mayPause |= reply.isTemporaryRefusal();
         if (reply == Reply.OVERLOADED || reply == Reply.MAILBOX_FLOODED) {
             stalledSeconds = 0; // The server, not the client, prevented the content.
         }

@@ -97,7 +97,10 @@ final class SmtpSession {
 
     private void executeCommand(Command command) {
         switch (command) {
-            case Command.Mail mail -> replyOrShedConnection(openTransaction(mail));
+            case Command.Mail mail -> {
+                Reply reply = openTransaction(mail);
+                replyOrShedConnection(reply, reply == Reply.OVERLOADED && permit.countOverloadRefusal());
+            }
             case Command.Recipient(String address) -> addRecipient(address);
             case Command.Keyword keyword -> executeKeyword(keyword);
             case Command.Hello greeting -> greetClient(greeting);
@@ -108,9 +111,8 @@ final class SmtpSession {
         }
     }
 
-    private void replyOrShedConnection(Reply reply) {
-        if ((reply == Reply.OVERLOADED && permit.countOverloadRefusal())
-                || (reply == Reply.MAILBOX_FLOODED && permit.countFloodRefusal())) {
+    private void replyOrShedConnection(Reply reply, boolean isShed) {
+        if (isShed) {
             connection.closeWithReply(Reply.CONNECTION_SHED);
         } else {
             connection.sendReply(reply);
@@ -119,7 +121,10 @@ final class SmtpSession {
 
     private void executeKeyword(Command.Keyword keyword) {
         switch (keyword) {
-            case DATA -> replyOrShedConnection(startData());
+            case DATA -> {
+                Reply reply = startData();
+                replyOrShedConnection(reply, reply == Reply.MAILBOX_FLOODED && permit.countFloodRefusal());
+            }
             case STARTTLS -> startTls();
             case QUIT -> connection.closeWithReply(Reply.CLOSING);
             case RSET -> {
@@ -183,7 +188,7 @@ final class SmtpSession {
                 context.recipientResolver().resolveRecipient(address, message.getDeclaredSizeBytes()),
                 resolution -> {
                     Reply refusal = resolution.refusal();
-                    if (refusal != null && refusal.getLine().charAt(0) == '4') {
+                    if (refusal != null && refusal.isTemporaryRefusal()) {
                         temporaryRefusal = refusal;
                     }
                     connection.sendReply(

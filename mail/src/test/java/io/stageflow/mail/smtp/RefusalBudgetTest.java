@@ -3,17 +3,17 @@ package io.stageflow.mail.smtp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RefusalBudgetTest {
     @ParameterizedTest
-    @ValueSource(longs = {20_000, 200_000, 90_000_000})
-    void limitsAnEndlessBacklogToItsShareOfTime(long nanosPerRefusal) {
+    @CsvSource({"20000, false, 0.5", "200000, false, 0.5", "90000000, false, 0.5", "200000, true, 0.05"})
+    void limitsAnEndlessBacklogToItsShareOfTime(long nanosPerRefusal, boolean isCpuStarved, double expectedShare) {
         RefusalBudget budget = new RefusalBudget(0);
         long refusalNanos = 0;
         long otherWorkNanos = 0;
         while (otherWorkNanos < 10_000_000_000L) {
-            for (budget.refillCredit(refusalNanos + otherWorkNanos, /* isCpuStarved= */ false);
+            for (budget.refillCredit(refusalNanos + otherWorkNanos, isCpuStarved);
                     budget.hasCredit();
                     refusalNanos += nanosPerRefusal) {
                 budget.chargeTime(nanosPerRefusal);
@@ -21,6 +21,6 @@ class RefusalBudgetTest {
             otherWorkNanos += 5_000_000;
         }
         assertThat((double) refusalNanos / (double) (refusalNanos + otherWorkNanos))
-                .isBetween(RefusalBudget.MAX_TIME_SHARE - 0.01, RefusalBudget.MAX_TIME_SHARE + 0.01);
+                .isBetween(expectedShare - 0.01, expectedShare + 0.01);
     }
 }

@@ -288,6 +288,15 @@ class SmtpSessionTest {
         assertThat(session.channel.isOpen()).isFalse();
     }
 
+    @Test
+    void countsOneRefusalPerPipelinedEnvelope() {
+        source.setLoad(4);
+        for (int second = 0; second < 20; second++) {
+            expectCodes(ENVELOPE, 451, 451, 451);
+            session.nowNanos += 1_000_000_000;
+        }
+    }
+
     private void advanceSeconds(int count) {
         IntStream.range(0, count).forEach(_ -> session.connection.checkTimeouts());
     }

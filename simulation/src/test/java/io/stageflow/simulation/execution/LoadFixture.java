@@ -60,6 +60,7 @@ final class LoadFixture {
     final Map<Integer, Long> undeliveredAcknowledgmentNanos = new HashMap<>();
     final Set<Integer> fallbackIds = new HashSet<>();
     Supplier<String> keys;
+    double maxLoad = 1;
     int entryNodeCount;
     int lastRequestId;
     boolean reusesSessions;
@@ -120,7 +121,7 @@ final class LoadFixture {
         period.offeredCounts.merge(key, 1, Integer::sum);
         if (source.checkKey(key) == null
                 && (reusesSessions ? sessions.computeIfAbsent(source, Source::openSession) : source.openSession())
-                                .admitRequest(0, 1)
+                                .admitRequest(0, maxLoad)
                         instanceof Admission.Admitted<Integer>(var upload)) {
             period.admittedCounts.merge(key, 1, Integer::sum);
             long startNanos = simulation.getNanoTime();

@@ -1,0 +1,113 @@
+package io.stageflow.cluster.deferred;
+
+import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.proto.DeferredTarget;
+import io.stageflow.cluster.rpc.Packet;
+import io.stageflow.core.util.SequenceSet;
+import io.stageflow.core.util.SequenceSets;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * The outputs of one partition that each member has results for, as its leader has polled them. Owned by the event
+ * loop.
+ */
+final class PartitionCoverage {
+    private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
+    private static final long POLL_INTERVAL_NANOS = Duration.ofSeconds(3).toNanos();
+    private static final long POLL_RETRY_NANOS = Duration.ofSeconds(1).toNanos();
+
+    final DeferredTarget target;
+    /** The two preferred holders, then the spare. */
+    final List<MemberView> members;
+
+    private final DeferredContext context;
+    private long lastSequence;
+
+    PartitionCoverage(DeferredContext context, int partitionId, List<Integer> memberIds) {
+        this.context = context;
+        this.target = context.createTarget(partitionId, context.outputs().getLossGeneration(partitionId));
+        this.members = memberIds.stream()
+                .map(nodeId -> new MemberView(nodeId, context.getNanoTime()))
+                .toList();
+    }
+
+    MemberView getMember(int nodeId) {
+        return members.get(listMemberIds().indexOf(nodeId));
+    }
+
+    void onTick() {
+        for (MemberView member : members) {
+            member.onTick();
+            if (!member.isPolling && context.getNanoTime() - member.nextPollNanos >= 0) {
+                pollMember(member);
+            }
+        }
+    }
+
+    void setLastSequence(long lastSequence) {
+        this.lastSequence = lastSequence;
+    }
+
+    long getLastSequence() {
+        return lastSequence;
+    }
+
+    boolean isCurrent(List<Integer> memberIds) {
+        return listMemberIds().equals(memberIds) && context.hasLocalGeneration(target);
+    }
+
+    /** Whether enough members have reported their coverage for ranges to be assigned. */
+    boolean isReady() {
+        return members.stream().allMatch(member -> member.wasPolled)
+                && listLiveMembers().size() >= 2;
+    }
+
+    /** Returns the sequences that no live member covers. */
+    SequenceSet findUncovered() {
+        SequenceSet covered = new SequenceSet();
+        listLiveMembers().forEach(member -> covered.addAll(member.coverage));
+        return findComplement(covered);
+    }
+
+    /** Returns the sequences that fewer than two live members cover. */
+    SequenceSet findUnderReplicated() {
+        SequenceSet coveredOnce = new SequenceSet();
+        SequenceSet coveredTwice = new SequenceSet();
+        for (MemberView member : listLiveMembers()) {
+            coveredTwice.addAll(SequenceSets.computeIntersection(coveredOnce, member.coverage));
+            coveredOnce.addAll(member.coverage);
+        }
+        return findComplement(coveredTwice);
+    }
+
+    SequenceSet findComplement(SequenceSet sequences) {
+        return SequenceSets.computeDifference(SequenceSets.createRange(1, lastSequence + 1), sequences);
+    }
+
+    List<MemberView> listLiveMembers() {
+        return members.stream()
+                .filter(member -> member.isReachable && !context.membership().isSuspected(member.nodeId))
+                .toList();
+    }
+
+    private List<Integer> listMemberIds() {
+        return members.stream().map(member -> member.nodeId).toList();
+    }
+
+    private void pollMember(MemberView member) {
+        member.isPolling = true;
+        Futures.handleResult(
+                context.environment(),
+                context.rpc()
+                        .call(member.nodeId, DeferredMethods.GET_COVERAGE, Packet.of(target), POLL_TIMEOUT)
+                        .whenComplete((reply, _) -> {
+                            member.isPolling = false;
+                            member.wasPolled = true;
+                            member.nextPollNanos =
+                                    context.getNanoTime() + (reply != null ? POLL_INTERVAL_NANOS : POLL_RETRY_NANOS);
+                        }),
+                reply -> member.recordStatus(reply.message()),
+                _ -> member.isReachable = false);
+    }
+}
