@@ -4,6 +4,7 @@ import io.stageflow.bench.cluster.ClusterMonitor;
 import io.stageflow.bench.cluster.NodeFaults;
 import io.stageflow.bench.history.ConcurrentReaders;
 import io.stageflow.bench.load.LoadGenerator;
+import io.stageflow.bench.load.LoadStatistics;
 import io.stageflow.bench.load.LoadStatistics.Counter;
 import io.stageflow.bench.mix.CorpusMix;
 import io.stageflow.bench.mix.MailboxSweep;
@@ -139,8 +140,15 @@ final class DeliveryScenarios {
             run.addFigure(
                     "repair.megabytes_per_second",
                     (sumCopiedBytes(run) - startBytes) / 1e6 / repair.getTotal().seconds());
-            run.addFigure("repair.goodput_cost", 1 - repair.getGoodput() / down.getGoodput());
+            run.addFigure("repair.goodput_cost", 1 - computeDeliveredShare(repair) / computeDeliveredShare(down));
         }
+    }
+
+    /** Leaves out the messages for the killed node, whose share varies between phases. */
+    private static double computeDeliveredShare(Phase phase) {
+        LoadStatistics.Interval total = phase.getTotal();
+        double killedNodeRate = total.getRate(Counter.UNANSWERED) - total.getRate(Counter.OTHER_NODES_UNANSWERED);
+        return phase.getGoodput() / (total.getRate(Counter.OFFERED) - killedNodeRate);
     }
 
     private static double sumCopiedBytes(BenchRun run) {
