@@ -83,6 +83,13 @@ and the new members applied those logs on their event loops as fast as they arri
 
 The three changes were measured only together.
 
+## A takeover that dies
+
+After a takeover has died, the next one registers and runs one record at a time, because a record may have killed it. Two
+kills of a whole cluster in a row have the same effect: 179 records then took 50 s on CPU-starved nodes, against 1 s for 216
+after one kill. Registering groups of 32 first would be up to 32 times faster, but a fatal message would kill five processes
+instead of four. Reading ahead is unsafe, since decoding a record can be what kills. Neither was built.
+
 ## A batch with one lost record
 
 Reading the code showed that repair skipped a whole batch if one of its records had no intact copy, and then reported the
