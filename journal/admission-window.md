@@ -129,3 +129,32 @@ Only committed requests counted against a key's share. Whenever the count fell b
 commit passed, so a flooded mailbox got about a fifth of peak against a limit of 3% of the window. The admissions of each
 50 ms now have the same limit (`94c5728`). At four times peak, 94% of other attempts were then accepted, against 84%, in one
 run each on different hosts.
+
+## A delay that the window does not cause
+
+Seven two-core nodes delivered 141 messages/s of 15,000 offered from one address, and used 2.7 of their 14 cores
+([the run](fault-check.md)). With the recorder's mail that is 26/s per node, which is the smallest window, 8, per 300 ms. The
+acknowledgment p50 was 190 ms. The probable source of that delay is the refused connections' packets, which are expensive in
+those machines' tunnels. The run recorded no window size, so the diagnosis rests on that arithmetic and on two reproductions.
+
+The base latency was a minimum, so one fast request reset it, and the target stayed below the usual latency. A single address is
+also admitted only up to a load of 0.73. The window then grows only while latency is below 73% of the target, and each stall
+shrinks it for good. A first guess had been the sender's class, which only sets that load.
+
+| Base latency | Simulated cluster, 70 ms each way, capacity 1,500/s | Model: delay of 0-200 ms per step, % of peak | 0-400 ms |
+|---|---|---|---|
+| Minimum of 10 s | 42/s while the delay is absent for 1 s in 9; 1,500/s if it is constant | 12 | 1 |
+| Median while at most 16 requests are in flight; it decays, and returns when the rate falls | | 18 | 121 |
+| Also with 128 in flight, while the stages are idle | 1,480/s, then falling to 119/s in 40 s of constant delay | 110 | 110 |
+| No decay; a timed probe that succeeds if latency falls | 830-1,550/s | 129 | 123 |
+| Chosen: a probe every 15 s that ends when the rate falls | 1,110-1,380/s | 129 | 124 |
+
+The model is `NodeModel` in the `mail` tests: the real controller and sender admission, with measured CPU costs and a deferred index, so
+its ceiling is about 130%. The second row was stuck at a window of 80, too large to be measured. The timed probe cost 12% under a
+fixed delay and often ended before the queue had drained. The chosen one costs about 15% in the simulation, where the minimum cost
+nothing under a constant delay. If the delay ends during an overload, latency stays high for 20 s, or over a minute when
+compactions disturb the probes.
+
+Completions before the target now also restore the window, up to its size of the last 30 s, in proportion to their margin.
+In simulation, goodput was back in the second after a 1 s stall with and without that rule. It matters when the latency without
+queueing is over half of the target, as with batching on real nodes.

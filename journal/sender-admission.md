@@ -103,3 +103,26 @@ a minute, one run each:
 |---|---|---|---|
 | Before | 1,538 | 463 | 70% |
 | After | 1,633 | 745 | 55% |
+
+## Three misses in a model
+
+Real runs were too few and too noisy to separate causes. `NodeModel` and `TrafficModel` run the real sender admission and
+window controller against the benchmark's connections and measured CPU costs. They reproduced each miss, and each change below was
+measured by itself there. [Performance](../docs/performance.md#overload) has the real figures.
+
+| Case | Cause | Change | Before | After |
+|---|---|---|---|---|
+| `flood` at 4x: other attempts accepted | CPU, not the window or the partition. A flooded message cost a 452 and an RSET, and its connection stayed open | In a heavy flood, DATA gets 421 on a connection that mostly floods | 86% | 99.2% |
+| `storm` on a node at 83% speed: legitimate attempts accepted | Good senders lost their protection above 75% of the admitted rate, and whenever they caught up after a stall | In a storm they keep it up to 90% | 91-94% | 100%, for 2-3 points of goodput |
+| Second `corpus` step: seconds until within 10% of the mean | The burst allowance admitted twice the connections that the node can serve, and they stayed for a minute | A jump in good senders' connections cuts the allowance to 35% | 6 | 1 |
+
+What failed:
+
+- Closing flooding connections through `ConnectionShedder` gave 89%. It waits for 3 to 10 s, and never closes a connection with one message.
+- Limiting the anticipated load of new connections by itself changed nothing, because their moving average absorbs a step within 500 ms.
+- No allowance at the start of a surge left a `corpus` node at 122% of peak instead of 147%: the window grows once the index is
+  deferred, and refused senders do not return for 20 s or more.
+- Delaying the 452 was rejected on paper. It keeps the flood's connections open, and does nothing against those with one message.
+
+An `inbound` flood has a limit that no policy moves. Half of it is one-message connections from the same sources as other mail, and each costs about
+210 µs until RCPT. At four times peak that is half of the CPU.

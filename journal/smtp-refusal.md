@@ -96,3 +96,15 @@ a handshake among 37 messages.
 
 Netty compresses the certificate with zlib in every handshake, which was 0.7 of the 5.2 points that handshakes took in a
 `flood`. That is now off.
+
+## Batched system calls
+
+A C server refused 24,000 connections at 12,000/s, polling every 5 ms. Thread CPU µs per refusal, three alternating runs on a busy host:
+
+| Send and close | Client waits in epoll | Client polls, so that the server wakes no thread |
+|---|---|---|
+| Two system calls each | 14.8; 13.1; 13.5 | 14.5; 14.8; 15.2 |
+| One `io_uring` submission per batch | 13.7; 16.9; 14.7 | 15.3; 17.0; 14.6 |
+
+The cost is the socket and its last segment, not the entry into the kernel. Both variants used `accept4`, because the decision needs the
+peer's address. `io_uring` was not built into the server.

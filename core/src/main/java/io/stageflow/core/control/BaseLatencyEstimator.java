@@ -18,8 +18,16 @@ final class BaseLatencyEstimator {
     /** More requests do not queue either while the stages are busy for less than this share of the time. */
     private static final double MAX_IDLE_STAGE_UTILIZATION = 0.015;
 
-    /** Bounds the queue in front of a bottleneck that is not a stage. */
+    /** These bound the queue in front of a bottleneck that is not a stage. */
     private static final int MAX_IDLE_STAGE_COUNT = AdmissionController.INITIAL_WINDOW_SIZE / 2;
+
+    private static final long MAX_IDLE_STAGE_LATENCY_NANOS =
+            Duration.ofMillis(400).toNanos();
+
+    /** A larger rise must last, because the onset of a surge also delays the requests that preceded it. */
+    private static final double MAX_IMMEDIATE_RISE = 1.25;
+
+    private static final long MIN_RISE_NANOS = Duration.ofSeconds(3).toNanos();
 
     /** The requests that one stall delays in the smallest window are fewer than half of these. */
     private static final int SAMPLE_COUNT = 3 * MAX_UNQUEUED_COUNT;
@@ -38,6 +46,7 @@ final class BaseLatencyEstimator {
     private int completionCount;
     private long periodStartNanos;
     private long estimateNanos;
+    private long riseStartNanos;
     private double meanCompletionsPerNano;
 
     /** The end of the probe, or of the interval before the next one. */
@@ -48,6 +57,7 @@ final class BaseLatencyEstimator {
     BaseLatencyEstimator(long nowNanos) {
         periodStartNanos = nowNanos;
         phaseEndNanos = nowNanos;
+        riseStartNanos = nowNanos;
     }
 
     long getNanos() {
@@ -59,8 +69,9 @@ final class BaseLatencyEstimator {
      * {@code stageQueueNanos} for those, or 0 if that is unknown.
      */
     void recordCompletion(long latencyNanos, int inFlightCount, long stageQueueNanos) {
-        boolean areStagesIdle =
-                stageQueueNanos > 0 && stageQueueNanos < MAX_IDLE_STAGE_UTILIZATION * (double) latencyNanos;
+        boolean areStagesIdle = stageQueueNanos > 0
+                && latencyNanos < MAX_IDLE_STAGE_LATENCY_NANOS
+                && stageQueueNanos < MAX_IDLE_STAGE_UTILIZATION * (double) latencyNanos;
         boolean isUnqueued = inFlightCount <= (areStagesIdle ? MAX_IDLE_STAGE_COUNT : MAX_UNQUEUED_COUNT);
         unqueuedCount += isUnqueued ? 1 : 0;
         latenciesNanos[completionCount++ % SAMPLE_COUNT] =
@@ -77,14 +88,22 @@ final class BaseLatencyEstimator {
         if (!isProbing) {
             meanCompletionsPerNano += RATE_SMOOTHING * (completionsPerNano - meanCompletionsPerNano);
         }
+        Arrays.sort(latenciesNanos);
+        long medianNanos = latenciesNanos[SAMPLE_COUNT / 2];
         // A few unqueued requests in a busy period waited in the queues of other nodes.
-        if (2 * unqueuedCount > completionCount) {
-            estimateNanos = findMedianNanos();
+        boolean isUnqueued = 2 * unqueuedCount > completionCount;
+        if (!isUnqueued || medianNanos <= MAX_IMMEDIATE_RISE * (double) estimateNanos) {
+            riseStartNanos = nowNanos;
+        }
+        if (isUnqueued) {
+            estimateNanos = riseStartNanos == nowNanos || nowNanos - riseStartNanos >= MIN_RISE_NANOS
+                    ? medianNanos
+                    : estimateNanos;
             scheduleProbe(nowNanos);
 
         } else if (isProbing && completionsPerNano < MIN_PROBE_RATE_SHARE * meanCompletionsPerNano) {
             // The rate also falls for other reasons, and a lower latency still shows that the delay has fallen.
-            estimateNanos = Math.min(estimateNanos, findMedianNanos());
+            estimateNanos = Math.min(estimateNanos, medianNanos);
             scheduleProbe(nowNanos);
         } else if (nowNanos - phaseEndNanos >= 0) {
             estimateNanos = getNanos();
@@ -94,11 +113,6 @@ final class BaseLatencyEstimator {
         unqueuedCount = 0;
         completionCount = 0;
         periodStartNanos = nowNanos;
-    }
-
-    private long findMedianNanos() {
-        Arrays.sort(latenciesNanos);
-        return latenciesNanos[SAMPLE_COUNT / 2];
     }
 
     private void scheduleProbe(long nowNanos) {

@@ -92,6 +92,15 @@ class AdmissionControllerTest {
     }
 
     @Test
+    void ignoresTheOnsetOfASurge() {
+        for (long nowNanos = 0; nowNanos < 12_000_000_000L; nowNanos += 5_000_000) {
+            controller.recordCompletion(nowNanos < 10_000_000_000L ? 50_000_000 : 500_000_000, 10);
+            controller.updateWindow(nowNanos, 10, 0, 0, 50_000);
+        }
+        assertThat(controller.getTargetDelayNanos()).isEqualTo(TARGET_DELAY.toNanos());
+    }
+
+    @Test
     void learnsFixedDelayAboveTarget() {
         runOverload(30_000, 2, 400);
         assertThat(runOverload(10_000, 2, 400)).isGreaterThan(0.95);

@@ -187,7 +187,7 @@ final class TrafficModel {
                     : isSpam ? 2000 + random.nextInt(random.nextInt(3) == 0 ? 500_000 : 10_000) : random.nextInt(2000);
             return new IpRange(
                     0,
-                    IpRange.IPV4_MAPPED_PREFIX | (10L << 24) | (index / 8 << 8) | (index % 8),
+                    IpRange.IPV4_MAPPED_PREFIX | (10L << 24) | ((index / 8) << 8) | (index % 8),
                     IpRange.ADDRESS_BIT_COUNT);
         }
     }
