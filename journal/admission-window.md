@@ -155,6 +155,10 @@ fixed delay and often ended before the queue had drained. The chosen one costs a
 nothing under a constant delay. If the delay ends during an overload, latency stays high for 20 s, or over a minute when
 compactions disturb the probes.
 
+On busy real nodes the first version raised the target to 1 s for 25 s: the onset of an overload also delays the requests that
+met an empty window. A rise must now last 3 s, and more than 16 requests count as unqueued only below 400 ms (`976f437`). The model
+then gives 121% and 128%. A node whose bottleneck is not a stage can still get a target of up to 800 ms.
+
 Completions before the target now also restore the window, up to its size of the last 30 s, in proportion to their margin.
 In simulation, goodput was back in the second after a 1 s stall with and without that rule. It matters when the latency without
 queueing is over half of the target, as with batching on real nodes.
