@@ -37,8 +37,8 @@ draining its index backlog still wrote 700 packets a second per node.
 | Relay the reads | On paper, half of that with ranges of several seconds, and little gain at 1,000 slow nodes |
 | Push the record with the delivery | Built. No further request and no disk read, for 14 kB between nodes per message instead of 9 |
 
-The push does not help an index that is minutes behind. That regime still reads each body with a request of its own, so a
-large cluster is less efficient exactly when it is overloaded.
+At first the push stopped at a backlog of 30 s, so a large cluster was less efficient exactly when it was overloaded. The
+[spool](#the-spool) removed that limit.
 
 ## Failures of relays and leaders
 
@@ -146,10 +146,90 @@ load during the storm, and 172 could not in the 15 s before it.
 | 90 to 100 | 41,000 | 23 s | 140 | 2,500 |
 | 110 to 120 | 44,000 | 5 s | 350 | 4,500 |
 
-The deliveries that waited longest were accepted in the first seconds of load, before the storm. The cause was not found.
-Cold JVMs opened their connections all at once, over tunnels that can delay a first packet by seconds; disconnects, retries and
-takeovers then probably prolonged the stall. Late in the storm, goodput fell as remote reads for the index rose to 1.2 per message.
+The deliveries that waited longest were accepted in the first seconds of load, before the storm. The next section has the cause.
+Late in the storm, goodput fell as remote reads for the index rose to 1.2 per message.
 
 An earlier storm, before rounds, delivered 67,000/s with the index deferred and a delivery p99 of 4.4 s; its oldest delivery
 waited for the whole fault. It had unplanned link failures at six machines, and another setup, so the two runs neither show nor
 exclude a regression. A storm on 300 warm nodes with rounds remains unmeasured.
+
+## The congestion collapse
+
+The first guess was the disconnects. The samples refute it: with 15,000 messages/s offered, socket writes rose from 43 to 550 a
+second per node, 43 per message, while the whole cluster had 13 disconnects a second. Later disconnects hit a few machines at a
+time, up to 317 in 5 s on one, which looks like stalls of their tunnels. Takeovers were not the driver either: 1,231 passes in all.
+
+Lateness caused work, and on a saturated node work causes lateness:
+
+| Reaction to a late response | Cost | Now |
+|---|---|---|
+| A fixed timeout of 500 ms, which discards the late outcome | Every batch is repeated once all nodes are that late | 500 ms plus three times the lateness of that peer or of the median peer; at most 8 s |
+| The writer submits the batch to the partition itself | Two Raft operations per message instead of 0.04, and a connection to every node | The writer tries one other relay, then waits for the next round. A relay has one operation outstanding per partition |
+| Two leader lookups per late partition every 100 ms, without waiting for the answers | The median writer had up to 89 late partitions. A slow member could get 3,000 lookups a second | Two nodes per tick, one lookup outstanding per node, with backoff. A member is avoided for 20 times its response time |
+| A progress report per late request every 100 ms | Ten writes a second for each request that holds one late batch | On a new outcome, and otherwise at intervals that double up to 3 s |
+| A connect timeout of 1 s | Drops the queued frames and fails their calls | 5 s |
+
+The simulation had missed all this, because its packets cost no CPU. `bin/simulate --bad-day N --cold` now charges each side
+250 µs per write and 3 ms per connection. CPU times are 4, 3, 2, 1.5, 1 and 1 times normal in six steps of 10 s. The load is 50
+requests/s per node in the first step and 500 afterwards, when 4% of the nodes are slow too. These costs were set once, from the
+samples above, and gave a collapse at the first attempt. At 300 nodes, per node and second:
+
+| Step | Deliveries: 1f766f5; 96c1c9b | Socket writes | Duplicates | Oldest delivery, s |
+|---|---|---|---|---|
+| 1 | 35; 45 | 237; 227 | 1; 0 | 8; 5 |
+| 2 | 1; 50 | 496; 232 | 30; 8 | 18; 13 |
+| 3 | 0; 88 | 924; 318 | 186; 16 | 28; 21 |
+| 4 | 7; 155 | 1,234; 357 | 270; 7 | 37; 31 |
+| 5 | 104; 284 | 1,236; 400 | 316; 6 | 47; 41 |
+| 6 | 312; stopped for time | 403 | 12 | 57 |
+
+The changes were measured together, except the avoidance of slow members. At 40 nodes it cut the lookups that a slow node gets from
+up to 36 a second to 4, and the median writer recovered after 18 s instead of 24.
+
+120 processes with 96 MiB heaps and only the C1 compiler ran on 27 cores of one AMD EPYC host. From cold, they got 1,200 legitimate
+`inbound` messages/s, and after 15 s also 4,800 of spam for 45 s. Five were slow, no two in one copyset. The runs alternated:
+
+| During the spam | 1f766f5 | 5cb037a |
+|---|---|---|
+| Goodput/s | 5,132; 4,288; 5,709 | 5,622; 5,559; 5,716 |
+| Oldest delivery, s | 20.5; 11.1; 4.1 | 7.0; 7.4; 3.6 |
+| Delivery p99, s | 4.9; 5.9; 1.9 | 3.2; 3.6; 1.6 |
+| The same before the spam, of about 70 samples | 3.5; 3.9; 2.5 | 6.4; 3.4; 3.2 |
+| Legitimate attempts accepted | 99%; 86%; 96% | 94%; 93%; 97% |
+| Retried batches in the whole run, thousands | 41; 49; 2.7 | 7.6; 9.0; 1.5 |
+| Duplicates, thousands | 156; 195; 8 | 29; 38; 4 |
+| Remote reads per message | 0.22; 0.42; 0.06 | 0.12; 0.14; 0.06 |
+| Seconds that the virtual CPUs waited for the host | 28; 108; 2 | 4; 32; 0 |
+
+The load was near the capacity, and the last pair hardly saturated. The old code also met more contention on the host, which
+overstates the gain. With 40 processes on 7 slower cores, the old code delivered 439/s with an oldest delivery of 51 s. The first
+fix (e41a79b) delivered 874 and 790/s with 23 and 29 s, but on another, faster machine, and the second of those runs still had a
+probe over 30 s.
+
+The first fix had a defect that `CongestionTest` found. A relay's timeout followed only the median peer, so a writer whose relays
+were all distant timed out for ever.
+
+### What remains
+
+The oldest deliveries wait for a copyset with two slow members, until its third member leads. In the cold simulation those two run
+at 3% of a warm node's speed. At 300 nodes they get more frames than they can handle, up to 70 a second of them retried operations,
+and their event loops fall 1,500 tasks behind. The simulated loop is first in, first out, and charges for every frame, so it is
+harsher than one that reads a socket's backlog at once.
+
+Admission has a floor: the smallest window is 8 requests, and lingering deliveries leave it. On 0.15 of a core per node that is
+probably more than the node can deliver promptly. A bad day on 40 such nodes kept its goodput, but the oldest delivery stayed near
+20 s, on healthy copysets too. A fifth of their CPU went to garbage collection.
+
+## The spool
+
+Late in the storm, remote reads rose from 0.4 to 1.2 per message while goodput fell from 55,000 to 41,000/s.
+
+| Option | Verdict |
+|---|---|
+| Group the reads of the whole backlog by node | Not built. Ten bodies per request need 3,000 bodies in memory at 300 nodes, and more as the cluster grows |
+| Always push, and write what exceeds the leader's memory to unsynced files | Built. No request, for one more write and read of each small body while the index is behind |
+
+A range that another member indexes takes its records along, whatever its age. Bodies above 32 KiB, those of retried batches and
+those of a partition whose leader has changed are still read remotely. On the 40 processes above, whose index fell 33 to 49 s
+behind, remote reads per message went from 1.7 to 0.27 and 0.39, and socket writes from 23 to 9 and 10. The fix of the collapse is
+part of that. The spool's cost in a cluster of 6 to 10 nodes was not measured.

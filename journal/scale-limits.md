@@ -10,8 +10,8 @@ In the order in which the limits arrive, at 500 messages/s per node.
 |---|---|---|
 | The busiest mailbox | Under Zipf(0.8) it gets 0.6% of all deliveries: 40,000/s on three one-core nodes. It exceeds them from a few hundred nodes, and gets 452 | None needed if real mailboxes do not grow with the cluster |
 | Two hops stop batching | A node sends to 100 relays, and as a relay to 100 leaders, in rounds of 1.2 s: 170 requests/s against 60 at 300 nodes, and a delivery waits up to 1.8 s | A third hop (22 peers each), or larger nodes |
-| Reads of bodies | IMAP and a deferred index read from any node, and connections never close: 10,000 sockets per node, one request per body | Close idle connections; relay reads |
-| Two slow members in a copyset | With 4% slow, 0.47% of 13,333 copysets: 62, with 186 partitions. Every writer retries each of them and polls its members | Let relays do that for their row |
+| Reads of bodies | IMAP and, for large bodies, the index read from any node, and connections never close: 10,000 sockets per node, one request per body | Close idle connections; relay reads |
+| Two slow members in a copyset | With 4% slow, 0.47% of 13,333 copysets: 62, with 186 partitions. Up to 200 relays retry each of them | A third hop |
 | Deduplication state | One entry per writer and partition: 120,000 per node, each touched every 60 s. They leave the store's cache, so a delivery costs two more reads on three replicas | A larger cache |
 | The map | 590 kB, so each epoch moves 5.9 GB and every node recomputes 40,000 leaders on its event loop. The planner starts 64 moves per epoch: doubling to 10,000 takes over 150 epochs. At about 17,000 nodes the map exceeds a Raft operation | Deltas |
 | The map leader | Polls 2,000 nodes a second, or 10,000 while slots move | Aggregate by grid row |
