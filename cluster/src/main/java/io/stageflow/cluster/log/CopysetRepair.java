@@ -157,7 +157,7 @@ final class CopysetRepair {
                 && !context.isLost(move.sourceNodeIds().getFirst())
                 && !hasLostMember()
                 && context.membership().isSuspected(peerNodeId);
-        return sourceReplacesPeer ? move.sourceNodeIds().stream() : listSources(peerNodeId, excludedSlot);
+        return sourceReplacesPeer ? getCopyset().listMoveSources().stream() : listSources(peerNodeId, excludedSlot);
     }
 
     private boolean hasLostMember() {
