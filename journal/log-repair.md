@@ -113,6 +113,36 @@ a half and a tenth, and thousands of messages per second are refused for several
 rising from 18% to 23% of the samples and RocksDB compaction from 0 to 6%. Each node also still transfers one leadership at
 that moment. Which of these causes the first delay was not isolated. Starting one move at a time is untried.
 
+## What happens at the map change
+
+One run of five nodes, with the JVM's deoptimization log, and counters and a profile for every second. Four things fell into
+the 2 s after the new map:
+
+- **The JIT compiler lost its code.** The four survivors logged 712 deoptimizations in 3 s, against about 1 per second before.
+  The first lost node, learner and probe take branches that C2 had never seen, inside hot methods: RPC dispatch, Raft's
+  message handling, pair selection. `-XX:PerMethodTrapLimit=0` should avoid that, but [costs 5%](jit-options.md) all the time.
+- **Every node transferred a leadership.** The delay that was meant to spread those did not apply: the declaration of loss
+  changed the map first and started the ordinary delay of 1 s, and the move's longer delay required that none was running.
+  A lost member now selects the longer delay too.
+- **Nine state copies started.** A saturated target now starts each after 3 to 9 s. Bodies, which have one copy, do not wait.
+- **Each copy deleted an empty key range**, which empties the write-back cache and leaves a range tombstone in RocksDB.
+  It now checks the range first.
+
+The windows fell from 1,217 to 326 requests in sum. The last three causes were removed together; the first remains.
+`bench repair` then ran alternately without and with those changes, on 96c1c9b at 6,000 offered messages/s:
+
+| Build | Goodput cost | Copied MB/s | Acknowledgment p99.9 before the kill; on the other nodes in the 10 s after it (ms) |
+|---|---|---|---|
+| Without | 15.8%, 4.3%, 0.0% | 6.0, 6.7, 10.4 | 688, 216, 110; 573, 227, 96 |
+| With | 0.0%, 1.7%, 0.1% | 5.9, 6.9, 9.6 | 169, 198, 137; 188, 231, 130 |
+
+Other jobs shared the machine, and the 15.8% run was disturbed before its fault, so the gain is not established. Both builds
+had an [admission window](admission-window.md) that was newer than the profiled one. Only that run refused mail. The kill adds
+at most 33 ms to the acknowledgment tail, so that tail is mostly the load's, not the failover's.
+
+The scenario's first formula compared goodput directly, and gave costs of -2.6% to 13.8%: the share of mail that is addressed
+to the dead node varies between phases. The table leaves that mail out, as the scenario now does.
+
 ## The acknowledgment tail during a failover
 
 In one run of `bench failover`, p99.9 on the other nodes was 174 to 270 ms. The safepoint log showed collections of 170 to
