@@ -217,3 +217,35 @@ was declared lost or the timing of the destroyed machine, so these may differ. E
   empty 27 s after the load.
 - The intervals of the two single power losses began about 0.1 s after the faults. The same history also passes with the
   corrected intervals, which the table uses.
+
+## Single-writer mailboxes
+
+Folder changes, commands on many messages, quotas, IDLE, import and export had no rule. In the shared mailboxes, a rule
+for them would have to search over the orders of concurrent commands. A mailbox with one writer has a predictable state,
+so a model can be compared with a full snapshot after each command. A command without an OK can apply at any later time.
+Instead of tracking a set of possible states, the writer moves on to a new mailbox, and the final snapshot must lie
+between the states before and after that command. An export's files are on a node, so it is checked by importing it.
+
+Local histories used five nodes in network namespaces, with random kills, pauses, partitions, wiped and old disks and
+index rebuilds. From df3615f on, they shared two cores of a busy machine.
+
+| Commit | Where | Faults | Commands | Result |
+|---|---|---|---|---|
+| 1c59045 | Local | 7 | 91 | Void: the sample Maildir had the wrong letter for `\Deleted` |
+| 1c59045 | Local | 10 | 295 | Passed |
+| df3615f | Local | 37 | 615 | **`wrong_quota`** twice, and one error of the checker after a DELETE without an OK |
+| 7d152ce | Five 1-core machines, with power losses | 7 | 523 | Passed |
+| 996f507 | Local, two nodes lost | 1 | 0 | **`slow_delivery`**, 42 s: the second declaration came 32 s after the loss |
+| 996f507 | Local, load average 42 | 25 | 72 | **`slow_delivery`**, 87 s, and four findings in one snapshot |
+| bf42156 | Local, load average 39 | 36 | 183 | **`slow_delivery`**, 57 s: all nodes were killed seven times, and were down for over 30 s |
+| bf42156 | Local, a node killed during its imports | 3 | 0 | Passed |
+| 0b13b39 | Local, without a kill of all nodes | 29 | 931 | Passed |
+
+- **RCPT accepted a recipient over its quota**, on a node that had resumed from a 12 s pause 3 s earlier. It had read its
+  own lagging replica. That read is now linearizable.
+- **A takeover that is itself interrupted is slow.** The next one runs one record at a time, to isolate a message that
+  crashes nodes. On the starved machine, 179 records of an import took 50 s, against about 1 s for 216 after a single
+  kill. They were still arriving during the final snapshot, so its message list, search result and quota disagreed.
+  The design stays, and `docs/guarantees.md` states it.
+- Reading the exporter to write the model showed three bugs, which were fixed before a run met them. It never called
+  fsync, a crash during its first step prevented a resume, and a second run kept the files of expunged messages.
