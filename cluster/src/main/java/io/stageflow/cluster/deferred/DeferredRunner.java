@@ -96,6 +96,14 @@ public final class DeferredRunner {
                 .orElse(0);
     }
 
+    /** Returns how long a new output waits. At the cap that is less than the backlog's age, because it goes first. */
+    public long getNewOutputWaitNanos() {
+        return drivers.values().stream()
+                .mapToLong(StageDriver::getNewOutputWaitNanos)
+                .max()
+                .orElse(0);
+    }
+
     private StageDriver findDriver(DeferredTarget target) {
         StageDriver driver = drivers.get(target.getStageName());
         if (driver == null) {

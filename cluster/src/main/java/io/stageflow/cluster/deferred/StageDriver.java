@@ -40,6 +40,7 @@ final class StageDriver implements DeferredClient {
     private List<List<Integer>> holderOrders = List.of();
     private long holderOrderEpoch = -1;
     private long backlogAgeNanos;
+    private long excessAgeNanos;
 
     StageDriver(
             DeferredContext context,
@@ -76,6 +77,10 @@ final class StageDriver implements DeferredClient {
 
     long getBacklogAgeNanos() {
         return backlogAgeNanos;
+    }
+
+    long getNewOutputWaitNanos() {
+        return deferral.isAtCap() ? excessAgeNanos : backlogAgeNanos;
     }
 
     void start() {
@@ -139,7 +144,7 @@ final class StageDriver implements DeferredClient {
         long totalCount = 0;
         long recentCount = 0;
         long excessCount = 0;
-
+        excessAgeNanos = 0;
         long newOutputCount = 0;
         backlogAgeNanos = 0;
         for (int partitionId : partitionIds) {
@@ -162,6 +167,7 @@ final class StageDriver implements DeferredClient {
 
                 SequenceSet uncovered = scheduler.coverage.findUncovered();
                 totalCount += SequenceSets.countSequences(uncovered);
+                excessAgeNanos = Math.max(excessAgeNanos, scheduler.getAgeNanos(excess));
                 recentCount += SequenceSets.countSequences(scheduler.findRecentBacklog());
                 backlogAgeNanos = Math.max(backlogAgeNanos, scheduler.getAgeNanos(uncovered));
             }

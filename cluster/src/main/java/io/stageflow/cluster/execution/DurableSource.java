@@ -103,7 +103,8 @@ final class DurableSource<I> implements Source<I> {
                             isLatencyBound ? 0 : BatchController.scaleInterval(0, MAX_POLL_INTERVAL_NANOS, load));
             context.log().setSourceLoad(isLatencyBound ? BatchController.HALF_INTERVAL_LOAD : load);
             context.router().setSourceLoad(load);
-            context.router().setDeferredBacklogAge(deferredRunner.getBacklogAgeNanos());
+            context.router()
+                    .setDeferredBacklog(deferredRunner.getBacklogAgeNanos(), deferredRunner.getNewOutputWaitNanos());
             closedReason =
                     context.pipeline().isAvailable() ? context.log().checkWritable() : OverloadReason.STAGE_UNAVAILABLE;
         });

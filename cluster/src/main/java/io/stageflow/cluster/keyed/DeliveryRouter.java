@@ -8,6 +8,7 @@ import io.stageflow.cluster.keyed.proto.DeliveryBatch;
 import io.stageflow.cluster.keyed.proto.RoutedBatch;
 import io.stageflow.cluster.keyed.proto.StreamKey;
 import io.stageflow.cluster.log.MessageId;
+import io.stageflow.cluster.log.RecordPush;
 import io.stageflow.cluster.log.StreamId;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.Membership;
@@ -81,6 +82,7 @@ public final class DeliveryRouter {
 
     private volatile Set<Integer> behindPartitionIds = Set.of();
     private long lastFlushNanos;
+    private boolean pushesRecords = true;
 
     public DeliveryRouter(NodeEnvironment environment, Membership membership, DeliveryForwarder forwarder) {
         this.eventLoop = environment.getEventLoop();
@@ -196,7 +198,14 @@ public final class DeliveryRouter {
         return forwarder.getSchedule().getExtraLingerNanos();
     }
 
-    public void setDeferredBacklogAge(long ageNanos) {
+    /**
+     * While deferred stages wait, a push spends the CPU of an overload to save a read after it. Only a cluster with
+     * relays, where such reads do not batch, gains from that.
+     */
+    public void setDeferredBacklog(long ageNanos, long newOutputWaitNanos) {
+        boolean usesSpool = forwarder.getSchedule().usesRelays();
+        pushesRecords = usesSpool || newOutputWaitNanos < RecordPush.MEMORY_RETENTION_NANOS;
+        forwarder.recordPush.setSpoolEnabled(usesSpool);
         forwarder.recordPush.setBacklogAgeNanos(ageNanos);
     }
 
@@ -236,7 +245,9 @@ public final class DeliveryRouter {
                 .setPartitionId(queue.partitionId)
                 .setBatch(batch.build().toByteString());
 
-        forwarder.attachRecords(routedBatch, bodyReferences);
+        if (pushesRecords) {
+            forwarder.attachRecords(routedBatch, bodyReferences);
+        }
 
         forwarder.submitBatch(new PendingBatch(routedBatch.build(), outcome -> {
             switch (outcome) {

@@ -31,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  * usual.
  */
 public final class RecordPush {
+    /** Without the spool, a received record is kept for this long before a newer one may replace it. */
+    public static final long MEMORY_RETENTION_NANOS = Duration.ofSeconds(30).toNanos();
     /** A received record is kept this much longer than the deferred backlog is old. */
     private static final long RETENTION_MARGIN_NANOS = Duration.ofSeconds(5).toNanos();
 
@@ -64,13 +66,21 @@ public final class RecordPush {
             this.maxBytes = maxBytes;
         }
 
-        void addRecord(ByteString reference, byte[] record) {
+        /**
+         * Drops {@code record} rather than one younger than {@code retentionNanos}. Records are used in order, so
+         * evicting the oldest would make every read of a long backlog a miss.
+         */
+        void addRecord(ByteString reference, byte[] record, long retentionNanos) {
             long nowNanos = clock.getNanoTime();
             if (record.length <= MAX_RECORD_SIZE_BYTES
                     && records.putIfAbsent(reference, new Entry(record, nowNanos)) == null) {
                 sizeBytes += record.length + ENTRY_OVERHEAD_BYTES;
                 while (sizeBytes > maxBytes) {
                     Map.Entry<ByteString, Entry> oldest = records.firstEntry();
+                    if (nowNanos - oldest.getValue().addedNanos() < retentionNanos) {
+                        removeRecord(reference);
+                        return;
+                    }
                     removeRecord(oldest.getKey());
                     evictionListener.accept(oldest.getKey(), oldest.getValue());
                 }
@@ -95,6 +105,7 @@ public final class RecordPush {
     private final BooleanSupplier isDiskFull;
     private long backlogAgeNanos;
     private long hitCount;
+    private boolean isSpoolEnabled;
 
     public RecordPush(
             NodeEnvironment environment, Membership membership, TaskExecutor diskExecutor, BooleanSupplier isDiskFull) {
@@ -125,7 +136,13 @@ public final class RecordPush {
 
     public void addReceivedRecords(List<PushedRecord> records) {
         records.forEach(pushed -> receivedRecords.addRecord(
-                pushed.getBodyReference(), pushed.getRecord().toByteArray()));
+                pushed.getBodyReference(),
+                pushed.getRecord().toByteArray(),
+                isSpoolEnabled ? 0 : MEMORY_RETENTION_NANOS));
+    }
+
+    public void setSpoolEnabled(boolean isSpoolEnabled) {
+        this.isSpoolEnabled = isSpoolEnabled;
     }
 
     /** Sets the age of the oldest output that a deferred stage has yet to process. Called about every 50 ms. */
@@ -159,7 +176,7 @@ public final class RecordPush {
     void addAppendedRecords(RecordLocation first, List<byte[]> records) {
         if (isEnabled(membership.getMap())) {
             for (int index = 0; index < records.size(); index++) {
-                appendedRecords.addRecord(first.addToSequence(index).toByteString(), records.get(index));
+                appendedRecords.addRecord(first.addToSequence(index).toByteString(), records.get(index), 0);
             }
         }
     }
@@ -189,7 +206,8 @@ public final class RecordPush {
 
     /** A record that is older than the backlog has been processed without its pushed copy. */
     private void spoolRecord(ByteString reference, Entry entry) {
-        if (backlogAgeNanos > 0
+        if (isSpoolEnabled
+                && backlogAgeNanos > 0
                 && clock.getNanoTime() - entry.addedNanos() < backlogAgeNanos + RETENTION_MARGIN_NANOS
                 && !isDiskFull.getAsBoolean()) {
             spool.addRecord(reference, entry.record());
