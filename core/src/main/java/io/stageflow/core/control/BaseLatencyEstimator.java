@@ -15,19 +15,10 @@ final class BaseLatencyEstimator {
     /** The requests in flight with the smallest window, including those of preferred clients beyond it. */
     private static final int MAX_UNQUEUED_COUNT = 2 * AdmissionController.MIN_WINDOW_SIZE;
 
-    /** More requests do not queue either while the stages are busy for less than this share of the time. */
-    private static final double MAX_IDLE_STAGE_UTILIZATION = 0.015;
-
-    /** These bound the queue in front of a bottleneck that is not a stage. */
-    private static final int MAX_IDLE_STAGE_COUNT = AdmissionController.INITIAL_WINDOW_SIZE / 2;
-
-    private static final long MAX_IDLE_STAGE_LATENCY_NANOS =
-            Duration.ofMillis(400).toNanos();
-
     /** A larger rise must last, because the onset of a surge also delays the requests that preceded it. */
     private static final double MAX_IMMEDIATE_RISE = 1.25;
 
-    private static final long MIN_RISE_NANOS = Duration.ofSeconds(3).toNanos();
+    private static final long MIN_RISE_NANOS = Duration.ofSeconds(5).toNanos();
 
     /** The requests that one stall delays in the smallest window are fewer than half of these. */
     private static final int SAMPLE_COUNT = 3 * MAX_UNQUEUED_COUNT;
@@ -66,13 +57,10 @@ final class BaseLatencyEstimator {
 
     /**
      * Records a request that started with {@code inFlightCount} others in the window. The stages need
-     * {@code stageQueueNanos} for those, or 0 if that is unknown.
+     * {@code stageQueueNanos} for those.
      */
     void recordCompletion(long latencyNanos, int inFlightCount, long stageQueueNanos) {
-        boolean areStagesIdle = stageQueueNanos > 0
-                && latencyNanos < MAX_IDLE_STAGE_LATENCY_NANOS
-                && stageQueueNanos < MAX_IDLE_STAGE_UTILIZATION * (double) latencyNanos;
-        boolean isUnqueued = inFlightCount <= (areStagesIdle ? MAX_IDLE_STAGE_COUNT : MAX_UNQUEUED_COUNT);
+        boolean isUnqueued = inFlightCount <= MAX_UNQUEUED_COUNT;
         unqueuedCount += isUnqueued ? 1 : 0;
         latenciesNanos[completionCount++ % SAMPLE_COUNT] =
                 isUnqueued ? Math.max(0, latencyNanos - stageQueueNanos) : latencyNanos;
