@@ -156,8 +156,12 @@ nothing under a constant delay. If the delay ends during an overload, latency st
 compactions disturb the probes.
 
 On busy real nodes the first version raised the target to 1 s for 25 s: the onset of an overload also delays the requests that
-met an empty window. A rise must now last 3 s, and more than 16 requests count as unqueued only below 400 ms (`976f437`). The model
-then gives 121% and 128%. A node whose bottleneck is not a stage can still get a target of up to 800 ms.
+met an empty window. A rise must now last 5 s.
+
+The rule for 128 requests (`996f507`) was then removed (`1e4ab43`). Half-core nodes in a surge have such windows and nearly idle stages,
+so they doubled their target. On three of them, beside the old version, the acknowledgment p99 was 528 ms against 299 ms. Without the
+rule it was 430 ms in both, in one run each. The model now gives 21% and 128%. **A delay just above the target therefore still costs most of
+the goodput**, because the window stays too large to measure it. A signal of idle CPU might separate the two cases, and is untried.
 
 Completions before the target now also restore the window, up to its size of the last 30 s, in proportion to their margin.
 In simulation, goodput was back in the second after a 1 s stall with and without that rule. It matters when the latency without
