@@ -97,8 +97,9 @@ Three more changes came with the rounds:
 ## Open results of the large runs
 
 The figures in `docs/scale.md` are from these commits: 10 and 300 machines 9299120; growth and memory faed024; replacement
-and the map group 0cafe11 with rounds; the simulations 184d9bf and 11895c1. Those marked † are from 4a053ec and 1b83d18
-(300 machines), f49e393 (1,000 nodes), and from before the push of records (30 nodes).
+and the map group 0cafe11 with rounds; 120 processes 5cb037a; 40 and 50 processes 96c1c9b; the simulations from 96c1c9b to
+f437882. One slow node and every mailbox are from 4a053ec and 1b83d18, 1,000 nodes from f49e393, and 30 nodes from before the
+push of records. At 90,000 messages/s offered, 300 machines delivered all with relays, and 72,000/s without them.
 
 - Above the peak, 300 machines lose efficiency. From 138,000 to 180,000/s offered, remote reads rose from 0.14 to 0.42 per
   message, and retried batches from 100 to 1,200 a second. A spool of pushed records on the leader's disk would remove the reads.
@@ -214,7 +215,12 @@ were all distant timed out for ever.
 The oldest deliveries wait for a copyset with two slow members, until its third member leads. In the cold simulation those two run
 at 3% of a warm node's speed. At 300 nodes they get more frames than they can handle, up to 70 a second of them retried operations,
 and their event loops fall 1,500 tasks behind. The simulated loop is first in, first out, and charges for every frame, so it is
-harsher than one that reads a socket's backlog at once.
+harsher than one that reads a socket's backlog at once. Sending nothing to a member for 40 ms per node after a timeout
+lowered the oldest delivery at 100 nodes only from 28.6 s to 27.6, and was not kept.
+
+The simulated bad day of 1,000 nodes had an oldest delivery of 14 s, and now has 34. The runner changed: requests that arrive during
+a pause now wait for the node, so a slow one fills its first window of 256 and drains about 8 a second. At 200 nodes the old and new
+code agree, with 20 and 18 s after 20 s.
 
 Admission has a floor: the smallest window is 8 requests, and lingering deliveries leave it. On 0.15 of a core per node that is
 probably more than the node can deliver promptly. A bad day on 40 such nodes kept its goodput, but the oldest delivery stayed near
@@ -232,4 +238,8 @@ Late in the storm, remote reads rose from 0.4 to 1.2 per message while goodput f
 A range that another member indexes takes its records along, whatever its age. Bodies above 32 KiB, those of retried batches and
 those of a partition whose leader has changed are still read remotely. On the 40 processes above, whose index fell 33 to 49 s
 behind, remote reads per message went from 1.7 to 0.27 and 0.39, and socket writes from 23 to 9 and 10. The fix of the collapse is
-part of that. The spool's cost in a cluster of 6 to 10 nodes was not measured.
+part of that.
+
+The spool was first enabled from 6 nodes, without measuring its cost there. On 16 nodes, goodput with a deferred index then fell by
+10% to 25% in a range of commits that includes it. Since f437882 only clusters with relays use it. They too pay for the push while
+the index is deferred; that cost alone was not measured.

@@ -72,6 +72,17 @@ class RelayTest {
     }
 
     @Test
+    void holdersDeliverTheRequestsOfAPausedWriterThroughRelays() {
+        fixture.entryNodeCount = CLUSTER_SIZE;
+        fixture.runLoad(RATE, 1);
+        fixture.cluster.getMachine(FAULTY_NODE_ID).pause();
+        fixture.simulation.advanceTime(Duration.ofSeconds(3));
+
+        assertThat(fixture.cluster.sumMetric("takeover_passes")).isPositive();
+        assertThat(fixture.undeliveredAcknowledgmentNanos).isEmpty();
+    }
+
+    @Test
     void partitionCommitsOneOperationPerRound() {
         fixture.runLoad(RATE, 2);
 
