@@ -59,8 +59,8 @@ on different machines, whose speed differs by up to a factor of 2. Each figure i
 - **The queue** gives a node the scanners of its partners. With the built-in scorer it moved 0.2% of the items, because
   the local queue stays short: SMTP, TLS and the log are the limit, and they cannot move. The difference in that row
   comes from the machines and the accepted mix.
-- **Declustering** gains a third, and splits reads close to the ratio of the disks (20%). The total was not compared
-  with each disk's capacity alone; `DeclusteringTest` does that in the simulation.
+- **Declustering** gains a third, and splits reads close to the ratio of the disks (20%). On one host at `5a11327`,
+  with the other copy paused, the disks gave 393-398 and 95-96 fetches/s, and together 486-492.
 - **Transfer** shortens the tail by a third to a half. It gains little beside a slow CPU, because without it such a
   leader misses heartbeats and loses an election: it led 0, 0 and 1 partitions after 10 s.
 
