@@ -104,6 +104,9 @@ final class MailboxTransfer {
             entry.maildir = fields[1];
             entries.add(entry);
         }
+        if (entries.isEmpty()) {
+            throw new UserError(file + " names no mailbox");
+        }
         return entries;
     }
 

@@ -129,6 +129,8 @@ class MailboxToolsTest {
                 .assertResult(1, "nobody@example.test: ", "1 messages imported", "1 of 2 mailboxes failed");
         Files.writeString(list, "user0@example.test with space\nuser1@example.test\n");
         cluster.runCommand("mailbox import --list " + list).assertResult(1, "list.txt:2: expected ADDRESS MAILDIR");
+        cluster.runCommand("mailbox import --list " + Files.writeString(list, ""))
+                .assertResult(1, "names no mailbox");
         cluster.runCommand("mailbox import user0@example.test").assertResult(2, "MAILDIR");
     }
 
