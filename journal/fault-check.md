@@ -249,3 +249,52 @@ index rebuilds. From df3615f on, they shared two cores of a busy machine.
   The design stays, and `docs/guarantees.md` states it.
 - Reading the exporter to write the model showed three bugs, which were fixed before a run met them. It never called
   fsync, a crash during its first step prevented a resume, and a second run kept the files of expunged messages.
+
+## Sixth round: 26f94ac
+
+The fifth round's workloads and fault intervals ran again, with the single-writer history added. Restart delays were
+chosen anew. Each history ran once. The seven hold 1,245,426 accepted messages and violate no safety rule.
+**Three fail a time limit**, on the figures in bold.
+
+| Seven 2-core nodes, 2% to 10% steal time | Accepted/s | No reply | Acknowledgment p99.9, other nodes (ms) | Faulted nodes' mail in the mailbox, max (s) |
+|---|---|---|---|---|
+| No fault, at the start of each history | 1,201; 1,587; 1,495 | | 1,614; 127; 259 | |
+| Pause, 15 s | 1,298 | 0 | 231 | 1.73 |
+| One node isolated, 15 s | 1,394 | 0 | 166 | 1.51 |
+| One node cannot send, 15 s | 1,396 | 0 | 126 | 1.39 |
+| SIGKILL | 1,385 | 6 (0) | 108 | 1.28 |
+| Power loss of one node | 1,373 | 7 (3) | 142 | 1.66 |
+| The same, restarted on an old copy | 1,366 | 4 (4) | 128 | 1.41 |
+| Machine destroyed | 1,338 | 3 (2) | **254** | 1.41 |
+| Its repair, 20 to 85 s after the empty node's start | 1,450 | 0 | 463 (all nodes) | |
+| Three nodes against four, 15 s | 812 | 0 | 107 | 17.2 |
+| One full disk, 25 s | 1,582 | 0 | 164 | 1.37 |
+| All disks full, 15 s | 184 | 0 | | 1.70 |
+| Power loss of all | 204 | 39 (31) | | 24.6 |
+
+| 1-core nodes | Faulted nodes' mail in the mailbox, max (s) | To mailbox p99, whole history (s) |
+|---|---|---|
+| Growth from 4 to 7 nodes: power loss of a founder; of a new node | 5.0; 3.1 | 2.9 |
+| Then power loss of all, and one is declared lost | 85 | |
+| Seven nodes with `bench load --rate 15000`: pause; isolation; full disk; power loss of all | 16; 4.0; 13; 64 | **60** |
+| Two of seven nodes lost | 122 | **63** |
+| Five nodes with single writers (344 commands): three power losses; pause; isolation; power loss of all | 1.6 to 2.1; 5.2; 5.8; 28 | 4.3 |
+
+- **Overload was worse than in the fifth round.** `bench load` had a goodput of 98 messages/s (before, 141) with 72% spam,
+  and the recorder 19 (42). The benchmark found all its 33,539 deliveries but failed too, with a p99 of 44 s. After the
+  power loss of all, the nodes took 10 to 22 s to start and delivered almost nothing until the surge ended. Before it, no
+  read missed a message later than 5 s after its 250; the larger figures there include poller timeouts. The one sampled
+  admission window was at its minimum of 8 after 25, 50 and 75 s, so the changes to the controller did not cure this case.
+  No peak was measured, and the offered load is probably far above ten times capacity.
+- **`node declare-lost` took 19 and 28 s to return** on a saturated 1-core node, where it also had to start a JVM. With two
+  lost nodes, two such commands ran at once and took effect 45 s after the loss. Replays ended 10 to 18 s later, and 6 to
+  14 s after the command returned in the case with one lost node. Of 1,121 late deliveries, 58 were first identified by
+  the final read, which gives the 122 s. The report had 610 entries and 163 ranges, which held the 3 unlisted deliveries.
+- **One node stalled without an injected fault**, 50 s into the first history. One reply took 4.6 s, a partner took over
+  32 of its records, and it accepted nothing for at least 16 s. It logged nothing, and the cause is unknown.
+- Acknowledgment p99.9 was already 259 ms before the machine was destroyed. The recorder's machine was still checking the
+  previous history, at low priority, when that one began.
+- Goodput during the repair was 3.0% below that before the fault, but 9.4% below that after the repair, JIT warm-up
+  included. The repair copied 462 MB in at most 82 s.
+- In the single-writer history, a paused or isolated node's mail took over 5 s, against at most 1.8 s on 7d152ce with the
+  same schedule on other machines. The 3 s limit is not applied to 1-core histories. Code and machines were not separated.
