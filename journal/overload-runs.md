@@ -79,3 +79,26 @@ Shares fell as the peak rose. Refusal costs about 20 µs whatever acceptance cos
 the CPU, and the final storms accepted 92-98%. A `flood` suffers in the same way, because a flooded mailbox is known only at RCPT.
 With `corpus`, about 1,000 connections per node stayed open and got a 452 per message. Not tried: closing a connection whose
 recipients are all flooded, and refusing its sender at connect for a while.
+
+## After the changes from the model
+
+Three alternating runs of four clusters side by side on 32 cores, with assumed peaks of 4,000/s (`corpus`: 8,900/s) and 45-55 s of
+warm-up. The virtual CPUs waited 840-1,170 s for the host per 2,700 s of CPU time. The nodes thus had far less than the assumed peak, and only the
+comparison means anything. The generator lagged in one storm and in at least four square waves. A timeout cut off most read-backs; the others found no violation.
+
+| Case | `1c59045` | `6a6d1de` |
+|---|---|---|
+| `flood` at 12,000/s, 35 s: other attempts accepted | 55; 51; 55% | 59; 62; 63% |
+| The same, legitimate attempts | 93; 89; 94% | 96; 92; 96% |
+| `storm` at 40,000/s, 40 s: goodput | 1,096; 1,081; 1,303 | 817; 1,134; 1,018 |
+| The same, legitimate attempts accepted | 45; 45; 54% | 33; 46; 41% |
+| `corpus` square wave: goodput of the first step | 4,997; 5,115; 5,393 | 5,122; 5,034; 5,006 |
+| The second step | 6,103; 6,011; 6,055 | **5,125; 5,204; 5,369** |
+| Seconds of a step within 10% of its mean | 33-47% | 20-67% |
+| First 40 s of a `bad-day`, 10 half-core nodes: goodput | 1,706; 1,586; 1,707 | **1,178; 1,413; 1,278** |
+
+The commits differ in much besides admission. Both losses came with less CPU use, which suggests that the smaller allowance at the start of a surge
+admits too few connections when the window is small at that moment.
+
+In a profile of three nodes, the delivery probe's 25 samples per second took about 7% of a node. The peak is measured without it, so
+earlier shares of peak on three nodes are somewhat too low. These runs used 5 samples per second.

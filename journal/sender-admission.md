@@ -108,7 +108,7 @@ a minute, one run each:
 
 Real runs were too few and too noisy to separate causes. `NodeModel` and `TrafficModel` run the real sender admission and
 window controller against the benchmark's connections and measured CPU costs. They reproduced each miss, and each change below was
-measured by itself there. [Performance](../docs/performance.md#overload) has the real figures.
+measured by itself there. [Real runs](overload-runs.md#after-the-changes-from-the-model) confirmed only the first.
 
 | Case | Cause | Change | Before | After |
 |---|---|---|---|---|

@@ -11,3 +11,13 @@ Items per second; medians of three 2 s runs for the CPU-bound stages, and 16 s r
 | Waits 200 ms for a service with 100 slots | 489 | | 50: 248; 100: 500; 150: 499; 400: 498 | 98% |
 
 The two values were varied one at a time, with the other left to its controller.
+
+Repeated at `30d4e5f` on two cores of a shared host: medians of seven alternating 1.2 s runs, and two runs for the stage that waits.
+
+| Stage | Controllers | Fixed batch size | Fixed concurrency | Share of the best |
+|---|---|---|---|---|
+| About 2 µs of CPU | 888,000 | 16: 381,000; 128: 742,000; 1,024: 886,000 | 1: 459,000; 4: 865,000 | 100% |
+| About 70 µs of CPU | 27,500 | 16: 28,200; 128: 29,500; 1,024: 29,200 | 1: 14,700; 4: 27,900 | 93% |
+| Waits 200 ms | 492 | | 150: 500 | 98% |
+
+An earlier attempt at a load average of 37 gave 105%, 86% and 97%, with runs spread over 20% either way.
