@@ -52,4 +52,8 @@ to INBOX, but an imported message was rejected and its body released. So was eve
   decides and the previous UID is not required.
 
 A replay has no order between writers. If an import continued through another node, its later messages can come first, and
-the earlier ones then look like repetitions. That case remains.
+the earlier ones then looked like repetitions and were dropped. A folder now records the source UIDs that a replay has passed over,
+and appends such a message when it arrives.
+
+The first version of the replay by name was tested with hand-built commands only. The importer set neither the name nor the replay
+count, so after any replay it would have filed mail in a folder without a name. The tests now replay what the importer sends.

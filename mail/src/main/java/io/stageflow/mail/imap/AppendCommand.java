@@ -69,10 +69,7 @@ final class AppendCommand {
             throw failure;
         }
         long appendId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
-        MailboxCommand.Builder command = MailboxCommand.newBuilder()
-                .setFolderId(folderId)
-                .setFolderName(folderName)
-                .setReplayCount(target.getReplayCount());
+        MailboxCommand.Builder command = MessageUploads.createCommand(folderId, folderName, target);
         command.getAppendBuilder()
                 .setFlags(flags)
                 .getMessageBuilder()

@@ -113,17 +113,25 @@ final class FolderWriter extends FolderReader {
                     .setReplayCount(state.getReplayCount());
         }
         skipReplayGap();
+        // A replay has no order between writers. A message that follows its successors gets the next free UID.
+        SequenceSet skippedUids = SequenceSet.fromDeltas(folder.getSkippedSourceUidsList());
+        skippedUids.addRange(folder.getLastSourceUid() + 1, batch.getPreviousSourceUid() + 1);
         for (MailboxCommand.Append append : batch.getMessagesList()) {
             long sourceUid = append.getMessage().getUid();
-            if (sourceUid <= folder.getLastSourceUid()) {
+            if (sourceUid > folder.getLastSourceUid()) {
+                advanceSourceUid(sourceUid);
+                skipUids(sourceUid - 1);
+            } else if (skippedUids.contains(sourceUid)) {
+                skippedUids.removeRange(batch.getPreviousSourceUid() + 1, sourceUid + 1);
+                replaceSourceUidValidity();
+            } else {
                 state.releaseBody(MailboxStage.getBodyReference(append.getMessage()));
                 continue;
             }
-            advanceSourceUid(sourceUid);
-            skipUids(sourceUid - 1);
             reply.addNewUids(appendMessage(append));
             folder.setLastClaimedUid(folder.getLastUid());
         }
+        folder.clearSkippedSourceUids().addAllSkippedSourceUids(skippedUids.toDeltas());
         if (batch.getLastSourceUid() > folder.getLastSourceUid()) {
             advanceSourceUid(batch.getLastSourceUid());
             skipUids(batch.getLastSourceUid());
@@ -131,10 +139,16 @@ final class FolderWriter extends FolderReader {
     }
 
     private void advanceSourceUid(long sourceUid) {
-        if (folder.getLastUid() > folder.getLastSourceUid() && getUidValidity() == folder.getSourceUidValidity()) {
-            folder.setUidValidityOffset(folder.getUidValidityOffset() + 1);
+        if (folder.getLastUid() > folder.getLastSourceUid()) {
+            replaceSourceUidValidity();
         }
         folder.setLastSourceUid(sourceUid);
+    }
+
+    private void replaceSourceUidValidity() {
+        if (getUidValidity() == folder.getSourceUidValidity()) {
+            folder.setUidValidityOffset(folder.getUidValidityOffset() + 1);
+        }
     }
 
     StoredMessage setFlags(StoredMessage message, int flagMask, long keywordMask) {

@@ -166,7 +166,7 @@ public final class MailboxStage implements KeyedStage<Delivery> {
 
     private static void changeFolder(KeyedState state, MailboxCommand command, MailboxReply.Builder reply) {
         if (command.hasAppend() || command.hasImportMessages()) {
-            addMessages(state, command, reply);
+            addMessages(state, command, /* isReplayed= */ false, reply);
             return;
         }
         FolderWriter writer = new FolderWriter(state, command.getFolderId(), NO_SUCH_FOLDER);
@@ -214,14 +214,12 @@ public final class MailboxStage implements KeyedStage<Delivery> {
 
     private static void applyUpload(KeyedState state, MailboxCommand.Builder command, BodyReference body) {
         MessageUploads.getMessage(command).setBodyReference(ByteString.copyFrom(body.encoded()));
-        if (command.getReplayCount() != state.getReplayCount()) {
+        boolean isReplayed = command.getReplayCount() != state.getReplayCount();
+        if (isReplayed) {
             // A replay restores the message, but its folder and the import's previous message may be lost.
             command.setFolderId(findOrCreateFolder(state, command.getFolderName()));
-            if (command.hasImportMessages()) {
-                command.getImportMessagesBuilder().clearPreviousSourceUid();
-            }
         }
-        buildReply(reply -> addMessages(state, command.build(), reply));
+        buildReply(reply -> addMessages(state, command.build(), isReplayed, reply));
     }
 
     /** Returns the id of INBOX if the catalog has no room for the folder. */
@@ -239,12 +237,14 @@ public final class MailboxStage implements KeyedStage<Delivery> {
                 .getFolderId();
     }
 
-    private static void addMessages(KeyedState state, MailboxCommand command, MailboxReply.Builder reply) {
+    private static void addMessages(
+            KeyedState state, MailboxCommand command, boolean isReplayed, MailboxReply.Builder reply) {
         try {
             FolderWriter writer = new FolderWriter(state, command.getFolderId(), MailboxReply.Status.NO_SUCH_TARGET);
             if (command.hasAppend()) {
                 reply.addNewUids(writer.appendMessage(command.getAppend()));
-            } else if (command.getImportMessages().getPreviousSourceUid() > writer.folder.getLastSourceUid()) {
+            } else if (!isReplayed
+                    && command.getImportMessages().getPreviousSourceUid() > writer.folder.getLastSourceUid()) {
                 throw new MailboxException(MailboxReply.Status.PREVIOUS_MESSAGE_MISSING);
             } else {
                 writer.importMessages(command.getImportMessages(), reply);

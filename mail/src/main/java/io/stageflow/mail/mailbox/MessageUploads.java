@@ -3,6 +3,7 @@ package io.stageflow.mail.mailbox;
 import io.stageflow.core.graph.Upload;
 import io.stageflow.mail.proto.Envelope;
 import io.stageflow.mail.proto.MailboxCommand;
+import io.stageflow.mail.proto.MailboxReply;
 import io.stageflow.mail.proto.StoredMessage;
 import java.io.IOException;
 import java.time.Duration;
@@ -19,6 +20,14 @@ public final class MessageUploads {
     public static final Duration TIMEOUT = Duration.ofSeconds(30);
 
     private MessageUploads() {}
+
+    /** Names the target folder so that a replay finds it again. {@code target} is its state before the upload. */
+    public static MailboxCommand.Builder createCommand(int folderId, String folderName, MailboxReply target) {
+        return MailboxCommand.newBuilder()
+                .setFolderId(folderId)
+                .setFolderName(folderName)
+                .setReplayCount(target.getReplayCount());
+    }
 
     public static StoredMessage.Builder getMessage(MailboxCommand.Builder command) {
         return (command.hasAppend()

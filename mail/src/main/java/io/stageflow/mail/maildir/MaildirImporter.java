@@ -98,13 +98,14 @@ public final class MaildirImporter {
             client.executeCommand(MailboxCommand.newBuilder().setCreateFolder(folder.name()));
         }
         int folderId = client.findFolderId(folder.name(), MailboxReply.Status.NO_SUCH_TARGET);
-        FolderState state = client.readState(folderId).getState();
+        MailboxReply target = client.readState(folderId);
+        FolderState state = target.getState();
         if (state.getSourceUidValidity() != 0 && state.getSourceUidValidity() != uidList.getUidValidity()) {
             throw new IOException(
                     "The import of directory=%s cannot resume: its uidValidity=%d differs from the imported uidValidity=%d. It is another Maildir, or it had no dovecot-uidlist and has changed. Move its files to a folder with a new name to import them all."
                             .formatted(folder.directory(), uidList.getUidValidity(), state.getSourceUidValidity()));
         }
-        MailboxCommand.Builder command = MailboxCommand.newBuilder().setFolderId(folderId);
+        MailboxCommand.Builder command = MessageUploads.createCommand(folderId, folder.name(), target);
         command.getImportMessagesBuilder()
                 .setSourceUidValidity(uidList.getUidValidity())
                 .setPreviousSourceUid(state.getLastSourceUid());

@@ -60,6 +60,39 @@ class MaildirTransferTest {
     }
 
     @Test
+    void importsIntoTheNamedFoldersAfterAReplay() throws Exception {
+        try (ImapFixture fixture = new ImapFixture(directory.resolve("a"))) {
+            fixture.runtime.getKeyedClient().setReplayCount(1);
+            assertThat(importAll(fixture, createMaildir())).isEqualTo(4);
+            assertFolderSizes(fixture);
+        }
+    }
+
+    @Test
+    void replayRestoresEachImportedMessageOnceInAnyOrder() throws Exception {
+        try (ImapFixture original = new ImapFixture(directory.resolve("a"));
+                ImapFixture replayed = new ImapFixture(directory.resolve("b"))) {
+            importAll(original, createMaildir());
+            replayed.runtime.getKeyedClient().setReplayCount(1);
+            for (int repetition = 0; repetition < 2; repetition++) {
+                original.runtime
+                        .listRequests()
+                        .reversed()
+                        .forEach(request ->
+                                replayed.runtime.submitRequest(request.keys(), request.input(), request.body()));
+                assertFolderSizes(replayed);
+            }
+            assertThat(replayed.selectInbox().runCommand("SELECT INBOX")).contains("[UIDVALIDITY 1700000001]");
+        }
+    }
+
+    private static void assertFolderSizes(ImapFixture fixture) throws IOException {
+        ImapFixture.Client client = fixture.selectInbox();
+        assertThat(client.runCommand("SEARCH ALL")).isEqualTo("* SEARCH 1 2 3\n");
+        assertThat(client.runCommand("STATUS Work/2026 (MESSAGES)")).contains("MESSAGES 1");
+    }
+
+    @Test
     void repeatedExportDeletesOnlyItsOwnObsoleteFiles() throws Exception {
         Path export = directory.resolve("export");
         try (ImapFixture fixture = new ImapFixture(directory.resolve("a"))) {
