@@ -98,7 +98,7 @@ comparison means anything. The generator lagged in one storm and in at least fou
 | First 40 s of a `bad-day`, 10 half-core nodes: goodput | 1,706; 1,586; 1,707 | **1,178; 1,413; 1,278** |
 
 The commits differ in much besides admission. Both losses came with less CPU use, which suggests that the smaller allowance at the start of a surge
-admits too few connections when the window is small at that moment.
+admits too few connections when the window is small at that moment. It came with `996f507` and was removed after these runs.
 
 In a profile of three nodes, the delivery probe's 25 samples per second took about 7% of a node. The peak is measured without it, so
 earlier shares of peak on three nodes are somewhat too low. These runs used 5 samples per second.

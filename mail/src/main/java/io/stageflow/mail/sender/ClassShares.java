@@ -114,7 +114,7 @@ final class ClassShares {
     }
 
     /** Whether preferred senders suddenly open far more connections, which neither a stall nor a storm causes. */
-    boolean isSurgeStarting(long nowNanos) {
+    private boolean isSurgeStarting(long nowNanos) {
         return currentPreferredAttempts.getRecentCount(nowNanos) > MIN_SURGE_ATTEMPT_COUNT
                 && currentPreferredAttempts.getEventsPerSecond(nowNanos)
                         > MIN_SURGE_RATIO * preferredAttempts.getEventsPerSecond(nowNanos);
@@ -127,9 +127,7 @@ final class ClassShares {
     private double computeCreditPerMessage(long nowNanos) {
         boolean hasPreferredRefusals =
                 preferredAttempts.getRecentCount(nowNanos) > preferredConnections.getRecentCount(nowNanos) + 1;
-        if (hasStrictPriority
-                || !hasPreferredRefusals
-                || (hasCapacityForPreferred(nowNanos) && !isSurgeStarting(nowNanos))) {
+        if (hasStrictPriority || !hasPreferredRefusals || hasCapacityForPreferred(nowNanos)) {
             return MIN_CREDIT_PER_MESSAGE;
         }
         double offeredRatio = lowerAttempts.getEventsPerSecond(nowNanos) / estimatePreferredOfferedRate(nowNanos);

@@ -28,9 +28,6 @@ public final class LoadEstimator {
 
     private static final double BURST_GAIN = 5;
 
-    /** A surge defers the deferred stages, so the window grows by about this factor. */
-    private static final double SURGE_WINDOW_GROWTH = 1.35;
-
     private final Source<?> source;
     private final LongSupplier eventLoopDelayNanos;
     private int connectionCount;
@@ -84,13 +81,6 @@ public final class LoadEstimator {
      */
     double addBurstAllowance(double threshold) {
         return threshold + Math.clamp(BURST_GAIN * (threshold - meanLoad), 0, Math.max(0, threshold));
-    }
-
-    /**
-     * The connections of a starting surge stay open, so they get only the part of the burst allowance that will last.
-     */
-    double addSurgeAllowance(double threshold) {
-        return Math.min(SURGE_WINDOW_GROWTH * threshold, addBurstAllowance(threshold));
     }
 
     void setConnectionCount(int count, long nowNanos) {

@@ -137,10 +137,7 @@ public final class SenderAdmission {
         double currentLoad = load.estimateLoad(nowNanos, shares.getMessagesPerConnection(nowNanos));
         load.recordLoad(currentLoad, nowNanos);
 
-        boolean isOverloaded = currentLoad
-                        >= (shares.isSurgeStarting(nowNanos)
-                                ? load.addSurgeAllowance(maxLoad)
-                                : computeLoadLimit(senderClass, maxLoad, nowNanos))
+        boolean isOverloaded = currentLoad >= computeLoadLimit(senderClass, maxLoad, nowNanos)
                 || (!isGuaranteed
                         && getCounts(senderClass)
                                 .getSurplusDetector(isOverShare)
