@@ -100,5 +100,18 @@ comparison means anything. The generator lagged in one storm and in at least fou
 The commits differ in much besides admission. Both losses came with less CPU use, which suggests that the smaller allowance at the start of a surge
 admits too few connections when the window is small at that moment. It came with `996f507` and was removed after these runs.
 
+Without it, two clusters ran side by side on 8 cores, three times: `bench bad-day --nodes 4 --cgroup DIR --node-cores 0.5 --peak 900
+--warm-up 30s --duration 40s --samples-per-second 5`. The JVMs were still compiling and the peak is assumed, so again only the
+comparison counts. All six passed on 1 mailbox in 499.
+
+| Figure | `1c59045` | `35bcffe` |
+|---|---|---|
+| Goodput/s | 213; 230; 211 | 306; 325; 333 |
+| Delivery p99, s | 2.1; 4.5; 1.3 | 1.6; 3.5; 4.1 |
+| Acknowledgment p99 on healthy nodes, ms | 291; 1,188; 383 | 506; 1,802; 514 |
+| Slowest acknowledgment, with the slow node, s | 21; 9; 10 | 28; 30; 9 |
+
+The build with the allowance did not run in this setup, so this does not prove that the allowance was the cause.
+
 In a profile of three nodes, the delivery probe's 25 samples per second took about 7% of a node. The peak is measured without it, so
 earlier shares of peak on three nodes are somewhat too low. These runs used 5 samples per second.
