@@ -7,23 +7,22 @@ import static io.stageflow.cluster.keyed.PartitionLayout.readNumber;
 import static io.stageflow.cluster.keyed.PartitionLayout.writeNumber;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import io.stageflow.cluster.keyed.proto.AppliedSequences;
 import io.stageflow.cluster.keyed.proto.BatchOutcome;
 import io.stageflow.cluster.keyed.proto.BatchOutcomes;
-import io.stageflow.cluster.keyed.proto.CommandResult;
 import io.stageflow.cluster.keyed.proto.CompletedReleases;
 import io.stageflow.cluster.keyed.proto.DeliveryBatch;
 import io.stageflow.cluster.keyed.proto.DeliveryRecord;
+import io.stageflow.cluster.keyed.proto.ItemIds;
 import io.stageflow.cluster.keyed.proto.KeyedCommand;
 import io.stageflow.cluster.keyed.proto.KeyedQuery;
 import io.stageflow.cluster.keyed.proto.MergedBatches;
 import io.stageflow.cluster.keyed.proto.PartitionOperation;
 import io.stageflow.cluster.keyed.proto.ReplayEnd;
+import io.stageflow.cluster.keyed.proto.StageVersion;
 import io.stageflow.cluster.keyed.proto.StreamDeliveries;
 import io.stageflow.cluster.keyed.proto.StreamKey;
 import io.stageflow.cluster.raft.GroupStateMachine;
-import io.stageflow.core.graph.BodyReference;
 import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.Graph;
 import io.stageflow.core.graph.KeyValueReader;
@@ -39,35 +38,68 @@ import java.util.function.Function;
 public final class KeyedStateMachine<I> implements GroupStateMachine {
     private static final byte[] NO_RESULT = {};
 
-    private final Graph.KeyedVertex<I> vertex;
-    private Consumer<String> changeListener = _ -> {};
-    private long appliedCount;
+    private final StageCalls<I> stage;
+    private final StageVersions versions;
     private long duplicateCount;
 
     public KeyedStateMachine(Graph.KeyedVertex<I> vertex, Metrics metrics) {
-        this.vertex = vertex;
-        metrics.registerCounter(
-                "keyed_applied_items", "Deliveries applied by the replicas on this node", () -> (double) appliedCount);
+        this.stage = new StageCalls<>(vertex, metrics);
+        this.versions = new StageVersions(vertex);
         metrics.registerCounter(
                 "keyed_duplicate_items", "Repeated deliveries that the replicas on this node ignored", () ->
                         (double) duplicateCount);
     }
 
-    /**
-     * Sets the receiver of the keys that an operation may have changed. It is called before the operation is written.
-     */
+    /** See {@link StageCalls#setChangeListener}. */
     void setChangeListener(Consumer<String> changeListener) {
-        this.changeListener = changeListener;
+        stage.setChangeListener(changeListener);
+    }
+
+    /** Returns the stage's result, or no bytes if it throws. */
+    byte[] runStageQuery(KeyValueReader state, KeyedQuery query) {
+        return stage.runQuery(state, query).getResult().toByteArray();
+    }
+
+    StageVersion getOwnVersion() {
+        return versions.ownVersion;
+    }
+
+    @Override
+    public byte[] createTermOperation() {
+        return PartitionOperation.newBuilder()
+                .setInitialVersion(versions.ownVersion)
+                .build()
+                .toByteArray();
+    }
+
+    @Override
+    public void checkState(int groupId, KeyValueReader state) {
+        versions.checkRecordedVersion(groupId, state);
+    }
+
+    @Override
+    public void checkChangedResults(int groupId, KeyValueReader state) {
+        versions.checkChangedResults(groupId, state);
     }
 
     @Override
     public byte[] applyOperation(int groupId, KeyValueTransaction state, byte[] encodedOperation) {
         PartitionOperation operation = Codec.decodeTrusted(PartitionOperation::parseFrom, encodedOperation);
         return switch (operation.getKindCase()) {
-            case DELIVERIES -> applyBatches(state, operation.getDeliveries());
-            case COMMAND -> applyCommand(state, operation.getCommand());
+            case DELIVERIES -> applyBatches(groupId, state, operation.getDeliveries());
+            case COMMAND -> applyCommand(groupId, state, operation.getCommand());
             case COMPLETED_RELEASES -> removeReleases(state, operation.getCompletedReleases());
             case REPLAY_END -> endReplay(state, operation.getReplayEnd());
+            case INITIAL_VERSION -> {
+                versions.recordVersion(groupId, state, operation.getInitialVersion(), /* isInitial= */ true);
+                yield NO_RESULT;
+            }
+            case NEXT_VERSION -> {
+                versions.recordVersion(groupId, state, operation.getNextVersion(), /* isInitial= */ false);
+                yield NO_RESULT;
+            }
+            case RETRIED_ITEMS -> stage.retryItems(openTransaction(groupId, state), operation.getRetriedItems());
+            case DISCARDED_ITEMS -> discardItems(groupId, state, operation.getDiscardedItems());
             case KIND_NOT_SET ->
                 throw new IllegalStateException("groupId=" + groupId + " committed an operation of a newer version");
         };
@@ -76,11 +108,11 @@ public final class KeyedStateMachine<I> implements GroupStateMachine {
     @Override
     public byte[] runQuery(int groupId, KeyValueReader state, byte[] encodedQuery) {
         KeyedQuery query = Codec.decodeTrusted(KeyedQuery::parseFrom, encodedQuery);
+        if (query.hasFailedItemsAfter()) {
+            return FailedItemTable.readPage(state, query.getFailedItemsAfter()).toByteArray();
+        }
         return query.hasKey() && getReplayId(state) == 0
-                ? CommandResult.newBuilder()
-                        .setResult(UnsafeByteOperations.unsafeWrap(runStageQuery(state, query)))
-                        .build()
-                        .toByteArray()
+                ? stage.runQuery(state, query).toByteArray()
                 : NO_RESULT;
     }
 
@@ -99,11 +131,8 @@ public final class KeyedStateMachine<I> implements GroupStateMachine {
         writeNumber(state, PartitionLayout.REPLAY_ID_KEY, generation);
     }
 
-    byte[] runStageQuery(KeyValueReader state, KeyedQuery query) {
-        return vertex.stage()
-                .runQuery(
-                        new PrefixedView(state, query.getKey()),
-                        query.getQuery().toByteArray());
+    private StageTransaction openTransaction(int groupId, KeyValueTransaction state) {
+        return new StageTransaction(state, versions.requireApplicableNumber(groupId, state));
     }
 
     /** Returns the id of the replay in progress, or 0. */
@@ -131,9 +160,9 @@ public final class KeyedStateMachine<I> implements GroupStateMachine {
         return NO_RESULT;
     }
 
-    private byte[] applyBatches(KeyValueTransaction state, MergedBatches merged) {
+    private byte[] applyBatches(int groupId, KeyValueTransaction state, MergedBatches merged) {
         long replayId = getReplayId(state);
-        StageTransaction transaction = new StageTransaction(state);
+        StageTransaction transaction = openTransaction(groupId, state);
         BatchOutcomes.Builder outcomes = BatchOutcomes.newBuilder();
         for (ByteString encodedBatch : merged.getBatchesList()) {
             DeliveryBatch batch = Codec.decodeTrusted(DeliveryBatch::parseFrom, encodedBatch.toByteArray());
@@ -171,7 +200,7 @@ public final class KeyedStateMachine<I> implements GroupStateMachine {
                         writeNumber(state, PartitionLayout.CONFIRMED_LOSS_KEY, 1);
                     }
                     applied.add(record.getSequence());
-                    applyRecord(transaction, record);
+                    stage.applyRecord(transaction, deliveries.getStream(), record);
                 }
             }
         }
@@ -190,18 +219,14 @@ public final class KeyedStateMachine<I> implements GroupStateMachine {
         return hasDuplicates ? BatchOutcome.BATCH_APPLIED_WITH_DUPLICATES : BatchOutcome.BATCH_APPLIED;
     }
 
-    private void applyRecord(StageTransaction transaction, DeliveryRecord record) {
-        I item = Codec.decodeTrusted(
-                vertex.inputCodec()::decode, record.getItem().toByteArray());
-        BodyReference body = new BodyReference(record.getBodyReference().toByteArray());
-        for (String key : record.getKeysList()) {
-            vertex.stage().applyItem(transaction.openKey(key), item, body);
-            changeListener.accept(key);
-            appliedCount++;
-        }
+    private byte[] discardItems(int groupId, KeyValueTransaction state, ItemIds ids) {
+        StageTransaction transaction = openTransaction(groupId, state);
+        FailedItemTable.removeItems(state, ids)
+                .forEach(item -> transaction.addRelease(item.getId().getKey(), item.getBodyReference()));
+        return NO_RESULT;
     }
 
-    private byte[] applyCommand(KeyValueTransaction state, KeyedCommand command) {
+    private byte[] applyCommand(int groupId, KeyValueTransaction state, KeyedCommand command) {
         StreamKey stream = command.getStream();
         byte[] lowestPendingKey = createStreamKey(stream, PartitionLayout.LOWEST_PENDING_COMMAND);
         long lowestPendingId = readNumber(state, lowestPendingKey);
@@ -220,17 +245,8 @@ public final class KeyedStateMachine<I> implements GroupStateMachine {
                     createCommandKey(stream, command.getLowestPendingId()));
             writeNumber(state, lowestPendingKey, command.getLowestPendingId());
         }
-        StageTransaction transaction = new StageTransaction(state);
-        byte[] stageResult = vertex.stage()
-                .applyCommand(
-                        transaction.openKey(command.getKey()),
-                        command.getCommand().toByteArray());
-        transaction.flushOutputs();
-        changeListener.accept(command.getKey());
-        byte[] result = CommandResult.newBuilder()
-                .setResult(ByteString.copyFrom(stageResult))
-                .build()
-                .toByteArray();
+        byte[] result =
+                stage.applyCommand(openTransaction(groupId, state), command).toByteArray();
         state.put(resultKey, result);
         return result;
     }

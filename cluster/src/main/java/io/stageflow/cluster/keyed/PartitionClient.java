@@ -12,6 +12,7 @@ import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.raft.RaftGroups;
 import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.KeyedClient;
+import io.stageflow.core.graph.StageFailureException;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.EventLoop;
 import java.time.Duration;
@@ -136,6 +137,9 @@ public final class PartitionClient implements KeyedClient {
 
     private static byte[] decodeResult(byte[] encodedResult) {
         CommandResult result = Codec.decodeTrusted(CommandResult::parseFrom, encodedResult);
+        if (result.hasFailure()) {
+            throw new StageFailureException("the keyed stage threw " + result.getFailure());
+        }
         if (!result.hasResult()) {
             throw new UnavailableException(
                     "the partition is replaying lost deliveries, or this node's stream was closed");

@@ -2,7 +2,9 @@ package io.stageflow.cluster.keyed;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.stageflow.cluster.keyed.proto.ItemId;
 import io.stageflow.cluster.keyed.proto.StreamKey;
+import io.stageflow.cluster.log.MessageId;
 import io.stageflow.cluster.log.StreamId;
 import io.stageflow.core.graph.KeyValueReader;
 import io.stageflow.core.graph.KeyValueTransaction;
@@ -21,6 +23,8 @@ final class PartitionLayout {
     static final byte[] CONFIRMED_LOSS_KEY = {12};
     static final byte[] GAPS_START_KEY = {13};
     static final byte[] GAPS_END_KEY = {14};
+    static final byte[] STAGE_VERSION_KEY = {15};
+    static final byte[] FAILED_ITEM_COUNT_KEY = {17};
 
     static final byte APPLIED_SEQUENCES = 0;
     static final byte LOWEST_PENDING_COMMAND = 2;
@@ -74,11 +78,26 @@ final class PartitionLayout {
         return ByteBuffer.allocate(9).put((byte) 6).putLong(releaseId).array();
     }
 
+    static byte[] createFailedItemKey(ItemId id) {
+        return ByteBuffer.allocate(21 + id.getKeyBytes().size())
+                .put((byte) 16)
+                .putInt(id.getStream().getNodeId())
+                .putLong(id.getStream().getEpoch())
+                .putLong(id.getSequence())
+                .put(id.getKeyBytes().asReadOnlyByteBuffer())
+                .array();
+    }
+
     static StreamKey encodeStreamId(StreamId streamId) {
         return StreamKey.newBuilder()
                 .setNodeId(streamId.nodeId())
                 .setEpoch(streamId.epoch())
                 .build();
+    }
+
+    static MessageId decodeMessageId(ItemId id) {
+        return new MessageId(
+                new StreamId(id.getStream().getNodeId(), id.getStream().getEpoch()), id.getSequence());
     }
 
     /** Returns the number at {@code entryKey}, or 0 if there is none. */

@@ -21,6 +21,11 @@ class PrefixedView extends PrefixedReader implements KeyedView {
     }
 
     @Override
+    public int getStageVersion() {
+        return StageVersions.readNumber(partition);
+    }
+
+    @Override
     public long getReplayCount() {
         return PartitionLayout.readNumber(partition, PartitionLayout.REPLAY_COUNT_KEY);
     }

@@ -20,6 +20,9 @@
  * 11                                  -> replay count (8)
  * 12                                  -> 1 (8), if the replay in progress has confirmed a loss
  * 13 nodeId(4) epoch(8)               -> StreamDeliveries, with the missing_deltas of all replays
+ * 15                                  -> StageVersion in effect; if absent, version 1
+ * 16 nodeId(4) epoch(8) sequence(8) key -> FailedItem
+ * 17                                  -> number of failed items (8)
  * }</pre>
  *
  * <p>A delivery record carries all keys of its message in one partition, so deduplicating by message id per partition

@@ -2,6 +2,7 @@ package io.stageflow.cluster.raft;
 
 import io.stageflow.cluster.raft.proto.LogPosition;
 import io.stageflow.cluster.raft.proto.RaftEntry;
+import io.stageflow.cluster.raft.proto.StateChecksum;
 import io.stageflow.cluster.raft.proto.WalRecord;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -26,6 +27,8 @@ final class GroupLog {
 
     static final int MAX_BATCH_ENTRY_COUNT = 256;
 
+    private static final int IDLE_CHECKSUM_DELAY_TICKS = 5;
+
     private final int groupId;
     private final WriteAheadLog wal;
     private final GroupState state;
@@ -36,6 +39,10 @@ final class GroupLog {
     private long baseIndex;
     private int currentTerm;
     private long lastWalPosition = -1;
+    /** The applied index when the last record was written. */
+    private long checksumIndex;
+
+    private int idleTicks;
 
     GroupLog(int groupId, WriteAheadLog wal, GroupState state) {
         this.groupId = groupId;
@@ -87,7 +94,11 @@ final class GroupLog {
     }
 
     List<RaftEntry> listUnappliedEntries() {
-        return LongStream.rangeClosed(state.getIndex() + 1, getLastIndex())
+        return listUnappliedEntries(getLastIndex());
+    }
+
+    private List<RaftEntry> listUnappliedEntries(long lastIndex) {
+        return LongStream.rangeClosed(state.getIndex() + 1, lastIndex)
                 .mapToObj(this::getCachedEntry)
                 .toList();
     }
@@ -129,6 +140,15 @@ final class GroupLog {
         wal.runWhenDurable(lastWalPosition, task);
     }
 
+    /** Records the checksum after the last entries of a group that has become idle, which no later entry carries. */
+    void onTick() {
+        if (state.getApplied().hasChecksum()
+                && state.getIndex() != checksumIndex
+                && ++idleTicks >= IDLE_CHECKSUM_DELAY_TICKS) {
+            wal.appendRecord(createRecord().build());
+        }
+    }
+
     /** Records that the replica is deleted. The log appends nothing afterwards. */
     void appendDeletion() {
         wal.appendRecord(createRecord().setIsDeletion(true).build());
@@ -150,6 +170,7 @@ final class GroupLog {
      */
     void replayRecord(WalRecord record, long walPosition) {
         currentTerm = Math.max(currentTerm, record.getCurrentTerm());
+        replayToChecksum(record.getChecksum());
         if (!record.hasEntry()) {
             return;
         }
@@ -171,6 +192,13 @@ final class GroupLog {
         }
         while (!cache.isEmpty() && getFirstCachedIndex() <= state.getIndex()) {
             evictEntry(getFirstCachedIndex());
+        }
+    }
+
+    private void replayToChecksum(StateChecksum checksum) {
+        long lastIndex = checksum.getPosition().getIndex();
+        if (lastIndex > state.getIndex() && contains(checksum.getPosition()) && contains(state.getPosition())) {
+            state.replayEntries(listUnappliedEntries(lastIndex), checksum.getValue());
         }
     }
 
@@ -233,7 +261,11 @@ final class GroupLog {
     }
 
     private WalRecord.Builder createRecord() {
-        return WalRecord.newBuilder().setGroupId(groupId).setCurrentTerm(currentTerm);
+        WalRecord.Builder record = WalRecord.newBuilder().setGroupId(groupId).setCurrentTerm(currentTerm);
+        StateChecksum checksum = state.getChecksum();
+        checksumIndex = state.getIndex();
+        idleTicks = 0;
+        return checksum == null ? record : record.setChecksum(checksum);
     }
 
     private void addEntry(RaftEntry entry, long walPosition) {

@@ -287,6 +287,7 @@ final class GroupMember {
         public Object getNewTermOperation() {
             return new EntryContent(RaftEntry.newBuilder()
                     .setTermStart(TermStart.newBuilder()
+                            .setOperation(state.createTermOperation())
                             .setFollowsPossibleLoss(restriction.getLossSuspicion() != LossSuspicion.NO_LOSS)
                             .setHasLostMajority(restriction.getLossSuspicion() == LossSuspicion.EVIDENT_LOSS))
                     .build());

@@ -20,4 +20,21 @@ public interface GroupStateMachine {
      * too.
      */
     default void applyPossibleLoss(int groupId, KeyValueTransaction state, boolean hasLostMajority) {}
+
+    /**
+     * Returns the operation with which this node starts each of its terms as leader, or no bytes for none. Members
+     * compare checksums of their writes from the group's first such operation on.
+     */
+    default byte[] createTermOperation() {
+        return new byte[0];
+    }
+
+    /** Throws if this node must not run with {@code state}, which it has loaded from its disk or copied from a peer. */
+    default void checkState(int groupId, KeyValueReader state) {}
+
+    /**
+     * Called when a start applies entries to {@code state} again and gets other writes than before. An exception
+     * prevents these writes and the start.
+     */
+    default void checkChangedResults(int groupId, KeyValueReader state) {}
 }

@@ -8,11 +8,13 @@ import io.stageflow.cluster.raft.proto.LogPosition;
 import io.stageflow.cluster.raft.proto.LossSuspicion;
 import io.stageflow.cluster.raft.proto.RaftEntry;
 import io.stageflow.cluster.raft.proto.ReplicaReport;
+import io.stageflow.cluster.raft.proto.StateChecksum;
 import io.stageflow.cluster.raft.proto.TermStart;
 import io.stageflow.cluster.raft.proto.WalRecord;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +33,7 @@ final class Replica {
     final GroupState state;
     private final RaftContext context;
     private final int groupId;
+    private final ChecksumComparison checksums;
     private VoteRestriction restriction = VoteRestriction.forbidAll();
     private @Nullable RecoveryProbe probe;
     private @Nullable GroupMember member;
@@ -45,6 +48,7 @@ final class Replica {
         this.groupId = groupId;
         this.state = new GroupState(groupId, context.environment.getKeyValueStore(), stateMachine);
         this.log = new GroupLog(groupId, wal, state);
+        this.checksums = new ChecksumComparison(groupId, state);
         this.probe = new RecoveryProbe(context, groupId);
     }
 
@@ -97,6 +101,9 @@ final class Replica {
         if (member == null) {
             return;
         }
+        if (message.hasChecksum() && message.getTerm() == log.getCurrentTerm()) {
+            checksums.compareChecksum(senderId, message.getChecksum());
+        }
         AppendEntries append = message.getAppend();
         if (!append.getIsLogStart() || message.getTerm() < log.getCurrentTerm() || includes(append.getPrevious())) {
             member.handleMessage(senderId, message);
@@ -123,6 +130,22 @@ final class Replica {
     /** Returns this group's part of the next heartbeat to {@code partnerId}, if it has one. */
     @Nullable
     GroupMessage createHeartbeat(int partnerId) {
+        GroupMessage heartbeat = createRoleHeartbeat(partnerId);
+        StateChecksum checksum = heartbeat == null ? null : state.getChecksum();
+        return heartbeat == null || checksum == null
+                ? heartbeat
+                : heartbeat.toBuilder().setChecksum(checksum).build();
+    }
+
+    /** Returns the members with which this replica exchanges heartbeats: its followers, or its leader. */
+    List<Integer> listPeerIds() {
+        Leadership leadership = getLeadership();
+        return leadership != null
+                ? leadership.listFollowerIds()
+                : Stream.ofNullable(getLeaderId()).toList();
+    }
+
+    private @Nullable GroupMessage createRoleHeartbeat(int partnerId) {
         Leadership leadership = getLeadership();
         if (leadership != null) {
             return leadership.createHeartbeat(partnerId);
@@ -171,7 +194,8 @@ final class Replica {
                 log.getCurrentTerm(),
                 state.getIndex(),
                 state.getApplied().getMembers().getVoterIdsList(),
-                awaitedNodeIds);
+                awaitedNodeIds,
+                checksums.retainDivergentPeers(listPeerIds()));
     }
 
     void onTick(boolean isLogFailing) {
@@ -182,6 +206,7 @@ final class Replica {
                     throw failure;
                 }
                 member.onTick(isLogFailing);
+                log.onTick();
             }
             if (!isRestarting) {
                 raiseHighWaterMark();

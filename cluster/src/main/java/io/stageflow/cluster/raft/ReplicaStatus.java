@@ -7,9 +7,16 @@ import java.util.List;
  *
  * @param voterIds the voters according to the last membership entry that this replica has applied
  * @param awaitedNodeIds the nodes that must return, or be declared lost, before this replica can serve
+ * @param divergentNodeIds the leader, or the leader's followers, whose state checksum differs from this replica's
  */
 public record ReplicaStatus(
-        int groupId, Phase phase, int term, long appliedIndex, List<Integer> voterIds, List<Integer> awaitedNodeIds) {
+        int groupId,
+        Phase phase,
+        int term,
+        long appliedIndex,
+        List<Integer> voterIds,
+        List<Integer> awaitedNodeIds,
+        List<Integer> divergentNodeIds) {
     /** Only a follower and a leader count as up in their copyset. */
     public enum Phase {
         PROBING,

@@ -5,7 +5,8 @@ package io.stageflow.core.graph;
  * keys, in the order of its {@link SourceSession}.
  *
  * <p>The methods run on the node's event loop: each call does a bounded amount of work (about 1 ms), and its result
- * depends on its arguments alone. An exception from an {@code apply} method is a defect and stops the node.
+ * depends on its arguments alone. A call that throws changes nothing. Its item is kept for an operator to retry, and
+ * later items of the key proceed; its command or query fails with {@link StageFailureException}.
  */
 public interface KeyedStage<I> {
     /** Applies an item. The key refers to {@code body} until the stage calls {@link KeyedState#releaseBody}. */
@@ -18,4 +19,23 @@ public interface KeyedStage<I> {
 
     /** Answers a query of {@link KeyedClient#runQuery}. */
     byte[] runQuery(KeyedView state, byte[] query);
+
+    /**
+     * Returns the version of this code. Every change needs a higher one, or the node refuses to start. A partition
+     * switches to it at one position of its log, once all its replicas have the code. Until then the {@code apply}
+     * methods must give exactly the results of the version that {@link KeyedView#getStageVersion} returns.
+     */
+    default int getVersion() {
+        return 1;
+    }
+
+    /** Returns the lowest version whose results this code still gives. */
+    default int getOldestVersion() {
+        return getVersion();
+    }
+
+    /** Returns the settings on which results depend, in any fixed form. A change counts as a change of the code. */
+    default String describeParameters() {
+        return "";
+    }
 }

@@ -10,6 +10,11 @@ import java.util.Optional;
 public interface KeyedView extends KeyValueReader {
     String getKey();
 
+    /** Returns the {@linkplain KeyedStage#getVersion version} whose results this call must give. */
+    default int getStageVersion() {
+        return 1;
+    }
+
     /** Returns the value that {@link KeyedState#putValue} stored under {@code name}. */
     default <T> Optional<T> findValue(String name, Codec<T> codec) {
         byte[] bytes = get(name.getBytes(UTF_8));

@@ -31,11 +31,18 @@ public final class InMemoryPartition<T> implements KeyedClient {
     private volatile boolean isAvailable = true;
     private volatile long lossGeneration;
     private volatile long replayCount;
+    private volatile int stageVersion;
     private int failedCallCount;
 
     InMemoryPartition(Object lock, Graph.KeyedVertex<T> vertex) {
         this.lock = lock;
         this.vertex = vertex;
+        this.stageVersion = vertex.stage().getVersion();
+    }
+
+    /** Sets the value that {@link KeyedState#getStageVersion} returns, which is the stage's own version at first. */
+    public void setStageVersion(int stageVersion) {
+        this.stageVersion = stageVersion;
     }
 
     /** While {@code isAvailable} is false, commands and queries fail with {@link UnavailableException}. */
@@ -135,6 +142,11 @@ public final class InMemoryPartition<T> implements KeyedClient {
             CompletableFuture<Void> change = nextChange;
             nextChange = new CompletableFuture<>();
             change.complete(null);
+        }
+
+        @Override
+        public int getStageVersion() {
+            return stageVersion;
         }
 
         @Override

@@ -32,6 +32,13 @@ public final class KeyedStageHarness<I> {
         restartingReplica = createReplica(new RestartingStage<>(factory), codec);
     }
 
+    /** Makes later calls run with {@code version} in effect. The default is the stage's own version. */
+    public KeyedStageHarness<I> setStageVersion(int version) {
+        replica.getKeyedClient().setStageVersion(version);
+        restartingReplica.getKeyedClient().setStageVersion(version);
+        return this;
+    }
+
     /** Applies {@code item} to {@code key}, after passing it through the codec. */
     public KeyedStageHarness<I> applyItem(String key, I item) {
         var request = new InMemoryRuntime.Request<>(List.of(key), item, codec.encode(item));
@@ -89,6 +96,11 @@ public final class KeyedStageHarness<I> {
     }
 
     private record RestartingStage<I>(Supplier<KeyedStage<I>> factory) implements KeyedStage<I> {
+        @Override
+        public int getVersion() {
+            return factory.get().getVersion();
+        }
+
         @Override
         public void applyItem(KeyedState state, I item, BodyReference body) {
             factory.get().applyItem(state, item, body);

@@ -28,6 +28,17 @@ public final class OverlayTransaction implements KeyValueTransaction {
         writes.forEach(visitor);
     }
 
+    /** Repeats the writes on {@code target}. */
+    public void copyWritesTo(KeyValueTransaction target) {
+        writes.forEach((entryKey, value) -> {
+            if (value == null) {
+                target.delete(entryKey);
+            } else {
+                target.put(entryKey, value);
+            }
+        });
+    }
+
     @Override
     public void put(byte[] entryKey, byte[] value) {
         writes.put(entryKey, value);
