@@ -2,7 +2,8 @@ package io.stageflow.cluster.io;
 
 /** The division of a node's memory budget (I1). The percentages add up to 100. */
 public enum MemoryShare {
-    SOURCE_BODIES(25),
+    SOURCE_BODIES(15),
+    CLIENT_READS(10),
     STAGE_QUEUES(6),
     STORE_CACHE(2),
     MESSAGE_LOG(12),
@@ -20,6 +21,10 @@ public enum MemoryShare {
     }
 
     public long getBytes(NodeEnvironment environment) {
-        return environment.getMemoryBudgetBytes() * percent / 100;
+        return getBytes(environment.getMemoryBudgetBytes());
+    }
+
+    public long getBytes(long budgetBytes) {
+        return budgetBytes * percent / 100;
     }
 }

@@ -4,15 +4,13 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
-import java.io.ByteArrayOutputStream;
+import io.stageflow.mail.net.TimeSlice;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -22,27 +20,36 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Blocking input and output on a channel, for the session's thread. The channel reads only while that thread waits for
  * input, and output is flushed before each wait, so the responses to pipelined commands share a write.
  */
 final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> {
-    private static final int FLUSH_SIZE_BYTES = 32 * 1024;
-    private static final int WRITE_TIMEOUT_SECONDS = 120;
+    /** Reads message content. */
+    interface RangeReader {
+        /** Returns between one byte and one chunk of {@code [offset, end)}, from its start. */
+        ByteBuffer readRange(long offset, long end) throws IOException;
+    }
 
+    private final ConnectionLease lease;
+    private final SessionMemory memory;
+    private final ResponseWriter writer;
     private final SocketChannel channel;
     private final InetAddress clientAddress;
     private final ConcurrentLinkedQueue<byte[]> receivedChunks = new ConcurrentLinkedQueue<>();
     private final Semaphore events = new Semaphore(0);
     private volatile boolean isInputClosed;
     private ByteBuffer input = ByteBuffer.allocate(0);
-    private ByteArrayOutputStream output = new ByteArrayOutputStream();
     private long deadlineNanos;
 
-    ImapConnection(SocketChannel channel, InetAddress clientAddress) {
+    ImapConnection(SocketChannel channel, InetAddress clientAddress, ImapResources resources, ConnectionLease lease) {
         this.clientAddress = clientAddress;
         this.channel = channel;
+        this.lease = lease;
+        this.memory = new SessionMemory(resources, ImapResources.formatAddressOwner(clientAddress));
+        this.writer = new ResponseWriter(channel, memory);
     }
 
     @Override
@@ -84,6 +91,44 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> {
         return channel.pipeline().get(SslHandler.class) != null;
     }
 
+    /** Counts the session toward the shares of {@code mailbox}, or of the client's address if that is null. */
+    void assignOwner(@Nullable String mailbox) throws IOException {
+        String owner = mailbox == null
+                ? ImapResources.formatAddressOwner(clientAddress)
+                : ImapResources.formatAccountOwner(mailbox);
+        if (!lease.assignOwner(owner)) {
+            throw new IOException(
+                    "[UNAVAILABLE] Too many connections of this " + (mailbox == null ? "address" : "account"));
+        }
+        memory.setOwner(owner);
+    }
+
+    /**
+     * Waits until the command may hold {@code sizeBytes} of data that it can read again, instead of its previous
+     * reservation. While other sessions wait, any read, write or reservation may run {@code dropBuffers}, release the
+     * memory, and reserve it again before it returns.
+     */
+    void reserveContentMemory(long sizeBytes, Runnable dropBuffers) {
+        memory.reserveContentMemory(sizeBytes, dropBuffers);
+    }
+
+    /** Reserves content memory for data that the command does not hold while it reads or writes. */
+    void reserveContentMemory(long sizeBytes) {
+        reserveContentMemory(sizeBytes, () -> {});
+    }
+
+    /**
+     * Waits until the command may hold {@code sizeBytes} of data that it cannot drop, instead of its previous
+     * reservation. Reducing the reservation never waits.
+     */
+    void reserveCommandMemory(long sizeBytes) {
+        memory.reserveCommandMemory(sizeBytes);
+    }
+
+    void releaseMemory() {
+        memory.releaseAll();
+    }
+
     /** Makes reads fail once {@code timeout} has passed. */
     void setDeadline(Duration timeout) {
         deadlineNanos = System.nanoTime() + timeout.toNanos();
@@ -105,8 +150,9 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> {
                 throw new EOFException("The connection was closed");
             }
             if (interruption.isDone()) {
-                return false;
+                break;
             }
+            input = ByteBuffer.allocate(0);
             channel.eventLoop().execute(() -> {
                 // A read after the end of the input would close the channel before the last responses.
                 if (!isInputClosed) {
@@ -115,7 +161,8 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> {
             });
             awaitEvent();
         }
-        return true;
+        memory.resumeContent();
+        return input.hasRemaining();
     }
 
     /** Returns between 1 and {@code maxLength} bytes. */
@@ -148,36 +195,26 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     void writeBytes(byte[] bytes) throws IOException {
-        output.writeBytes(bytes);
-        if (output.size() >= FLUSH_SIZE_BYTES) {
-            flushOutput();
-        }
+        writeBuffer(ByteBuffer.wrap(bytes));
+    }
+
+    /** Consumes {@code bytes}. The caller may reuse the buffer afterwards. */
+    void writeBuffer(ByteBuffer bytes) throws IOException {
+        writer.writeBuffer(bytes);
+    }
+
+    /** Writes the content in {@code [start, end)}. What is dropped with the content memory is read again. */
+    void writeRange(long start, long end, RangeReader reader) throws IOException {
+        writer.writeRange(start, end, reader);
     }
 
     void flushOutput() throws IOException {
-        if (output.size() > 0) {
-            awaitWrite(channel.writeAndFlush(takeOutput()));
-        }
-    }
-
-    /**
-     * Sends the pending output and then {@code buffer}, without a copy. The caller bounds its writes with
-     * {@link #awaitWrite}.
-     */
-    ChannelFuture sendBuffer(ByteBuffer buffer) {
-        return channel.writeAndFlush(Unpooled.wrappedBuffer(takeOutput(), Unpooled.wrappedBuffer(buffer)));
-    }
-
-    void awaitWrite(ChannelFuture written) throws IOException {
-        if (!written.awaitUninterruptibly(WRITE_TIMEOUT_SECONDS, TimeUnit.SECONDS) || !written.isSuccess()) {
-            channel.close();
-            throw new IOException("The client does not read", written.cause());
-        }
+        writer.flushOutput();
     }
 
     /** Sends the pending output in plaintext. Plaintext that was pipelined behind STARTTLS is discarded. */
     void startTls(SslContext tlsContext) {
-        ByteBuf plaintext = takeOutput();
+        ByteBuf plaintext = writer.takeOutput();
         input = ByteBuffer.allocate(0);
         channel.eventLoop()
                 .submit(() -> {
@@ -192,12 +229,6 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> {
         channel.close();
     }
 
-    private ByteBuf takeOutput() {
-        ByteBuf bytes = Unpooled.wrappedBuffer(output.toByteArray());
-        output = new ByteArrayOutputStream();
-        return bytes;
-    }
-
     private void fillInput() throws IOException {
         if (!input.hasRemaining()) {
             awaitInput(new CompletableFuture<>());
@@ -205,12 +236,13 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     private void awaitEvent() throws IOException {
-        try {
-            if (!events.tryAcquire(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)) {
-                throw new IOException("The idle timeout expired");
-            }
-        } catch (InterruptedException exception) {
-            throw new IOException("The session was interrupted", exception);
+        memory.suspendContent();
+        if (!memory.awaitClient(
+                timeoutNanos -> events.tryAcquire(timeoutNanos, TimeUnit.NANOSECONDS),
+                deadlineNanos - System.nanoTime(),
+                () -> {})) {
+            throw new IOException("The idle timeout expired");
         }
+        TimeSlice.startSlice();
     }
 }

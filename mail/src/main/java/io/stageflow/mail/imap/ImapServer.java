@@ -38,6 +38,7 @@ public final class ImapServer implements AutoCloseable {
     private static final int MAX_ACCEPTS_PER_ITERATION = 16;
 
     private final ImapContext context;
+    private final ImapResources resources;
     private final EventLoopGroup eventLoops;
     /** The listening socket and all connections. */
     private final ChannelGroup channels;
@@ -49,6 +50,7 @@ public final class ImapServer implements AutoCloseable {
      */
     public ImapServer(
             ImapSettings settings,
+            ImapResources resources,
             EventLoopGroup eventLoops,
             GraphRuntime<Envelope> runtime,
             UserDirectory directory,
@@ -57,6 +59,7 @@ public final class ImapServer implements AutoCloseable {
         MailSearch search =
                 new IndexedMailSearch(runtime.getDeferredClient(MailGraph.INDEX_STAGE), runtime.getBodyReader());
         this.context = new ImapContext(settings, runtime, directory, tlsContext, search, new LoginThrottle());
+        this.resources = resources;
         this.eventLoops = eventLoops;
         this.channels = new DefaultChannelGroup(eventLoops.next(), true);
         this.localAddress = settings.listenAddress();
@@ -117,27 +120,41 @@ public final class ImapServer implements AutoCloseable {
     }
 
     private void admitConnection(SocketChannel channel) {
-        if (getConnectionCount() >= context.settings().maxConnectionCount()) {
-            channel.writeAndFlush(Unpooled.copiedBuffer("* BYE [UNAVAILABLE] Too many connections\r\n", UTF_8))
-                    .addListener(ChannelFutureListener.CLOSE);
+        ConnectionLease lease = new ConnectionLease(resources.connections);
+        channel.closeFuture().addListener(_ -> lease.close());
+        InetAddress peerAddress = channel.remoteAddress().getAddress();
+        if (!admitAddress(channel, lease, peerAddress)) {
             return;
         }
         channels.add(channel);
-        InetAddress peerAddress = channel.remoteAddress().getAddress();
         IpRange peer = IpRange.fromAddress(peerAddress);
         if (IpRange.isInAnyRange(context.settings().loadBalancers(), peer.high(), peer.low())) {
-            ProxyProtocol.readHeader(channel, clientAddress -> startSession(channel, clientAddress));
+            ProxyProtocol.readHeader(channel, clientAddress -> {
+                if (admitAddress(channel, lease, clientAddress)) {
+                    startSession(channel, lease, clientAddress);
+                }
+            });
         } else {
-            startSession(channel, peerAddress);
+            startSession(channel, lease, peerAddress);
         }
     }
 
-    private void startSession(SocketChannel channel, InetAddress clientAddress) {
+    /** Returns false, and closes the channel, if {@code address} has used its share of the connections. */
+    private static boolean admitAddress(SocketChannel channel, ConnectionLease lease, InetAddress address) {
+        boolean isAdmitted = lease.assignOwner(ImapResources.formatAddressOwner(address));
+        if (!isAdmitted) {
+            channel.writeAndFlush(Unpooled.copiedBuffer("* BYE [UNAVAILABLE] Too many connections\r\n", UTF_8))
+                    .addListener(ChannelFutureListener.CLOSE);
+        }
+        return isAdmitted;
+    }
+
+    private void startSession(SocketChannel channel, ConnectionLease lease, InetAddress clientAddress) {
         if (context.settings().usesImplicitTls()) {
             channel.pipeline()
                     .addLast(Objects.requireNonNull(context.tlsContext().get()).newHandler(channel.alloc()));
         }
-        ImapConnection connection = new ImapConnection(channel, clientAddress);
+        ImapConnection connection = new ImapConnection(channel, clientAddress, resources, lease);
         channel.pipeline().addLast(connection);
         Thread.ofVirtual().name("imap-session").start(new ImapSession(context, connection));
     }

@@ -7,6 +7,7 @@ import io.stageflow.mail.mailbox.Folders;
 import io.stageflow.mail.mailbox.Keywords;
 import io.stageflow.mail.mailbox.MailboxClient;
 import io.stageflow.mail.mailbox.MailboxException;
+import io.stageflow.mail.net.TimeSlice;
 import io.stageflow.mail.proto.MailboxReply;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -25,6 +26,7 @@ final class ImapSession implements Runnable {
             "IMAP4rev1 LITERAL+ SASL-IR ID IDLE NAMESPACE CHILDREN SPECIAL-USE UIDPLUS MOVE UNSELECT UNAUTHENTICATE QUOTA STATUS=SIZE";
 
     private static final int MAX_COMMAND_BYTES = 64 * 1024;
+    private static final int SEARCH_MEMORY_BYTES = 2 << 20;
     private static final Duration LOGIN_TIMEOUT = Duration.ofMinutes(2);
     /** RFC 3501 5.4 requires at least 30 minutes. */
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(31);
@@ -53,6 +55,7 @@ final class ImapSession implements Runnable {
         } catch (RuntimeException defect) {
             LOGGER.error("An IMAP session ended with an exception", defect);
         } finally {
+            connection.releaseMemory();
             connection.closeChannel();
         }
     }
@@ -65,8 +68,11 @@ final class ImapSession implements Runnable {
                 CommandReader reader = new CommandReader(connection, MAX_COMMAND_BYTES);
                 extendDeadline();
                 runCommand(reader);
+                connection.releaseMemory();
+                TimeSlice.yieldIfExpired();
             }
         } catch (IOException failure) {
+            connection.releaseMemory();
             connection.writeLine("* BYE " + failure.getMessage());
         }
     }
@@ -111,6 +117,9 @@ final class ImapSession implements Runnable {
 
     /** Runs a command and returns its response code, which may be empty. */
     private String dispatchCommand(String name, CommandReader reader) throws IOException {
+        if (account != null) {
+            connection.reserveContentMemory(SessionMemory.MIN_CONTENT_BYTES);
+        }
         switch (name) {
             case "CAPABILITY" -> connection.writeLine("* CAPABILITY " + listCapabilities());
             case "ID" -> {
@@ -127,12 +136,14 @@ final class ImapSession implements Runnable {
                     throw ImapException.createBad("The session is already authenticated");
                 }
                 account = new LoginCommand(context, connection).authenticateUser(name, reader);
+                connection.assignOwner(account.mailbox());
                 return "CAPABILITY " + listCapabilities();
             }
             case "UNAUTHENTICATE" -> {
                 requireAccount();
                 account = null;
                 selected = null;
+                connection.assignOwner(null);
                 connection.setDeadline(LOGIN_TIMEOUT);
             }
             case "SELECT", "EXAMINE" -> {
@@ -179,7 +190,10 @@ final class ImapSession implements Runnable {
             synchronizeSelected(name.equals("FETCH"));
         }
         switch (name) {
-            case "SEARCH" -> new SearchCommand(context.search(), folder, reader).writeResult(connection, usesUids);
+            case "SEARCH" -> {
+                connection.reserveContentMemory(SEARCH_MEMORY_BYTES);
+                new SearchCommand(context.search(), folder, reader).writeResult(connection, usesUids);
+            }
             case "FETCH" -> {
                 return new FetchCommand(context.runtime().getBodyReader(), connection, folder)
                         .fetchMessages(reader, usesUids);

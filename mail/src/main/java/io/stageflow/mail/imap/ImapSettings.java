@@ -12,13 +12,11 @@ import java.util.List;
 public record ImapSettings(
         InetSocketAddress listenAddress,
         long maxMessageSizeBytes,
-        int maxConnectionCount,
         boolean usesImplicitTls,
         List<IpRange> loadBalancers) {
     public ImapSettings {
-        if (maxMessageSizeBytes <= 0 || maxConnectionCount <= 0) {
-            throw new IllegalArgumentException("maxMessageSizeBytes=%d and maxConnectionCount=%d must be positive"
-                    .formatted(maxMessageSizeBytes, maxConnectionCount));
+        if (maxMessageSizeBytes <= 0) {
+            throw new IllegalArgumentException("maxMessageSizeBytes=" + maxMessageSizeBytes + " must be positive");
         }
     }
 }

@@ -2,15 +2,12 @@ package io.stageflow.mail.imap;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.netty.channel.ChannelFuture;
 import java.io.IOException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.Arrays;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Writes ascending positive numbers, each after a space. It formats all but the last three digits once per thousand.
@@ -30,7 +27,6 @@ final class NumberListWriter {
 
     private final ImapConnection connection;
     private ByteBuffer buffer = ByteBuffer.allocate(FIRST_BUFFER_BYTES);
-    private @Nullable ChannelFuture previousWrite;
     private long prefixStart;
 
     /** A space and up to seven digits, which suffices for the 32-bit numbers of IMAP. */
@@ -75,17 +71,16 @@ final class NumberListWriter {
         }
     }
 
-    /** One buffer is filled while the previous one is sent. */
     private void sendBuffer() throws IOException {
-        if (previousWrite != null) {
-            connection.awaitWrite(previousWrite);
+        flushNumbers();
+        if (buffer.capacity() < MAX_BUFFER_BYTES) {
+            connection.reserveContentMemory(MAX_BUFFER_BYTES);
+            buffer = ByteBuffer.allocate(MAX_BUFFER_BYTES);
         }
-        previousWrite = connection.sendBuffer(buffer.flip());
-        buffer = ByteBuffer.allocate(MAX_BUFFER_BYTES);
     }
 
     void flushNumbers() throws IOException {
-        connection.writeBytes(Arrays.copyOf(buffer.array(), buffer.position()));
+        connection.writeBuffer(buffer.flip());
         buffer.clear();
     }
 }

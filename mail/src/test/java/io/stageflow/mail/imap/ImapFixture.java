@@ -41,6 +41,7 @@ final class ImapFixture implements AutoCloseable {
     static final String PASSWORD = "secret";
 
     final InMemoryRuntime<Envelope> runtime;
+    final ImapResources resources = new ImapResources(200, 12 << 20, new Metrics());
     volatile SslContext tlsContext;
     volatile long quotaBytes;
     /** Each iteration of the event loop takes one permit. */
@@ -95,9 +96,9 @@ final class ImapFixture implements AutoCloseable {
                 new ImapSettings(
                         new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                         1 << 20,
-                        100,
                         usesImplicitTls,
                         loadBalancers),
+                resources,
                 eventLoops,
                 runtime,
                 directory,

@@ -5,10 +5,12 @@ import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import io.stageflow.cluster.io.MemoryShare;
 import io.stageflow.core.graph.Graph;
 import io.stageflow.core.graph.StatelessStage;
 import io.stageflow.mail.MailGraph;
 import io.stageflow.mail.directory.UserDirectory;
+import io.stageflow.mail.imap.ImapResources;
 import io.stageflow.mail.imap.ImapServer;
 import io.stageflow.mail.imap.ImapSettings;
 import io.stageflow.mail.mailbox.MailboxStage;
@@ -40,6 +42,7 @@ public final class MailApplication implements Application<Envelope> {
     private final NodeSettings nodeSettings;
     private final ReceiverConfiguration receiver;
     private final List<ImapSettings> imapListeners = new ArrayList<>();
+    private final int maxImapConnectionCount;
     private final Path migrationDirectory;
     private final DirectoryConfiguration directoryConfiguration;
 
@@ -53,6 +56,9 @@ public final class MailApplication implements Application<Envelope> {
         imapListeners.add(settings.require("imap.listen", value -> createImapSettings(value, false)));
         settings.find("imap.tls_listen", value -> createImapSettings(value, true))
                 .ifPresent(imapListeners::add);
+        maxImapConnectionCount = settings.find(
+                        "imap.max_connections", ReceiverConfiguration.createConnectionCountParser())
+                .orElse(receiver.smtpSettings().maxConnectionCount());
         migrationDirectory = settings.find("migration.directory", settings::resolvePath)
                 .orElse(nodeSettings.dataDirectory().resolve("migration"));
         directoryConfiguration = new DirectoryConfiguration(settings, nodeSettings.dataDirectory());
@@ -79,7 +85,6 @@ public final class MailApplication implements Application<Envelope> {
         return new ImapSettings(
                 Settings.resolveListenAddress(address),
                 smtp.maxMessageSizeBytes(),
-                smtp.maxConnectionCount(),
                 usesImplicitTls,
                 smtp.loadBalancers());
     }
@@ -111,9 +116,14 @@ public final class MailApplication implements Application<Envelope> {
         new TraceRoutes(services, directory).addRoutes();
         smtpServer = receiver.startServer(services, directory, tlsContext);
         new MigrationRoutes(migrationDirectory, services.runtime(), directory).addRoutes(services.adminServer());
+        ImapResources imapResources = new ImapResources(
+                maxImapConnectionCount,
+                MemoryShare.CLIENT_READS.getBytes(nodeSettings.memoryBudgetBytes()),
+                services.metrics());
         for (ImapSettings imapSettings : imapListeners) {
             new ImapServer(
                             imapSettings,
+                            imapResources,
                             services.eventLoopGroup(),
                             services.runtime(),
                             directory,

@@ -26,13 +26,9 @@ record ReceiverConfiguration(SmtpSettings smtpSettings, Path rulesFile) {
     private static final int MAX_MESSAGE_SIZE_MIB = 1024;
 
     static ReceiverConfiguration readSettings(Settings settings, NodeSettings nodeSettings) {
-        long descriptorLimit = ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
-                .getMaxFileDescriptorCount();
-        int maxConnectionCount = settings.find(
-                        "smtp.max_connections",
-                        Settings.createIntegerParser(1, Math.clamp(descriptorLimit / 2, 1, Integer.MAX_VALUE)))
-                .orElse((int)
-                        Math.min(descriptorLimit / 4, nodeSettings.memoryBudgetBytes() / BUDGET_BYTES_PER_CONNECTION));
+        int maxConnectionCount = settings.find("smtp.max_connections", createConnectionCountParser())
+                .orElse((int) Math.min(
+                        getDescriptorLimit() / 4, nodeSettings.memoryBudgetBytes() / BUDGET_BYTES_PER_CONNECTION));
         long maxMessageSizeBytes = settings.find(
                         "smtp.max_message_mib", Settings.createIntegerParser(1, MAX_MESSAGE_SIZE_MIB))
                 .map(sizeMib -> (long) sizeMib << 20)
@@ -50,6 +46,15 @@ record ReceiverConfiguration(SmtpSettings smtpSettings, Path rulesFile) {
                         settings.getList("load_balancers", IpRange::parseRange)));
         return new ReceiverConfiguration(
                 smtpSettings, nodeSettings.dataDirectory().resolve("sender-rules"));
+    }
+
+    static Settings.ValueParser<Integer> createConnectionCountParser() {
+        return Settings.createIntegerParser(1, Math.clamp(getDescriptorLimit() / 2, 1, Integer.MAX_VALUE));
+    }
+
+    private static long getDescriptorLimit() {
+        return ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+                .getMaxFileDescriptorCount();
     }
 
     SmtpServer startServer(

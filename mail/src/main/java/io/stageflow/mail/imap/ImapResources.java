@@ -1,0 +1,52 @@
+package io.stageflow.mail.imap;
+
+import io.stageflow.control.admission.FairShareLimiter;
+import io.stageflow.core.metrics.Metrics;
+import io.stageflow.mail.net.IpRange;
+import java.net.InetAddress;
+
+/**
+ * The connections and the memory that all IMAP listeners of a node share (I1). The owner of a session is its account,
+ * and its address only until it logs in, so a webmail host has the shares of all its users. Thread-safe.
+ */
+public final class ImapResources {
+    /** A few devices with a few connections each. */
+    private static final int BASE_CONNECTION_COUNT = 16;
+
+    /** A few ordinary commands, or one message that is not chunked. */
+    private static final int BASE_MEMORY_BYTES = 384 * 1024;
+
+    /** Every running command holds content memory, so this also bounds an account's share of the CPU. */
+    private static final int MAX_ACCOUNT_MEMORY_BYTES = 8 << 20;
+
+    final FairShareLimiter<String> connections;
+    final FairShareLimiter<String> contentMemory;
+    final FairShareLimiter<String> commandMemory;
+
+    public ImapResources(int maxConnectionCount, long memoryBytes, Metrics metrics) {
+        connections =
+                new FairShareLimiter<>(maxConnectionCount, BASE_CONNECTION_COUNT, Math.ceilDiv(maxConnectionCount, 2));
+        contentMemory = createMemoryPool("content", memoryBytes * 2 / 3, metrics);
+        commandMemory = createMemoryPool("command", memoryBytes / 3, metrics);
+    }
+
+    /** Returns the owner of a session that is not authenticated: its IPv4 address or its IPv6 /64 prefix. */
+    static String formatAddressOwner(InetAddress address) {
+        IpRange range = IpRange.fromAddress(address);
+        return "address " + (IpRange.isIpv4(range.high(), range.low()) ? range : new IpRange(range.high(), 0, 64));
+    }
+
+    static String formatAccountOwner(String mailbox) {
+        return "account " + mailbox;
+    }
+
+    private static FairShareLimiter<String> createMemoryPool(String name, long capacityBytes, Metrics metrics) {
+        FairShareLimiter<String> pool = new FairShareLimiter<>(
+                capacityBytes, BASE_MEMORY_BYTES, Math.min(MAX_ACCOUNT_MEMORY_BYTES, capacityBytes / 2));
+        metrics.registerGauge(
+                "imap_memory_bytes", "Bytes reserved by IMAP commands", pool::getUsedAmount, "pool", name);
+        metrics.registerGauge(
+                "imap_waiting_commands", "IMAP commands that wait for memory", pool::getWaitingCount, "pool", name);
+        return pool;
+    }
+}

@@ -1,0 +1,150 @@
+package io.stageflow.mail.imap;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.stageflow.core.graph.Body;
+import io.stageflow.mail.net.TimeSlice;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The blocking output of one session. The channel gets the next slice only after the socket has taken the previous one,
+ * so a client that does not read holds one slice outside the session's {@link SessionMemory}.
+ */
+final class ResponseWriter {
+    private static final int SLICE_SIZE_BYTES = 32 * 1024;
+    private static final Duration WRITE_TIMEOUT = Duration.ofMinutes(2);
+
+    /** After this much content, a session passes its memory to one that waits. */
+    private static final int QUANTUM_BYTES = 4 * Body.CHUNK_SIZE_BYTES;
+
+    private static final ByteBuffer NO_BYTES = ByteBuffer.allocate(0);
+
+    private final Channel channel;
+    private final SessionMemory memory;
+
+    /** Less than one slice. */
+    private ByteBuf output = createOutput();
+
+    /** The unsent rest of what {@link #writeRange} has read. */
+    private ByteBuffer content = NO_BYTES;
+
+    ResponseWriter(Channel channel, SessionMemory memory) {
+        this.channel = channel;
+        this.memory = memory;
+    }
+
+    /**
+     * Consumes {@code bytes}. The content memory stays reserved if they exceed a slice, because the caller holds them.
+     */
+    void writeBuffer(ByteBuffer bytes) throws IOException {
+        Runnable onContention = bytes.remaining() > SLICE_SIZE_BYTES ? () -> {} : memory::suspendContent;
+        while (bytes.hasRemaining()) {
+            awaitWrite(offerBytes(bytes), onContention);
+        }
+        TimeSlice.yieldIfExpired();
+    }
+
+    void writeRange(long start, long end, ImapConnection.RangeReader reader) throws IOException {
+        long quantumStart = start;
+        try {
+            for (long offset = start; offset < end; ) {
+                if (!content.hasRemaining()) {
+                    if (offset - quantumStart >= QUANTUM_BYTES && memory.isContentContended()) {
+                        dropContent();
+                        memory.resumeContent();
+                        quantumStart = offset;
+                    }
+                    content = reader.readRange(offset, end);
+                }
+                int length = content.remaining();
+                ChannelFuture written = offerBytes(content);
+                offset += length - content.remaining();
+                awaitWrite(written, this::dropContent);
+                TimeSlice.yieldIfExpired();
+            }
+        } finally {
+            content = NO_BYTES;
+        }
+    }
+
+    void flushOutput() throws IOException {
+        if (output.isReadable()) {
+            awaitWrite(sendSlices(NO_BYTES), memory::suspendContent);
+        }
+    }
+
+    /** Removes and returns the output that has not been sent. */
+    ByteBuf takeOutput() {
+        ByteBuf bytes = output;
+        output = createOutput();
+        return bytes;
+    }
+
+    private static ByteBuf createOutput() {
+        return Unpooled.buffer(0, SLICE_SIZE_BYTES);
+    }
+
+    private void dropContent() {
+        content = NO_BYTES;
+        memory.suspendContent();
+    }
+
+    private ChannelFuture offerBytes(ByteBuffer bytes) {
+        if (output.readableBytes() + bytes.remaining() >= SLICE_SIZE_BYTES) {
+            return sendSlices(bytes);
+        }
+        output.writeBytes(bytes);
+        return channel.newSucceededFuture();
+    }
+
+    /** Sends the output, and consumes {@code bytes} until the socket is full. Returns the last write. */
+    private ChannelFuture sendSlices(ByteBuffer bytes) {
+        return CompletableFuture.supplyAsync(
+                        () -> {
+                            ChannelFuture written;
+                            do {
+                                written = channel.writeAndFlush(takeSlice(bytes));
+                            } while (written.isSuccess() && bytes.hasRemaining());
+                            return written;
+                        },
+                        channel.eventLoop())
+                .join();
+    }
+
+    /** Makes the copy into direct memory that the channel would otherwise make. */
+    private ByteBuf takeSlice(ByteBuffer bytes) {
+        int length = Math.min(bytes.remaining(), SLICE_SIZE_BYTES - output.readableBytes());
+        ByteBuf slice = channel.alloc().directBuffer(output.readableBytes() + length);
+        if (output.isReadable()) {
+            slice.writeBytes(output);
+            takeOutput().release();
+        }
+        slice.writeBytes(bytes.slice(bytes.position(), length));
+        bytes.position(bytes.position() + length);
+        return slice;
+    }
+
+    private void awaitWrite(ChannelFuture written, Runnable onContention) throws IOException {
+        try {
+            if (!written.isDone()) {
+                memory.awaitClient(
+                        timeoutNanos -> written.await(timeoutNanos, TimeUnit.NANOSECONDS),
+                        WRITE_TIMEOUT.toNanos(),
+                        onContention);
+            }
+            if (!written.isSuccess()) {
+                throw new IOException("The client does not read", written.cause());
+            }
+        } catch (IOException failure) {
+            channel.close();
+            throw failure;
+        }
+        memory.resumeContent();
+    }
+}
