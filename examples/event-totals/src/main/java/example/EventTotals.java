@@ -6,11 +6,11 @@ import io.stageflow.core.graph.*;
 import io.stageflow.server.config.Json;
 import io.stageflow.server.config.Settings;
 import io.stageflow.server.http.HttpFrontEnd;
+import io.stageflow.server.http.HttpListener;
 import io.stageflow.server.node.Application;
 import io.stageflow.server.node.NodeSettings;
 import java.io.FileOutputStream;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.HexFormat;
@@ -37,11 +37,11 @@ public final class EventTotals implements Application<EventTotals.Event> {
     static final Codec<HashedEvent> HASHED_EVENT = Json.createCodec(HashedEvent.class);
     static final Codec<Total> TOTAL = Json.createCodec(Total.class);
 
-    private final InetSocketAddress address;
+    private final HttpListener listener;
     private final Path exportFile;
 
     public EventTotals(Settings settings, NodeSettings nodeSettings) {
-        address = settings.require("application.listen", Settings::resolveAddress);
+        listener = HttpListener.readSettings(settings, nodeSettings, "application");
         exportFile = nodeSettings.dataDirectory().resolve("export.jsonl");
     }
 
@@ -59,7 +59,7 @@ public final class EventTotals implements Application<EventTotals.Event> {
         new HttpFrontEnd<>(services.runtime().getSource())
                 .addSourceRoute("/events", request -> EVENT.decode(request.body()), Event::account)
                 .addQueryRoute("/totals", request -> totals.runQuery(request.requireParameter("account"), new byte[0]))
-                .start(services.eventLoopGroup(), address);
+                .start(services.eventLoopGroup(), listener);
     }
 
     /** The CPU-heavy stage. It runs on whichever node is fastest, possibly twice. */

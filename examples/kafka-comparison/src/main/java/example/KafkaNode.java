@@ -9,6 +9,7 @@ import io.stageflow.cluster.transport.NettyTransport;
 import io.stageflow.core.graph.Body;
 import io.stageflow.server.config.Settings;
 import io.stageflow.server.http.HttpFrontEnd;
+import io.stageflow.server.http.HttpListener;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -84,7 +85,7 @@ public final class KafkaNode {
                                 probeTotals.getOrDefault(request.requireParameter("account"), emptyTotal)))
                 .start(
                         new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory()),
-                        Settings.resolveAddress(arguments[3 + nodeId]));
+                        new HttpListener(Settings.resolveAddress(arguments[3 + nodeId]), null, null));
         try (var consumer = new KafkaConsumer<>(
                 mergeSettings(
                         clientSettings, Map.of("isolation.level", "read_committed", "auto.offset.reset", "earliest")),

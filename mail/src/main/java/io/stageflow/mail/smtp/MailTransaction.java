@@ -92,6 +92,9 @@ final class MailTransaction {
 
     /** Returns the future of {@link Upload#writeBody}. The content of a refused message is discarded. */
     CompletableFuture<Void> writeContent(ByteBuf content) {
+        if (bodySizeBytes <= headerSizeBytes) {
+            headerSizeBytes += TraceHeaders.separateContinuationLine(content, (int) (headerSizeBytes - bodySizeBytes));
+        }
         bodySizeBytes += content.readableBytes();
         if (bodySizeBytes - headerSizeBytes > context.settings().maxMessageSizeBytes()) {
             refuseMessage(Reply.MESSAGE_TOO_LARGE);

@@ -36,8 +36,8 @@ final class SmtpSession {
     /** The part of the current chunk that has not arrived. */
     private Command.@Nullable Chunk chunk;
     /**
-     * The temporary refusal of the last MAIL or of one of its recipients. Commands pipelined behind it get it too,
-     * instead of a permanent 503.
+     * The temporary refusal of the last MAIL, or of one of its recipients or chunks. Commands pipelined behind it get
+     * it too, instead of a permanent 503.
      */
     private @Nullable Reply temporaryRefusal;
 
@@ -188,13 +188,17 @@ final class SmtpSession {
                 context.recipientResolver().resolveRecipient(address, message.getDeclaredSizeBytes()),
                 resolution -> {
                     Reply refusal = resolution.refusal();
-                    if (refusal != null && refusal.isTemporaryRefusal()) {
-                        temporaryRefusal = refusal;
-                    }
-                    connection.sendReply(
+                    sendTransactionReply(
                             refusal != null ? refusal : message.addRecipient(address, resolution.accounts()));
                 },
-                () -> connection.sendReply(Reply.MAILBOX_UNAVAILABLE));
+                () -> sendTransactionReply(Reply.MAILBOX_UNAVAILABLE));
+    }
+
+    private void sendTransactionReply(Reply reply) {
+        if (reply.isTemporaryRefusal()) {
+            temporaryRefusal = reply;
+        }
+        connection.sendReply(reply);
     }
 
     /** Returns the reply to a RCPT, DATA or BDAT that the state of the transaction does not allow. */
@@ -237,7 +241,7 @@ final class SmtpSession {
         if (message == null || !message.hasRecipients()) {
             input.skipBytes(length);
             if (isComplete) {
-                connection.sendReply(getSequenceError());
+                refuseChunk();
             }
         } else if (length > 0 || isComplete) {
             commandCount = length > 0 ? 0 : commandCount;
@@ -247,6 +251,13 @@ final class SmtpSession {
                     isComplete ? () -> endChunk(message, remainder.isLast()) : () -> {});
         }
         return isComplete;
+    }
+
+    /** Ends the transaction, so that later chunks cannot form a message without this one (RFC 3030 section 2). */
+    private void refuseChunk() {
+        Reply reply = Objects.requireNonNullElse(temporaryRefusal, getSequenceError());
+        abortTransaction();
+        sendTransactionReply(reply);
     }
 
     private void writeContent(MailTransaction message, ByteBuf content, Runnable continuation) {
@@ -267,8 +278,9 @@ final class SmtpSession {
 
     private void endMessage(MailTransaction message) {
         Reply refusal = message.getRefusal();
+        temporaryRefusal = null;
         if (refusal != null) {
-            connection.sendReply(refusal);
+            sendTransactionReply(refusal);
         } else {
             commandCount = 0;
             permit.recordCommit();

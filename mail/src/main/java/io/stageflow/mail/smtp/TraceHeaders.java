@@ -2,6 +2,8 @@ package io.stageflow.mail.smtp;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.util.NetUtil;
 import java.net.Inet6Address;
 import java.net.InetAddress;
@@ -18,12 +20,27 @@ final class TraceHeaders {
     /** The origin of a message; {@code protocol} is a name from RFC 3848 or RFC 6531, such as ESMTPS. */
     record Client(InetAddress address, String heloName, String protocol) {}
 
+    private static final byte[] SEPARATOR_FIELD = "X-Invalid-Header:\r\n".getBytes(UTF_8);
+
     private final String hostname;
     private long formattedEpochSecond = -1;
     private String formattedDate = "";
 
     TraceHeaders(String hostname) {
         this.hostname = hostname;
+    }
+
+    /**
+     * Inserts an empty field before the client's first byte, at {@code index} of {@code content}, if that is white
+     * space and would continue the Received field. Returns the number of inserted bytes.
+     */
+    static int separateContinuationLine(ByteBuf content, int index) {
+        if (index == content.writerIndex() || (content.getByte(index) != ' ' && content.getByte(index) != '\t')) {
+            return 0;
+        }
+        byte[] clientBytes = ByteBufUtil.getBytes(content, index, content.writerIndex() - index);
+        content.writerIndex(index).writeBytes(SEPARATOR_FIELD).writeBytes(clientBytes);
+        return SEPARATOR_FIELD.length;
     }
 
     byte[] formatHeaders(Client client, String reversePath, long epochMillis) {

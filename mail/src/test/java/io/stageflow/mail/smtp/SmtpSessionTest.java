@@ -111,6 +111,33 @@ class SmtpSessionTest {
         assertThat(session.listMessages()).singleElement().asString().contains(ENVELOPE);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"DATA\r\n by b\r\n.\r\n", "DATA\r\n. by b\r\n.\r\n", "BDAT 0\r\nBDAT 7 LAST\r\n by b\r\n"})
+    void keepsAFirstLineWithWhiteSpaceOutOfTheReceivedField(String content) {
+        session.sendText(MAIL + RCPT + content);
+        session.sendInReads(MAIL + RCPT + content, 1);
+        assertThat(session.listMessages()).hasSize(2).containsOnly("X-Invalid-Header:\r\n by b\r\n");
+    }
+
+    @Test
+    void repeatsATemporaryRefusalForPipelinedChunks() {
+        expectCodes(MAIL, 250);
+        source.setKeyRefusal("user1@example.test", OverloadReason.KEY_FLOODED);
+        expectCodes(RCPT + "BDAT 3\r\nabcBDAT 3 LAST\r\ndef", 452, 452, 452);
+    }
+
+    @Test
+    void discardsTheChunksAfterARefusedOne() {
+        expectCodes(
+                MAIL + "RCPT TO:<absent@example.test>\r\nBDAT 3\r\nabc" + RCPT + "BDAT 3 LAST\r\ndef",
+                250,
+                550,
+                554,
+                503,
+                503);
+        assertThat(session.listMessages()).isEmpty();
+    }
+
     @Test
     void limitsRecipientsAndReturnsTheirPermits() {
         for (int messageIndex = 0; messageIndex < 120; messageIndex++) {

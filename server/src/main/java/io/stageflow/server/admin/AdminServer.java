@@ -11,12 +11,13 @@ import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.server.config.Json;
 import io.stageflow.server.config.Settings;
 import io.stageflow.server.config.UserError;
+import io.stageflow.server.tls.BearerToken;
 import io.stageflow.server.tls.NodeCredentials;
 import io.stageflow.server.tls.ReloadingKeyManager;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.net.URLDecoder;
-import java.security.MessageDigest;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The HTTP admin API of a node. Handlers run on virtual threads and may block. */
+/** The HTTP admin API of a node. Each request has its own thread, so handlers may block. */
 public final class AdminServer implements AutoCloseable {
     /** Produces the response to one request. */
     public interface Handler {
@@ -46,23 +47,34 @@ public final class AdminServer implements AutoCloseable {
     }
 
     private static final Logger LOGGER = LoggerFactory.getLogger(AdminServer.class);
-    private static final int MAX_CONNECTION_COUNT = 256;
+    private static final int MAX_CONNECTION_COUNT = 1024;
+    /** Covers the TLS handshake and the whole request. */
+    private static final int REQUEST_TIMEOUT_SECONDS = 10;
+    /** Covers the handler and the transmission of its response. */
+    private static final int RESPONSE_TIMEOUT_SECONDS = 300;
+
+    private static final int IDLE_CHECK_INTERVAL_MILLIS = 1000;
 
     private final InetSocketAddress address;
     private final @Nullable Supplier<NodeCredentials> credentials;
     private final Map<String, Handler> handlers = new ConcurrentHashMap<>();
+    private final RequestThreads requestThreads = new RequestThreads();
     private @Nullable HttpServer runningServer;
 
-    /** With {@code credentials}, a listener that is not on loopback uses HTTPS and requires the admin token. */
+    /** With {@code credentials}, the server uses HTTPS and requires the admin token. */
     public AdminServer(InetSocketAddress address, @Nullable Supplier<NodeCredentials> credentials) {
         this.address = address;
-        this.credentials = address.getAddress().isLoopbackAddress() ? null : credentials;
+        this.credentials = credentials;
     }
 
     public void addRoute(String method, String path, Handler handler) {
         handlers.put(method + " " + path, exchange -> {
             Response refusal = checkAccess(exchange);
-            return refusal == null ? handler.handleRequest(exchange) : refusal;
+            if (refusal != null) {
+                return refusal;
+            }
+            requestThreads.exemptCurrentThread();
+            return handler.handleRequest(exchange);
         });
     }
 
@@ -83,7 +95,9 @@ public final class AdminServer implements AutoCloseable {
                 .findFirst()
                 .orElseThrow(() -> new UserError("the parameter " + name + " is required"));
         try {
-            return parser.parseValue(URLDecoder.decode(pair.substring(name.length() + 1), UTF_8));
+            return Objects.requireNonNull(
+                    parser.parseValue(URLDecoder.decode(pair.substring(name.length() + 1), UTF_8)),
+                    "the value must not be null");
         } catch (Exception failure) {
             throw new UserError(pair + ": " + failure.getMessage(), failure);
         }
@@ -92,10 +106,13 @@ public final class AdminServer implements AutoCloseable {
     /** Returns the port on which the server listens. */
     public int start() throws IOException {
         System.setProperty("jdk.httpserver.maxConnections", String.valueOf(MAX_CONNECTION_COUNT));
+        System.setProperty("sun.net.httpserver.maxReqTime", String.valueOf(REQUEST_TIMEOUT_SECONDS));
+        System.setProperty("sun.net.httpserver.maxRspTime", String.valueOf(RESPONSE_TIMEOUT_SECONDS));
+        System.setProperty("sun.net.httpserver.clockTick", String.valueOf(IDLE_CHECK_INTERVAL_MILLIS));
         HttpServer server = credentials == null ? HttpServer.create() : createHttpsServer(credentials);
         server.createContext("/", this::serveExchange);
-        server.setExecutor(Thread::startVirtualThread);
-        server.bind(address, 0);
+        server.setExecutor(requestThreads);
+        server.bind(address, MAX_CONNECTION_COUNT);
         server.start();
         runningServer = server;
         return server.getAddress().getPort();
@@ -116,8 +133,7 @@ public final class AdminServer implements AutoCloseable {
 
     private @Nullable Response checkAccess(HttpExchange exchange) {
         if (credentials != null) {
-            byte[] expected = ("Bearer " + credentials.get().getAdminToken()).getBytes(UTF_8);
-            if (MessageDigest.isEqual(getHeader(exchange, "Authorization").getBytes(UTF_8), expected)) {
+            if (BearerToken.matchesHeader(credentials.get().getAdminToken(), getHeader(exchange, "Authorization"))) {
                 return null;
             }
             exchange.getResponseHeaders().set("WWW-Authenticate", "Bearer");
@@ -138,16 +154,21 @@ public final class AdminServer implements AutoCloseable {
 
     private void serveExchange(HttpExchange exchange) throws IOException {
         try (exchange) {
-            String route =
-                    exchange.getRequestMethod() + " " + exchange.getRequestURI().getPath();
+            // No route reads a body, and the request timeout runs until it has been read.
+            exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
+            boolean isHead = exchange.getRequestMethod().equals("HEAD");
+            String route = (isHead ? "GET" : exchange.getRequestMethod()) + " "
+                    + exchange.getRequestURI().getPath();
             Handler handler = handlers.getOrDefault(route, _ -> Response.createError(404, "no such route: " + route));
             Response response = createResponse(route, () -> handler.handleRequest(exchange));
             exchange.getResponseHeaders().set("Content-Type", response.contentType());
             exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
             exchange.getResponseHeaders()
                     .set("Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'");
-            exchange.sendResponseHeaders(response.statusCode(), response.body().length);
-            exchange.getResponseBody().write(response.body());
+            exchange.sendResponseHeaders(response.statusCode(), isHead ? -1 : response.body().length);
+            if (!isHead) {
+                exchange.getResponseBody().write(response.body());
+            }
         }
     }
 

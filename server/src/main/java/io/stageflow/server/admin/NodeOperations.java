@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * attachment.
  */
 public final class NodeOperations {
-    /** Runs on a virtual thread of the addressed node, may block, and returns a value that converts to JSON. */
+    /** Runs on a thread of the addressed node, may block, and returns a value that converts to JSON. */
     public interface Operation {
         Object runOperation(String argument) throws Exception;
     }
@@ -37,6 +39,9 @@ public final class NodeOperations {
     private static final RpcMethod<StringValue, Int32Value> RUN_OPERATION =
             new RpcMethod<>(120, "admin operation", StringValue.parser(), Int32Value.parser());
 
+    // Platform threads, because virtual ones wait for as long as an application's sessions use all carriers.
+    private final Executor executor = Executors.newCachedThreadPool(
+            Thread.ofPlatform().name("admin-operation").daemon().factory());
     private final EventLoop eventLoop;
     private final Rpc rpc;
     private final Membership membership;
@@ -49,7 +54,7 @@ public final class NodeOperations {
         this.membership = membership;
         rpc.registerHandler(
                 RUN_OPERATION,
-                (_, request) -> CompletableFuture.supplyAsync(() -> runLocally(request), Thread::startVirtualThread)
+                (_, request) -> CompletableFuture.supplyAsync(() -> runLocally(request), executor)
                         .whenCompleteAsync((_, _) -> {}, eventLoop));
     }
 
@@ -81,7 +86,7 @@ public final class NodeOperations {
                                                     .asString(),
                                             seconds);
                         },
-                        Thread::startVirtualThread);
+                        executor);
     }
 
     /**

@@ -81,7 +81,7 @@ final class AdminOptions {
         Path credentials = settings.find(NodeSettings.CREDENTIALS_KEY, settings::resolvePath)
                 .orElse(null);
         InetSocketAddress address = settings.require(NodeSettings.HTTP_ADDRESS_KEY, Settings::resolveAddress);
-        String scheme = credentials == null || address.getAddress().isLoopbackAddress() ? "http://" : "https://";
+        String scheme = credentials == null ? "http://" : "https://";
         String host = address.getAddress().isAnyLocalAddress() ? "127.0.0.1" : address.getHostString();
         return new AdminClient(
                 List.of(URI.create(scheme + NetUtil.toSocketAddressString(host, address.getPort()))), credentials);

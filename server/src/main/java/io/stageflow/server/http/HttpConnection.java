@@ -31,12 +31,14 @@ final class HttpConnection<I> extends SimpleChannelInboundHandler<FullHttpReques
 
     private static final int MAX_PENDING_RESPONSE_COUNT = 256;
 
+    private final HttpListener listener;
     private final Map<String, HttpFrontEnd.SessionRoute<I>> routes;
     private final SourceSession<I> session;
     private final Queue<PendingResponse> pendingResponses = new ArrayDeque<>();
     private boolean isClosing;
 
-    HttpConnection(Map<String, HttpFrontEnd.SessionRoute<I>> routes, SourceSession<I> session) {
+    HttpConnection(HttpListener listener, Map<String, HttpFrontEnd.SessionRoute<I>> routes, SourceSession<I> session) {
+        this.listener = listener;
         this.routes = routes;
         this.session = session;
     }
@@ -78,6 +80,10 @@ final class HttpConnection<I> extends SimpleChannelInboundHandler<FullHttpReques
         try {
             if (request.decoderResult().isFailure()) {
                 throw new IOException("the request is not valid HTTP");
+            }
+            if (!listener.isAuthorized(request.headers().get(HttpHeaderNames.AUTHORIZATION, ""))) {
+                return CompletableFuture.completedFuture(
+                        Response.createObject(401, "error", "the token is missing or wrong"));
             }
             QueryStringDecoder target = new QueryStringDecoder(request.uri());
             String name = request.method() + " " + target.path();
@@ -136,6 +142,8 @@ final class HttpConnection<I> extends SimpleChannelInboundHandler<FullHttpReques
         message.headers().set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON);
         if (response.statusCode() == 429 || response.statusCode() == 503) {
             message.headers().setInt(HttpHeaderNames.RETRY_AFTER, 1);
+        } else if (response.statusCode() == 401) {
+            message.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
         }
         HttpUtil.setContentLength(message, response.json().length);
         HttpUtil.setKeepAlive(message, keepsAlive);

@@ -9,6 +9,7 @@ import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.flush.FlushConsolidationHandler;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.transport.NettyTransport;
@@ -27,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import javax.net.ssl.SSLEngine;
 
 /**
  * An HTTP/1.1 front end for any graph, with JSON responses. Each connection is one ordering key, and may pipeline.
@@ -99,26 +101,41 @@ public final class HttpFrontEnd<I> {
         return this;
     }
 
-    /** Listens on {@code address} and returns the bound address. */
+    /** Listens on a loopback {@code address}, without TLS or authentication, and returns the bound address. */
     public InetSocketAddress start(EventLoopGroup eventLoopGroup, InetSocketAddress address) {
+        if (!address.getAddress().isLoopbackAddress()) {
+            throw new IllegalArgumentException(
+                    "address=%s is not on loopback; pass the result of HttpListener.readSettings instead"
+                            .formatted(address));
+        }
+        return start(eventLoopGroup, new HttpListener(address, null, null));
+    }
+
+    /** Starts {@code listener} and returns the bound address. */
+    public InetSocketAddress start(EventLoopGroup eventLoopGroup, HttpListener listener) {
         return (InetSocketAddress) NettyTransport.createServerBootstrap(eventLoopGroup)
                 .childHandler(new ChannelInitializer<Channel>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        addHandlers(channel);
+                        addHandlers(channel, listener);
                     }
                 })
-                .bind(address)
+                .bind(listener.address())
                 .syncUninterruptibly()
                 .channel()
                 .localAddress();
     }
 
-    void addHandlers(Channel channel) {
+    void addHandlers(Channel channel, HttpListener listener) {
         channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
         if (connectionCount.incrementAndGet() > MAX_CONNECTION_COUNT) {
             channel.close();
             return;
+        }
+        if (listener.tlsContext() != null) {
+            SSLEngine engine = listener.tlsContext().createSSLEngine();
+            engine.setUseClientMode(false);
+            channel.pipeline().addLast(new SslHandler(engine));
         }
         channel.pipeline()
                 .addLast(
@@ -135,7 +152,7 @@ public final class HttpFrontEnd<I> {
                                         413, "error", "the body exceeds " + MAX_BODY_SIZE_BYTES + " bytes"));
                             }
                         },
-                        new HttpConnection<>(routes, source.openSession()));
+                        new HttpConnection<>(listener, routes, source.openSession()));
     }
 
     /** Admission comes first, so that an overloaded node does not parse the body. */

@@ -33,6 +33,22 @@ public record NodeSettings(
     public static final String HTTP_ADDRESS_KEY = "http.listen";
     static final int MAX_NODE_ID = 1_000_000;
 
+    /** Returns a parser of listen addresses that refuses to expose a listener without credentials. */
+    public static Settings.ValueParser<InetSocketAddress> createProtectedAddressParser(
+            Settings settings, boolean hasCredentials) {
+        boolean allowsPlaintext = settings.find("security.allow_plaintext", Settings::parseBoolean)
+                .orElse(false);
+        return value -> {
+            InetSocketAddress address = Settings.resolveAddress(value);
+            if (!address.getAddress().isLoopbackAddress() && !hasCredentials && !allowsPlaintext) {
+                throw new IllegalArgumentException(
+                        "an address other than loopback needs %s; create one with `stageflow certificates`"
+                                .formatted(CREDENTIALS_KEY));
+            }
+            return Settings.resolveListenAddress(value);
+        };
+    }
+
     static NodeSettings readSettings(Settings settings) {
         int nodeId = settings.require("node_id", Settings.createIntegerParser(0, MAX_NODE_ID));
         int maxBudgetMib = (int) (Runtime.getRuntime().maxMemory() >> 20);
@@ -41,17 +57,7 @@ public record NodeSettings(
         Supplier<NodeCredentials> credentials = settings.findReloadable(
                         CREDENTIALS_KEY, value -> new NodeCredentials(settings.resolvePath(value)))
                 .orElse(null);
-        boolean allowsPlaintext = settings.find("security.allow_plaintext", Settings::parseBoolean)
-                .orElse(false);
-        Settings.ValueParser<InetSocketAddress> protectedAddressParser = value -> {
-            InetSocketAddress address = Settings.resolveAddress(value);
-            if (!address.getAddress().isLoopbackAddress() && credentials == null && !allowsPlaintext) {
-                throw new IllegalArgumentException(
-                        "an address other than loopback needs %s; create one with `stageflow certificates`"
-                                .formatted(CREDENTIALS_KEY));
-            }
-            return Settings.resolveListenAddress(value);
-        };
+        var protectedAddressParser = createProtectedAddressParser(settings, credentials != null);
         return new NodeSettings(
                 nodeId,
                 settings.requireString("cluster_id"),

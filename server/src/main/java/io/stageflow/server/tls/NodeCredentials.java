@@ -87,13 +87,7 @@ public final class NodeCredentials {
     }
 
     public static String readToken(Path directory) throws IOException {
-        String token = Files.readString(directory.resolve(TOKEN_FILE))
-                .replace("\uFEFF", "")
-                .strip();
-        if (!token.matches("[!-~]{16,}")) {
-            throw new IOException(directory.resolve(TOKEN_FILE) + " must hold at least 16 printable ASCII characters");
-        }
-        return token;
+        return BearerToken.readFile(directory.resolve(TOKEN_FILE));
     }
 
     /** Returns a context for HTTPS clients that trusts only the authority in {@code directory}. */

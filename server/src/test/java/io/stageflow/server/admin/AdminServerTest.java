@@ -4,17 +4,24 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.cluster.membership.NodeInfo;
+import io.stageflow.server.config.Json;
 import io.stageflow.server.node.ClusterStatus;
+import io.stageflow.server.tls.NodeCredentials;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -43,6 +50,72 @@ class AdminServerTest {
         assertThat(sendRequest(port, "/echo?text=a", "Host: site.example")).contains(" 403 ");
         assertThat(sendRequest(port, "/echo?text=a", "Host: localhost\r\nOrigin: https://site.example"))
                 .contains(" 403 ");
+    }
+
+    @Test
+    void requiresTheTokenOnLoopback(@TempDir Path directory) throws Exception {
+        NodeCredentials credentials = new NodeCredentials(NodeCredentials.issueCredentials(directory, "localhost"));
+        try (var secureServer =
+                        new AdminServer(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), () -> credentials);
+                HttpClient anonymousClient = HttpClient.newBuilder()
+                        .sslContext(NodeCredentials.createClientContext(directory))
+                        .build()) {
+            secureServer.addRoute("GET", "/number", _ -> AdminServer.Response.createJson(200, 7));
+            URI url = URI.create("https://127.0.0.1:" + secureServer.start() + "/number");
+            assertThat(anonymousClient
+                            .send(HttpRequest.newBuilder(url).build(), BodyHandlers.discarding())
+                            .statusCode())
+                    .isEqualTo(401);
+            try (AdminClient client = new AdminClient(List.of(url), directory)) {
+                assertThat(client.sendRequest("GET", "/number", Map.of(), Integer.class))
+                        .isEqualTo(7);
+            }
+        }
+    }
+
+    @Test
+    void answersAHealthCheckDespiteStalledClientsAndBusyVirtualThreads() throws Exception {
+        server.addPublicRoute("/ready", _ -> AdminServer.Response.createJson(200, true));
+        int port = server.start();
+        List<Socket> stalledClients = new ArrayList<>();
+        AtomicBoolean isBusy = new AtomicBoolean(true);
+        try (HttpClient client = HttpClient.newHttpClient()) {
+            for (int index = 0; index < 3 * RequestThreads.MAX_UNAUTHORIZED_COUNT; index++) {
+                stalledClients.add(new Socket(InetAddress.getLoopbackAddress(), port));
+                stalledClients.getLast().getOutputStream().write('G');
+            }
+            for (int index = 0; index < Runtime.getRuntime().availableProcessors(); index++) {
+                Thread.startVirtualThread(() -> {
+                    while (isBusy.get()) {
+                        Thread.onSpinWait();
+                    }
+                });
+            }
+            HttpRequest request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/ready"))
+                    .HEAD()
+                    .timeout(Duration.ofSeconds(30))
+                    .build();
+            assertThat(client.send(request, BodyHandlers.discarding()).statusCode())
+                    .isEqualTo(200);
+        } finally {
+            isBusy.set(false);
+            for (Socket socket : stalledClients) {
+                socket.close();
+            }
+        }
+    }
+
+    @Test
+    void refusesAParameterThatParsesAsNull() throws IOException {
+        server.addRoute(
+                "POST",
+                "/join",
+                exchange -> AdminServer.Response.createJson(
+                        200,
+                        AdminServer.getParameter(
+                                exchange, "node", value -> Json.MAPPER.readValue(value, NodeInfo.class))));
+        assertThat(sendRequest(server.start(), "/join?node=null", "Host: localhost"))
+                .contains(" 400 ", "node=null");
     }
 
     @Test

@@ -2,10 +2,13 @@ package io.stageflow.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.channel.epoll.EpollIoHandler;
 import io.stageflow.core.graph.BodyReference;
 import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.Graph;
@@ -16,8 +19,18 @@ import io.stageflow.core.graph.OverloadReason;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.testing.InMemoryRuntime;
 import io.stageflow.server.config.Json;
+import io.stageflow.server.tls.NodeCredentials;
+import io.stageflow.server.tls.ReloadingKeyManager;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class HttpFrontEndTest {
     private static final Codec<Integer> NUMBER = Json.createCodec(Integer.class);
@@ -36,13 +49,40 @@ class HttpFrontEndTest {
             }));
     private final EmbeddedChannel channel = new EmbeddedChannel();
 
+    private final HttpFrontEnd<Integer> frontEnd = new HttpFrontEnd<>(runtime.getSource());
+    private final InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+
     HttpFrontEndTest() {
-        new HttpFrontEnd<>(runtime.getSource())
-                .addSourceRoute("/numbers", request -> NUMBER.decode(request.body()), _ -> "key")
+        frontEnd.addSourceRoute("/numbers", request -> NUMBER.decode(request.body()), _ -> "key")
                 .addQueryRoute(
                         "/last",
                         request -> runtime.getKeyedClient().runQuery(request.requireParameter("key"), new byte[0]))
-                .addHandlers(channel);
+                .addHandlers(channel, new HttpListener(address, null, null));
+    }
+
+    @Test
+    void acceptsOnlyRequestsWithTheTokenOverTls(@TempDir Path directory) throws Exception {
+        NodeCredentials credentials = new NodeCredentials(NodeCredentials.issueCredentials(directory, "localhost"));
+        var eventLoops = new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
+        try (HttpClient client = HttpClient.newBuilder()
+                .sslContext(NodeCredentials.createClientContext(directory))
+                .build()) {
+            assertThatThrownBy(() -> frontEnd.start(eventLoops, new InetSocketAddress(0)))
+                    .hasMessageContaining("not on loopback");
+            var listener = new HttpListener(
+                    address, ReloadingKeyManager.createServerContext(() -> credentials), () -> "secret");
+            int port = frontEnd.start(eventLoops, listener).getPort();
+            var request = HttpRequest.newBuilder(URI.create("https://127.0.0.1:" + port + "/numbers"))
+                    .POST(HttpRequest.BodyPublishers.ofString("1"));
+            assertThat(client.send(request.build(), BodyHandlers.discarding()).statusCode())
+                    .isEqualTo(401);
+            request.header("Authorization", "Bearer secret");
+            assertThat(client.send(request.build(), BodyHandlers.discarding()).statusCode())
+                    .isEqualTo(202);
+            assertThat(runtime.listRequests()).hasSize(1);
+        } finally {
+            eventLoops.shutdownGracefully();
+        }
     }
 
     @Test
