@@ -10,15 +10,16 @@ import io.stageflow.cluster.raft.RaftGroups;
 import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.cluster.rpc.Rpc;
 import io.stageflow.cluster.rpc.RpcMethod;
+import io.stageflow.control.admission.FairShareLimiter;
 import io.stageflow.core.graph.KeyValueReader;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.EventLoop;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.List;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Long polls for changes of a key, held by a replica of its partition. Owned by the event loop. */
@@ -28,14 +29,18 @@ public final class KeyWatchers {
     private static final Duration POLL_DURATION = Duration.ofSeconds(20);
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
     private static final int WATCHER_SIZE_BYTES = 1024;
+    private static final int BASE_WATCHERS_PER_KEY = 16;
 
     private final NodeEnvironment environment;
     private final Rpc rpc;
     private final Membership membership;
     private final RaftGroups groups;
     private final KeyedStateMachine<?> stateMachine;
-    private final Map<String, List<CompletableFuture<Packet<Empty>>>> watchersByKey = new HashMap<>();
-    private int watcherCount;
+    private final FairShareLimiter<String> watcherShares;
+    private final Map<String, Set<CompletableFuture<Packet<Empty>>>> watchersByKey = new HashMap<>();
+
+    /** This node's outstanding polls. Callers with an equal watch share one. */
+    private final Map<ChangeWatch, Set<CompletableFuture<Void>>> callersByWatch = new HashMap<>();
 
     public KeyWatchers(
             NodeEnvironment environment,
@@ -48,41 +53,63 @@ public final class KeyWatchers {
         this.membership = membership;
         this.groups = groups;
         this.stateMachine = stateMachine;
+        long maxWatcherCount = MemoryShare.APPLICATION.getBytes(environment) / WATCHER_SIZE_BYTES;
+        watcherShares = new FairShareLimiter<>(maxWatcherCount, BASE_WATCHERS_PER_KEY, maxWatcherCount / 2);
         stateMachine.setChangeListener(this::notifyWatchers);
         rpc.registerHandler(WATCH, (_, request) -> addWatcher(request.message()));
     }
 
-    CompletableFuture<Void> awaitChange(int partitionId, ChangeWatch watch) {
-        CompletableFuture<Void> changed = new CompletableFuture<>();
-        Futures.handleResult(
-                environment,
-                rpc.call(groups.getLeaderHint(partitionId), WATCH, Packet.of(watch), POLL_DURATION.plus(RETRY_DELAY)),
-                _ -> changed.complete(null),
-                _ -> environment.getEventLoop().schedule(RETRY_DELAY.toNanos(), () -> changed.complete(null)));
-        return changed;
+    /** Completes {@code caller} after a change, unless it was cancelled before. */
+    void awaitChange(int partitionId, ChangeWatch watch, CompletableFuture<Void> caller) {
+        boolean isPolling = callersByWatch.containsKey(watch);
+        Set<CompletableFuture<Void>> callers = callersByWatch.computeIfAbsent(watch, _ -> new LinkedHashSet<>());
+        callers.add(caller);
+        caller.whenComplete((_, cancellation) -> {
+            if (cancellation != null) {
+                environment.getEventLoop().execute(() -> callers.remove(caller));
+            }
+        });
+        if (!isPolling) {
+            Runnable wakeCallers = () -> {
+                callersByWatch.remove(watch);
+                callers.forEach(future -> future.complete(null));
+            };
+            Futures.handleResult(
+                    environment,
+                    rpc.call(
+                            groups.getLeaderHint(partitionId),
+                            WATCH,
+                            Packet.of(watch),
+                            POLL_DURATION.plus(RETRY_DELAY)),
+                    _ -> wakeCallers.run(),
+                    _ -> environment.getEventLoop().schedule(RETRY_DELAY.toNanos(), wakeCallers));
+        }
     }
 
     private CompletableFuture<Packet<Empty>> addWatcher(ChangeWatch watch) {
         String key = watch.getQuery().getKey();
         int partitionId = membership.getMap().findPartitionId(key);
         KeyValueReader state = groups.getLocalState(partitionId);
-        if (state == null || watcherCount >= MemoryShare.APPLICATION.getBytes(environment) / WATCHER_SIZE_BYTES) {
+        if (state == null) {
+            throw new UnavailableException("this node has no replica of partitionId=" + partitionId);
+        }
+        byte[] result = stateMachine.runStageQuery(state, watch.getQuery());
+        FairShareLimiter<String>.Lease lease = watcherShares.tryAcquire(key, 1);
+        if (lease == null) {
             throw new UnavailableException(
-                    "cannot watch partitionId=%d with watcherCount=%d".formatted(partitionId, watcherCount));
+                    "the key has used its share of watcherCount=" + watcherShares.getUsedAmount());
         }
         CompletableFuture<Packet<Empty>> watcher = new CompletableFuture<>();
-        byte[] result = stateMachine.runStageQuery(state, watch.getQuery());
         // A replica that lags would otherwise make its caller poll without a pause.
         boolean isUnchanged = Arrays.equals(result, watch.getKnownResult().toByteArray());
         Duration delay = isUnchanged ? POLL_DURATION : groups.isLocalLeader(partitionId) ? Duration.ZERO : RETRY_DELAY;
         EventLoop.Timer timer = environment.getEventLoop().schedule(delay.toNanos(), () -> wakeWatcher(watcher));
-        List<CompletableFuture<Packet<Empty>>> watchers = watchersByKey.computeIfAbsent(key, _ -> new ArrayList<>(1));
+        Set<CompletableFuture<Packet<Empty>>> watchers = watchersByKey.computeIfAbsent(key, _ -> new LinkedHashSet<>());
         watchers.add(watcher);
-        watcherCount++;
         return watcher.whenComplete((_, _) -> {
             timer.cancel();
-            watcherCount--;
-            watchers.removeIf(CompletableFuture::isDone);
+            lease.close();
+            watchers.remove(watcher);
             if (watchers.isEmpty()) {
                 watchersByKey.remove(key);
             }
@@ -92,7 +119,7 @@ public final class KeyWatchers {
     private void notifyWatchers(String key) {
         if (!watchersByKey.isEmpty()) {
             watchersByKey
-                    .getOrDefault(key, List.of())
+                    .getOrDefault(key, Set.of())
                     .forEach(watcher -> environment.getEventLoop().execute(() -> wakeWatcher(watcher)));
         }
     }

@@ -116,7 +116,9 @@ public final class PartitionClient implements KeyedClient {
                 .setQuery(createQuery(key, query))
                 .setKnownResult(ByteString.copyFrom(knownResult))
                 .build();
-        return runOnEventLoop(() -> watchers.awaitChange(partitionId, watch));
+        CompletableFuture<Void> changed = new CompletableFuture<>();
+        eventLoop.execute(() -> watchers.awaitChange(partitionId, watch, changed));
+        return changed;
     }
 
     private int findPartitionId(String key) {

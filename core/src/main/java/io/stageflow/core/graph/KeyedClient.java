@@ -22,7 +22,8 @@ public interface KeyedClient {
 
     /**
      * Completes when the result of {@code query} may differ from {@code knownResult}. It also completes spuriously, at
-     * least every 30 seconds, and never fails; the caller runs its query again.
+     * least every 30 seconds, and never fails; the caller runs its query again. A caller that stops waiting cancels the
+     * future.
      */
     CompletableFuture<Void> awaitChange(String key, byte[] query, byte[] knownResult);
 }

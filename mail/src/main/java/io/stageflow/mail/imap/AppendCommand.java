@@ -28,6 +28,7 @@ import java.util.stream.LongStream;
  */
 final class AppendCommand {
     private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+    private static final Duration UPLOAD_STALL_TIMEOUT = Duration.ofMinutes(2);
 
     private AppendCommand() {}
 
@@ -57,6 +58,7 @@ final class AppendCommand {
         try {
             reader.startLiteral();
             for (long remainingBytes = sizeBytes; remainingBytes > 0; ) {
+                connection.setDeadline(UPLOAD_STALL_TIMEOUT);
                 ByteBuffer bytes = connection.readBytes(remainingBytes);
                 remainingBytes -= bytes.remaining();
                 MessageUploads.awaitCompletion(upload.writeBody(bytes));

@@ -123,6 +123,7 @@ final class CommandReader {
             if (length > remainingBytes) {
                 throw ImapException.createBad("[TOOBIG] literalLength=" + length + " exceeds " + remainingBytes);
             }
+            connection.addCommandText(length);
             startLiteral();
             while (text.length() < length) {
                 text.append(ISO_8859_1.decode(connection.readBytes(length - text.length())));

@@ -4,27 +4,17 @@ import io.stageflow.core.util.SequenceSets;
 import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.mailbox.Folders;
 import io.stageflow.mail.mailbox.MailboxClient;
-import io.stageflow.mail.proto.FolderCatalog;
-import io.stageflow.mail.proto.FolderEntry;
 import io.stageflow.mail.proto.FolderState;
 import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.mail.proto.MailboxReply;
 import io.stageflow.mail.proto.StateQuery;
 import java.io.IOException;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
-import java.util.Map;
-import java.util.Set;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 
 /** The commands on the folders of an account. */
-record FolderCommands(ImapConnection connection, MailboxClient client, UserDirectory.Account account) {
-    /** The special-use attributes of top-level folders, by lower-case name. */
-    private static final Map<String, String> SPECIAL_USES = Map.of(
-            "junk", "\\Junk", "sent", "\\Sent", "drafts", "\\Drafts", "trash", "\\Trash", "archive", "\\Archive");
-
+record FolderCommands(
+        ImapConnection connection, MailboxClient client, UserDirectory.Account account, ImapSettings settings) {
     String runCommand(String command, CommandReader reader) throws IOException {
         switch (command) {
             case "CREATE" -> createFolder(readLastName(reader));
@@ -36,7 +26,7 @@ record FolderCommands(ImapConnection connection, MailboxClient client, UserDirec
             case "UNSUBSCRIBE" ->
                 client.executeCommand(
                         MailboxCommand.newBuilder().setUnsubscribe(FolderNames.validateName(readLastName(reader))));
-            case "LIST", "LSUB" -> listFolders(command, reader);
+            case "LIST", "LSUB" -> new ListCommand(connection, client, command).listFolders(reader);
             case "STATUS" -> writeStatus(reader.readFolderName(), reader.readList(reader::readKeyword));
             case "NAMESPACE" -> connection.writeLine("* NAMESPACE ((\"\" \"/\")) NIL NIL");
             case "GETQUOTAROOT" -> {
@@ -84,61 +74,6 @@ record FolderCommands(ImapConnection connection, MailboxClient client, UserDirec
                         .setMoveToFolderId(targetId)));
     }
 
-    private void listFolders(String command, CommandReader reader) throws IOException {
-        boolean isSpecialUseOnly = reader.peekCharacter() == '(' && readOptions(reader);
-        String reference = reader.readString();
-        String pattern = reader.readString();
-        if (reader.acceptKeyword("RETURN")) {
-            readOptions(reader);
-        }
-        reader.expectEnd();
-        if (reference.length() + pattern.length() > Folders.MAX_NAME_LENGTH + 2) {
-            throw ImapException.createBad("The pattern is longer than any name");
-        }
-        boolean isList = command.equals("LIST");
-        if (pattern.isEmpty() && isList) {
-            connection.writeLine("* LIST (\\Noselect) \"/\" \"\"");
-            return;
-        }
-        FolderCatalog catalog = client.readCatalog();
-        Set<String> names = new HashSet<>(
-                isList
-                        ? Folders.listFolders(catalog).stream()
-                                .map(FolderEntry::getName)
-                                .toList()
-                        : Folders.listSubscriptions(catalog));
-        Set<String> parents = new HashSet<>();
-        // LSUB names an unsubscribed parent only in place of a child that the pattern excludes.
-        names.stream()
-                .filter(name -> isList || !FolderNames.matchesPattern(name, reference + pattern))
-                .forEach(name -> parents.addAll(FolderNames.listAncestors(name)));
-        for (String name : Stream.concat(names.stream(), parents.stream())
-                .distinct()
-                .sorted()
-                .toList()) {
-            String specialUse =
-                    names.contains(name) ? SPECIAL_USES.getOrDefault(name.toLowerCase(Locale.ROOT), "") : "";
-            if (FolderNames.matchesPattern(name, reference + pattern) && !(isSpecialUseOnly && specialUse.isEmpty())) {
-                Stream<String> attributes = Stream.of(
-                        names.contains(name) ? "" : "\\Noselect",
-                        !isList ? "" : parents.contains(name) ? "\\HasChildren" : "\\HasNoChildren",
-                        specialUse);
-                connection.writeLine("* " + command + " "
-                        + ImapSyntax.formatList(attributes.filter(attribute -> !attribute.isEmpty())) + " \"/\" "
-                        + ImapSyntax.formatString(name));
-            }
-        }
-    }
-
-    /** Returns whether the option SPECIAL-USE is given. */
-    private static boolean readOptions(CommandReader reader) throws IOException {
-        List<String> options = reader.readList(reader::readKeyword);
-        if (!options.stream().allMatch("SPECIAL-USE"::equals)) {
-            throw ImapException.createBad("The only LIST option is SPECIAL-USE");
-        }
-        return !options.isEmpty();
-    }
-
     private void writeStatus(String name, List<String> items) throws IOException {
         int folderId = client.findFolderId(name, MailboxReply.Status.NO_SUCH_FOLDER);
         StateQuery.Builder query = StateQuery.newBuilder().setFolderId(folderId);
@@ -157,6 +92,7 @@ record FolderCommands(ImapConnection connection, MailboxClient client, UserDirec
                                     case "UIDNEXT" -> state.getLastUid() + 1;
                                     case "UIDVALIDITY" -> reply.getUidValidity();
                                     case "UNSEEN" -> state.getMessageCount() - state.getSeenCount();
+                                    case "APPENDLIMIT" -> settings.maxMessageSizeBytes();
                                     case "SIZE" -> state.getSizeBytes();
                                     default -> throw ImapException.createBad("The STATUS item is unknown");
                                 })));

@@ -33,6 +33,13 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> {
         ByteBuffer readRange(long offset, long end) throws IOException;
     }
 
+    static final int MAX_COMMAND_BYTES = 64 * 1024;
+
+    /** A longer command needs command memory. RFC 7162 4 asks clients to stay within this length. */
+    private static final int UNRESERVED_COMMAND_BYTES = 8192;
+
+    private static final int TERMINATION_TIMEOUT_SECONDS = 2;
+
     private final ConnectionLease lease;
     private final SessionMemory memory;
     private final ResponseWriter writer;
@@ -41,8 +48,10 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private final ConcurrentLinkedQueue<byte[]> receivedChunks = new ConcurrentLinkedQueue<>();
     private final Semaphore events = new Semaphore(0);
     private volatile boolean isInputClosed;
+    private volatile @Nullable String terminationReason;
     private ByteBuffer input = ByteBuffer.allocate(0);
     private long deadlineNanos;
+    private long commandLength;
 
     ImapConnection(SocketChannel channel, InetAddress clientAddress, ImapResources resources, ConnectionLease lease) {
         this.clientAddress = clientAddress;
@@ -127,6 +136,7 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
     void releaseMemory() {
         memory.releaseAll();
+        commandLength = 0;
     }
 
     /** Makes reads fail once {@code timeout} has passed. */
@@ -139,6 +149,7 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> {
         interruption.whenComplete((_, _) -> events.release());
         while (!input.hasRemaining()) {
             events.drainPermits();
+            checkNotTerminated();
             boolean wasClosed = isInputClosed;
             byte[] chunk = receivedChunks.poll();
             if (chunk != null) {
@@ -180,10 +191,20 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> {
             if (line.length() >= maxLength) {
                 throw new IOException("The command exceeds its length limit");
             }
+            addCommandText(1);
             line.append((char) (input.get() & 0xff));
         }
         input.get();
         return line.substring(0, line.length() - (!line.isEmpty() && line.charAt(line.length() - 1) == '\r' ? 1 : 0));
+    }
+
+    /** Counts {@code length} further bytes of the current command, which it holds until {@link #releaseMemory}. */
+    void addCommandText(long length) {
+        if (commandLength <= UNRESERVED_COMMAND_BYTES && commandLength + length > UNRESERVED_COMMAND_BYTES) {
+            // The text, and the arguments that are parsed from it.
+            memory.reserveCommandMemory(2 * MAX_COMMAND_BYTES);
+        }
+        commandLength += length;
     }
 
     void writeLine(String line) throws IOException {
@@ -225,11 +246,25 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> {
                 .awaitUninterruptibly();
     }
 
+    /** Makes the session send BYE instead of reading further, and closes the channel soon in any case. Thread-safe. */
+    void terminateSession(String reason) {
+        terminationReason = reason;
+        events.release();
+        channel.eventLoop().schedule(this::closeChannel, TERMINATION_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    }
+
     void closeChannel() {
         channel.close();
     }
 
+    private void checkNotTerminated() throws IOException {
+        if (terminationReason != null) {
+            throw new IOException(terminationReason);
+        }
+    }
+
     private void fillInput() throws IOException {
+        checkNotTerminated();
         if (!input.hasRemaining()) {
             awaitInput(new CompletableFuture<>());
         }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelInitializer;
@@ -36,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 /** Serves the mailboxes of the mail graph over IMAP. {@link #start} and {@link #close} block. */
 public final class ImapServer implements AutoCloseable {
     private static final int MAX_ACCEPTS_PER_ITERATION = 16;
+    private static final int MAX_READ_BYTES = 32 * 1024;
 
     private final ImapContext context;
     private final ImapResources resources;
@@ -86,6 +88,8 @@ public final class ImapServer implements AutoCloseable {
                         new ServerChannelRecvByteBufAllocator()
                                 .respectMaybeMoreData(false)
                                 .maxMessagesPerRead(MAX_ACCEPTS_PER_ITERATION))
+                .childOption(
+                        ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator(64, 2048, MAX_READ_BYTES))
                 .childOption(ChannelOption.AUTO_READ, false)
                 .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
                 .childHandler(new ChannelInitializer<SocketChannel>() {

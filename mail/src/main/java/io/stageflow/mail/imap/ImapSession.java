@@ -25,7 +25,6 @@ final class ImapSession implements Runnable {
     private static final String CAPABILITIES =
             "IMAP4rev1 LITERAL+ SASL-IR ID IDLE NAMESPACE CHILDREN SPECIAL-USE UIDPLUS MOVE UNSELECT UNAUTHENTICATE QUOTA STATUS=SIZE";
 
-    private static final int MAX_COMMAND_BYTES = 64 * 1024;
     private static final int SEARCH_MEMORY_BYTES = 2 << 20;
     private static final Duration LOGIN_TIMEOUT = Duration.ofMinutes(2);
     /** RFC 3501 5.4 requires at least 30 minutes. */
@@ -37,6 +36,7 @@ final class ImapSession implements Runnable {
     private final ImapConnection connection;
     private UserDirectory.@Nullable Account account;
     private @Nullable SelectedFolder selected;
+    private @Nullable IOException selectionFailure;
     private boolean isLoggedOut;
 
     ImapSession(ImapContext context, ImapConnection connection) {
@@ -65,7 +65,7 @@ final class ImapSession implements Runnable {
         try {
             while (!isLoggedOut) {
                 extendDeadline();
-                CommandReader reader = new CommandReader(connection, MAX_COMMAND_BYTES);
+                CommandReader reader = new CommandReader(connection, ImapConnection.MAX_COMMAND_BYTES);
                 extendDeadline();
                 runCommand(reader);
                 connection.releaseMemory();
@@ -94,7 +94,7 @@ final class ImapSession implements Runnable {
                 connection.startTls(tlsContext);
             } else if (name.equals("APPEND")) {
                 String text = AppendCommand.appendMessage(context, connection, requireAccount(), reader);
-                synchronizeIfAvailable(true);
+                synchronizeAfterCommand(true);
                 connection.writeLine(tag + " OK " + text);
             } else {
                 connection.writeLine(tag + " OK " + formatCompletion(name, dispatchCommand(name, reader)));
@@ -109,6 +109,9 @@ final class ImapSession implements Runnable {
                     tag + " NO [UNAVAILABLE] A server that this command needs did not answer; try again later");
         }
         reader.skipRemainder();
+        if (selectionFailure != null) {
+            throw selectionFailure;
+        }
     }
 
     static String formatCompletion(String commandName, String responseCode) {
@@ -174,9 +177,10 @@ final class ImapSession implements Runnable {
                 return runMessageCommand(name, false, reader);
             }
             default -> {
-                String responseCode =
-                        new FolderCommands(connection, createClient(), requireAccount()).runCommand(name, reader);
-                synchronizeIfAvailable(true);
+                String responseCode = new FolderCommands(
+                                connection, createClient(), requireAccount(), context.settings())
+                        .runCommand(name, reader);
+                synchronizeAfterCommand(true);
                 return responseCode;
             }
         }
@@ -201,7 +205,7 @@ final class ImapSession implements Runnable {
             default -> {
                 String responseCode =
                         new MessageCommands(connection, folder, requireAccount(), usesUids).runCommand(name, reader);
-                synchronizeIfAvailable(usesUids || !name.equals("STORE"));
+                synchronizeAfterCommand(usesUids || !name.equals("STORE"));
                 return responseCode;
             }
         }
@@ -211,16 +215,20 @@ final class ImapSession implements Runnable {
     private void runIdle() throws IOException {
         requireAccount();
         connection.writeLine("+ Idling");
-        CompletableFuture<?> change;
-        do {
-            change = new CompletableFuture<>();
-            if (!synchronizeIfAvailable(true)) {
-                change.orTimeout(IDLE_RETRY_DELAY.toMillis(), TimeUnit.MILLISECONDS);
-            } else if (selected != null) {
-                change = selected.client.awaitChange(selected.folderId, selected.state);
-            }
-        } while (!connection.awaitInput(change));
-        if (!connection.readLine(MAX_COMMAND_BYTES).strip().equalsIgnoreCase("DONE")) {
+        CompletableFuture<?> change = new CompletableFuture<>();
+        try {
+            do {
+                change = new CompletableFuture<>();
+                if (!synchronizeIfAvailable(true)) {
+                    change.orTimeout(IDLE_RETRY_DELAY.toMillis(), TimeUnit.MILLISECONDS);
+                } else if (selected != null) {
+                    change = selected.client.awaitChange(selected.folderId, selected.state);
+                }
+            } while (!connection.awaitInput(change));
+        } finally {
+            change.cancel(false);
+        }
+        if (!connection.readLine(ImapConnection.MAX_COMMAND_BYTES).strip().equalsIgnoreCase("DONE")) {
             throw ImapException.createBad("Expected DONE");
         }
     }
@@ -243,6 +251,18 @@ final class ImapSession implements Runnable {
         } catch (CompletionException failure) {
             rethrowIfDefect(failure);
             return false;
+        }
+    }
+
+    /** The command has taken effect, so the loss of the selected folder ends the session only after the tagged OK. */
+    private void synchronizeAfterCommand(boolean mayExpunge) throws IOException {
+        try {
+            synchronizeIfAvailable(mayExpunge);
+        } catch (IOException failure) {
+            if (!(failure.getCause() instanceof MailboxException)) {
+                throw failure;
+            }
+            selectionFailure = failure;
         }
     }
 
