@@ -5,6 +5,7 @@ import io.stageflow.cluster.execution.GraphExecutor;
 import io.stageflow.cluster.execution.SharedState;
 import io.stageflow.cluster.execution.UndeliveredRequest;
 import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.io.StoreMonitor;
 import io.stageflow.cluster.keyed.DeliveryForwarder;
 import io.stageflow.cluster.keyed.KeyWatchers;
 import io.stageflow.cluster.keyed.KeyedStateMachine;
@@ -19,7 +20,10 @@ import io.stageflow.cluster.log.ReplicatedLog;
 import io.stageflow.cluster.log.StreamGaps;
 import io.stageflow.cluster.membership.ClusterAdministration;
 import io.stageflow.cluster.membership.ClusterMap;
+import io.stageflow.cluster.membership.Copyset;
 import io.stageflow.cluster.membership.MembershipService;
+import io.stageflow.cluster.membership.StopCheck;
+import io.stageflow.cluster.membership.proto.StorageReport;
 import io.stageflow.cluster.raft.MicroRaftGroups;
 import io.stageflow.cluster.raft.ReplicaStatus;
 import io.stageflow.cluster.rpc.Rpc;
@@ -59,6 +63,8 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
     private final LostItemFinder lostItemFinder;
     private final ClusterAdministration administration;
     private final SharedState sharedState;
+    private final StoreMonitor storeMonitor;
+    private final StopCheck stopCheck;
 
     public ClusterNode(NodeEnvironment environment, ClusterMap initialMap, Graph<I> graph) {
         this.environment = environment;
@@ -76,6 +82,8 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
                 new PartitionReplay(environment, membership, groups, log.getInventory(), executor::processStoredRecord);
         lostItemFinder = new LostItemFinder(environment, rpc, groups, log);
         sharedState = new SharedState(environment.getEventLoop(), membership);
+        storeMonitor = new StoreMonitor(environment);
+        stopCheck = new StopCheck(environment, rpc, membership, this::verifyStorage);
         deferredRunner = new DeferredRunner(
                 environment,
                 rpc,
@@ -97,6 +105,7 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
         membership.start(groups);
         deferredRunner.start();
         replay.start();
+        storeMonitor.start();
         executor.start(deferredRunner, membership);
         new ReleaseOutbox(environment, groups, log).start();
         administration.start();
@@ -105,6 +114,7 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
     /** Returns why this node is not fully in service, naming the nodes that it awaits. Empty if it is. */
     public List<String> listProblems() {
         List<String> problems = new ArrayList<>();
+        storeMonitor.describeProblem().ifPresent(problems::add);
         OverloadReason closedReason = executor.getClosedReason();
         if (closedReason != null) {
             problems.add("refusing requests: " + closedReason.name().toLowerCase(Locale.ROOT));
@@ -160,6 +170,30 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
     /** Whether this node is in service in the copyset and holds all data of its slot. */
     public boolean isCopysetComplete(int copysetId) {
         return groups.isCopysetComplete(copysetId) && log.isRepaired(environment.getNodeId(), copysetId);
+    }
+
+    /** See {@link StopCheck#listObstacles}. Thread-safe. */
+    public CompletableFuture<List<String>> checkStop(int nodeId) {
+        return stopCheck.listObstacles(nodeId);
+    }
+
+    /** Whether the copyset is complete here, and no damage to the message log awaits repair. */
+    public boolean isCopysetIntact(int copysetId) {
+        return isCopysetComplete(copysetId) && log.isIntact(copysetId);
+    }
+
+    private CompletableFuture<StorageReport> verifyStorage() {
+        return CompletableFuture.allOf(log.verifySegmentSizes(), storeMonitor.verifyFileSizes())
+                .thenCombine(groups.verifyLog(), (_, isRaftLogIntact) -> {
+                    ClusterMap map = membership.getMap();
+                    StorageReport.Builder report = StorageReport.newBuilder().setMapEpoch(map.epoch());
+                    map.listCopysets(environment.getNodeId()).stream()
+                            .map(Copyset::copysetId)
+                            .filter(copysetId -> isRaftLogIntact && isCopysetIntact(copysetId))
+                            .forEach(report::addIntactCopysetIds);
+                    storeMonitor.describeProblem().ifPresent(report::setStoreProblem);
+                    return report.build();
+                });
     }
 
     public ClusterAdministration getAdministration() {

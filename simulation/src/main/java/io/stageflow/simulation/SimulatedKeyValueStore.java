@@ -56,6 +56,11 @@ public final class SimulatedKeyValueStore implements KeyValueStore {
     /** As in RocksDB, writes fail after a flush has found the disk full. */
     private boolean isReadOnly;
 
+    /** As in RocksDB, writes fail after any other error of a flush, until the process ends. */
+    private boolean hasFailed;
+
+    private boolean isStalled;
+
     /** A flush takes the time of a sync of {@code disk}, and fails when that fails or {@code disk} is full. */
     public SimulatedKeyValueStore(SimulatedDisk disk) {
         this.disk = disk;
@@ -74,11 +79,7 @@ public final class SimulatedKeyValueStore implements KeyValueStore {
     @Override
     public void write(List<Mutation> batch) {
         disk.checkWritable();
-        isReadOnly &= disk.getFreeBytes() == 0;
-        if (isReadOnly) {
-            throw new UncheckedIOException(
-                    new IOException("The key-value store is read-only until the disk has space"));
-        }
+        checkWriteStatus();
         List<Mutation> undoBatch = new ArrayList<>(batch.size());
         batch.forEach(mutation -> undoBatch.add(applyMutation(entries, mutation)));
         undoLog.add(undoBatch);
@@ -98,11 +99,43 @@ public final class SimulatedKeyValueStore implements KeyValueStore {
 
     @Override
     public void flush() {
+        checkWriteStatus();
         isReadOnly = disk.getFreeBytes() == 0 && !undoLog.isEmpty();
-        if (!disk.attemptSync() || isReadOnly) {
-            throw new UncheckedIOException(new IOException("The flush of the key-value store failed"));
-        }
+        hasFailed = !disk.attemptSync();
+        checkWriteStatus();
         undoLog.clear();
+    }
+
+    @Override
+    public WriteStatus probeWrite() {
+        isReadOnly &= disk.getFreeBytes() == 0;
+        if (hasFailed) {
+            return WriteStatus.FAILED;
+        }
+        if (isReadOnly) {
+            return WriteStatus.DISK_FULL;
+        }
+        return isStalled ? WriteStatus.STALLED : WriteStatus.WRITABLE;
+    }
+
+    /** The entries are in no file. */
+    @Override
+    public void verifyFileSizes() {}
+
+    /** Acts as an I/O error in a background flush or compaction. */
+    public void failInBackground() {
+        hasFailed = true;
+    }
+
+    public void setStalled(boolean isStalled) {
+        this.isStalled = isStalled;
+    }
+
+    private void checkWriteStatus() {
+        WriteStatus status = probeWrite();
+        if (status != WriteStatus.WRITABLE) {
+            throw new UncheckedIOException(new IOException("The key-value store has writeStatus=" + status));
+        }
     }
 
     public int getEntryCount() {
@@ -111,6 +144,8 @@ public final class SimulatedKeyValueStore implements KeyValueStore {
 
     void discardUnflushedBatches(SplittableRandom random) {
         isReadOnly = false;
+        hasFailed = false;
+        isStalled = false;
         undoBatches(entries, random.nextBoolean() ? 0 : random.nextInt(undoLog.size() + 1));
         undoLog.clear();
     }

@@ -19,7 +19,24 @@ public interface KeyValueStore extends KeyValueReader {
         void close();
     }
 
-    /** Applies {@code batch} atomically. */
+    /** Whether the store takes writes. */
+    enum WriteStatus {
+        WRITABLE,
+        /** Flushes or compactions are too far behind. Ends by itself. */
+        STALLED,
+        /** Ends by itself when the disk has space. */
+        DISK_FULL,
+        /** Lasts until the store is opened again, which loses the unflushed batches. */
+        FAILED
+    }
+
+    /** Returns what a write would find now. Does not wait for the disk. */
+    WriteStatus probeWrite();
+
+    /** Throws {@link RestartRequiredException} if a file is missing or truncated. Reads no content. Blocks. */
+    void verifyFileSizes();
+
+    /** Applies {@code batch} atomically. Fails instead of waiting for the end of a stall. */
     void write(List<Mutation> batch);
 
     /** Deletes the entries in {@code [startKey, endKey)}, as one batch. */

@@ -3,10 +3,12 @@ package io.stageflow.cluster.io;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
@@ -17,6 +19,7 @@ import org.rocksdb.FlushOptions;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
+import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
@@ -40,6 +43,8 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
     /** A start verifies a store up to this size, in about a second. Damage in a larger one is found by a read. */
     private static final long MAX_VERIFIED_SIZE_BYTES = 1L << 30;
 
+    private static final int MAX_LEVEL_0_FILE_COUNT = 36;
+    private static final String DAMAGED_INFIX = ".damaged-";
     private static final int BLOOM_BITS_PER_KEY = 10;
     private static final int CACHE_SHARD_BITS = 1;
     private static final String DAMAGE_MARKER = "DAMAGED";
@@ -53,10 +58,13 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
     private final Path directory;
     private final LRUCache blockCache;
     private final BloomFilter bloomFilter = new BloomFilter(BLOOM_BITS_PER_KEY);
-    private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+    private final WriteOptions writeOptions =
+            new WriteOptions().setDisableWAL(true).setNoSlowdown(true);
     private final Options options;
-    private final RocksDB database;
+    final RocksDB database;
     private final View currentView;
+    private final AtomicBoolean isFailureLogged = new AtomicBoolean();
+    private volatile boolean isDamaged;
 
     private RocksDbStore(Path directory, long memoryBytes) throws RocksDBException {
         this.directory = directory;
@@ -68,6 +76,9 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
                 .setMaxWriteBufferNumber(MEMTABLE_COUNT)
                 // Each compaction of level 0 rewrites the whole base level, so the two have about the same size.
                 .setLevel0FileNumCompactionTrigger(8)
+                // Writes never wait, so a slowdown would already be a stall.
+                .setLevel0SlowdownWritesTrigger(MAX_LEVEL_0_FILE_COUNT)
+                .setLevel0StopWritesTrigger(MAX_LEVEL_0_FILE_COUNT)
                 .setMaxBytesForLevelBase(4 * memtableSizeBytes)
                 .setMaxBytesForLevelMultiplier(4)
                 .setTargetFileSizeBase(memtableSizeBytes)
@@ -94,6 +105,7 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
         database = RocksDB.open(options, directory.toString());
         currentView = new View(null);
         try {
+            checkLiveFiles();
             if (database.getLongProperty("rocksdb.live-sst-files-size") <= MAX_VERIFIED_SIZE_BYTES) {
                 database.verifyChecksum();
             }
@@ -113,10 +125,8 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
         loadNativeLibrary();
         startCompactionThread();
         if (Files.exists(directory.resolve(DAMAGE_MARKER))) {
-            Path damagedDirectory = Path.of(directory + ".damaged-" + System.currentTimeMillis());
-            LOGGER.error(
-                    "The store is damaged. It remains in {}; delete that once this node has caught up",
-                    damagedDirectory);
+            Path damagedDirectory = Path.of(directory + DAMAGED_INFIX + System.currentTimeMillis());
+            LOGGER.error("The store is damaged. It remains in {} until this node has caught up", damagedDirectory);
             Files.move(directory, damagedDirectory);
         }
         Files.createDirectories(directory);
@@ -129,6 +139,45 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
             }
             throw new IOException(
                     "Cannot open the store in directory=" + directory + ": " + exception.getMessage(), exception);
+        }
+    }
+
+    /** Returns the damaged stores that {@link #open} has renamed. */
+    public static List<Path> listDamagedStores(Path directory) throws IOException {
+        try (Stream<Path> siblings = Files.list(directory.toAbsolutePath().resolveSibling(""))) {
+            return siblings.filter(path ->
+                            String.valueOf(path.getFileName()).startsWith(directory.getFileName() + DAMAGED_INFIX))
+                    .toList();
+        }
+    }
+
+    @Override
+    public WriteStatus probeWrite() {
+        try (WriteBatch emptyBatch = new WriteBatch()) {
+            database.write(writeOptions, emptyBatch);
+            return isDamaged ? WriteStatus.FAILED : WriteStatus.WRITABLE;
+        } catch (RocksDBException exception) {
+            Status status = exception.getStatus();
+            if (status.getCode() == Status.Code.Incomplete) {
+                return WriteStatus.STALLED;
+            }
+            if (status.getSubCode() == Status.SubCode.NoSpace) {
+                return WriteStatus.DISK_FULL;
+            }
+            // RocksDB resumes only after ENOSPC.
+            if (!isFailureLogged.getAndSet(true)) {
+                LOGGER.error("The store refuses all writes", convertFailure(exception));
+            }
+            return WriteStatus.FAILED;
+        }
+    }
+
+    @Override
+    public void verifyFileSizes() {
+        try {
+            checkLiveFiles();
+        } catch (RocksDBException exception) {
+            throw convertFailure(exception);
         }
     }
 
@@ -192,6 +241,40 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
         blockCache.close();
     }
 
+    private void checkLiveFiles() throws RocksDBException {
+        database.disableFileDeletions();
+        try {
+            RocksDB.LiveFiles liveFiles = database.getLiveFiles(/* flushMemtable= */ false);
+            for (String name : liveFiles.files) {
+                if (name.contains("MANIFEST")) {
+                    checkFileSize(name, liveFiles.manifestFileSize);
+                }
+            }
+            checkFileSize("CURRENT", "MANIFEST-000000\n".length());
+            for (LiveFileMetaData table : database.getLiveFilesMetaData()) {
+                checkFileSize(table.fileName(), table.size());
+            }
+        } finally {
+            database.enableFileDeletions();
+        }
+    }
+
+    private void checkFileSize(String name, long expectedBytes) throws RocksDBException {
+        long actualBytes;
+        try {
+            actualBytes = Files.size(Path.of(directory.toString(), name));
+        } catch (NoSuchFileException _) {
+            actualBytes = 0;
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+        if (actualBytes < expectedBytes) {
+            throw new RocksDBException(
+                    "file=%s has sizeBytes=%d, expected %d".formatted(name, actualBytes, expectedBytes),
+                    new Status(Status.Code.Corruption, Status.SubCode.None, null));
+        }
+    }
+
     /** The version is the first write, so it is durable before any other entry. */
     private void checkFormatVersion() throws RocksDBException {
         byte[] version = database.get(FORMAT_VERSION_KEY);
@@ -220,15 +303,16 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
                         || String.valueOf(exception.getMessage()).contains("No such file"));
     }
 
-    /** Damage is permanent, so it is no operating error: it stops the node, and the next start replaces the store. */
+    /** Damage is permanent, so it is no operating error: the node restarts, and the start replaces the store. */
     private RuntimeException convertFailure(RocksDBException exception) {
         if (isDamage(exception)) {
+            isDamaged = true;
             try {
                 Files.writeString(directory.resolve(DAMAGE_MARKER), exception.toString());
             } catch (IOException markerFailure) {
                 exception.addSuppressed(markerFailure);
             }
-            return new IllegalStateException(
+            return new RestartRequiredException(
                     "The store in directory=" + directory + " is damaged; a restart rebuilds it", exception);
         }
         return new UncheckedIOException(new IOException("RocksDB failed: " + exception.getMessage(), exception));

@@ -26,7 +26,7 @@ public final class WriteBackStore implements KeyValueStore {
 
     private final KeyValueStore target;
     private final long maxDirtyBytes;
-    private final long maxCachedBytes;
+    private final long memoryBytes;
 
     /** A null value is a deletion. */
     private final NavigableMap<byte[], byte @Nullable []> dirtyEntries = new TreeMap<>(Arrays::compareUnsigned);
@@ -42,7 +42,7 @@ public final class WriteBackStore implements KeyValueStore {
     public WriteBackStore(KeyValueStore target, long memoryBytes) {
         this.target = target;
         this.maxDirtyBytes = Math.min(MAX_DIRTY_BYTES, memoryBytes / 2);
-        this.maxCachedBytes = memoryBytes - maxDirtyBytes;
+        this.memoryBytes = memoryBytes;
     }
 
     @Override
@@ -82,7 +82,7 @@ public final class WriteBackStore implements KeyValueStore {
     @Override
     public synchronized void write(List<Mutation> batch) {
         // Before the batch, so that a failed call has applied none of it.
-        if (dirtyBytes >= maxDirtyBytes) {
+        if (dirtyBytes >= maxDirtyBytes && (dirtyBytes >= memoryBytes || target.probeWrite() != WriteStatus.STALLED)) {
             writeBack();
         }
         changeCount++;
@@ -93,6 +93,7 @@ public final class WriteBackStore implements KeyValueStore {
                 cacheEntry(mutation);
             }
         }
+        evictEntries();
     }
 
     @Override
@@ -110,6 +111,16 @@ public final class WriteBackStore implements KeyValueStore {
     }
 
     @Override
+    public WriteStatus probeWrite() {
+        return target.probeWrite();
+    }
+
+    @Override
+    public void verifyFileSizes() {
+        target.verifyFileSizes();
+    }
+
+    @Override
     public void flush() {
         writeBack();
         target.flush();
@@ -118,7 +129,12 @@ public final class WriteBackStore implements KeyValueStore {
     private void cacheEntry(Mutation entry) {
         Mutation replaced = cachedEntries.put(entry.key(), entry);
         cachedBytes += computeSizeBytes(entry) - (replaced == null ? 0 : computeSizeBytes(replaced));
-        while (cachedBytes > maxCachedBytes) {
+        evictEntries();
+    }
+
+    /** During a stall of the target, dirty entries take the memory of the cached ones. */
+    private void evictEntries() {
+        while (cachedBytes > Math.max(0, memoryBytes - Math.max(maxDirtyBytes, dirtyBytes))) {
             cachedBytes -= computeSizeBytes(cachedEntries.removeFirst());
         }
     }

@@ -12,7 +12,6 @@ import io.stageflow.cluster.membership.Copyset;
 import io.stageflow.cluster.membership.Placement;
 import io.stageflow.core.control.BatchController;
 import io.stageflow.core.scheduler.EventLoop;
-import io.stageflow.core.scheduler.Priority;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -54,6 +53,8 @@ final class CopysetRepair {
     private boolean isStopped;
     private boolean isRepairRequested;
     private boolean isIdle;
+    private boolean isIntact;
+    private boolean isDamagedSincePassStart;
     private EventLoop.Timer repairTimer = () -> {};
 
     CopysetRepair(LogContext context, LogMaintenance maintenance, int copysetId) {
@@ -88,6 +89,17 @@ final class CopysetRepair {
         });
     }
 
+    /** Whether a whole pass has run since the start of the process and the last sign of damage. */
+    boolean isIntact() {
+        return isIntact;
+    }
+
+    void reportDamage() {
+        isIntact = false;
+        isDamagedSincePassStart = true;
+        requestRepair();
+    }
+
     /** Starts a pass soon, or soon after the running one. */
     void requestRepair() {
         if (!isRepairRequested) {
@@ -107,6 +119,7 @@ final class CopysetRepair {
 
     private void repair() {
         isIdle = false;
+        isDamagedSincePassStart = false;
         isRepairRequested = false;
         runForBothPairs(
                 this::listRepairSources,
@@ -120,6 +133,7 @@ final class CopysetRepair {
                     // A second pass finds what this node had confirmed and lost, and its peer stored only during the
                     // first.
                     isRepairRequested |= self.repairedCopysetIds.add(copysetId);
+                    isIntact = !isDamagedSincePassStart;
                     scheduleRepair();
                 });
     }
@@ -295,11 +309,7 @@ final class CopysetRepair {
                                     .toIndexKey()));
                 }
                 return context.store()
-                        .queryIndex(
-                                Priority.CATCH_UP,
-                                index -> page.getBatchesList().stream()
-                                        .map(batch -> Optional.ofNullable(index.getBatch(batch)))
-                                        .toList())
+                        .findStoredBatches(page.getBatchesList())
                         .thenCompose(localBatches -> compareBatches(page.getBatchesList(), localBatches));
             });
         }

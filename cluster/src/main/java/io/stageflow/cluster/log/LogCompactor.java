@@ -1,15 +1,11 @@
 package io.stageflow.cluster.log;
 
-import com.google.protobuf.ByteString;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.log.proto.BatchHeader;
 import io.stageflow.cluster.log.proto.IndexedBatch;
-import io.stageflow.cluster.log.proto.ListRequest;
-import io.stageflow.cluster.log.proto.ListResponse;
+import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.core.scheduler.Priority;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -35,6 +31,7 @@ final class LogCompactor {
     private final Function<BatchHeader, CompletableFuture<Void>> batchCopier;
     private final Runnable repairTrigger;
     private long deletedBytes;
+    private boolean isEvacuated;
 
     LogCompactor(
             LogContext context, Function<BatchHeader, CompletableFuture<Void>> batchCopier, Runnable repairTrigger) {
@@ -47,7 +44,13 @@ final class LogCompactor {
                         (double) deletedBytes);
     }
 
+    /** Whether this node has no slot, and has deleted every segment that held a record. */
+    boolean isEvacuated() {
+        return isEvacuated;
+    }
+
     void start() {
+        context.membership().addMapListener(map -> isEvacuated &= !map.holdsData(context.getNodeId()));
         context.schedule(ROUND_INTERVAL.toNanos(), this::runRound);
     }
 
@@ -59,23 +62,44 @@ final class LogCompactor {
                 this::runRound);
         Futures.handleResult(
                 context.environment(),
-                context.store()
-                        .selectSparseSegments()
-                        .thenCompose(this::compactSegments)
-                        .thenCompose(_ -> context.store().queryIndex(Priority.REPAIR, LogIndex::listFirstOfEachPair))
+                listStoredPairs()
                         .thenCompose(pairs -> Futures.runSequentially(
                                 context.environment(),
                                 pairs.stream().filter(this::isFormerPair).toList(),
-                                this::dropPair)),
+                                this::dropPair))
+                        .thenCompose(_ -> context.store().selectSparseSegments())
+                        .thenCompose(this::compactSegments)
+                        .thenCompose(_ -> deleteSegmentsIfUnused()),
                 _ -> scheduleRound.run(),
                 _ -> scheduleRound.run());
+    }
+
+    private CompletableFuture<List<RecordLocation>> listStoredPairs() {
+        return context.store().queryIndex(Priority.REPAIR, LogIndex::listFirstOfEachPair);
+    }
+
+    /** A node without a slot or a batch deletes all segments, however little space that gains. */
+    private CompletableFuture<Void> deleteSegmentsIfUnused() {
+        ClusterMap map = context.getMap();
+        if (isEvacuated || map.holdsData(context.getNodeId())) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return context.store()
+                .awaitPendingEntries()
+                .thenCompose(_ -> listStoredPairs())
+                .thenCompose(pairs -> pairs.isEmpty()
+                        ? compactSegments(context.store().listSegmentIds())
+                                .thenRun(() -> isEvacuated = context.getMap().epoch() == map.epoch())
+                        : CompletableFuture.completedFuture(null));
     }
 
     private CompletableFuture<Void> compactSegments(Set<Long> segmentIds) {
         if (segmentIds.isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }
-        return visitPages(
+        return context.store()
+                .closeSegments(segmentIds)
+                .thenCompose(_ -> visitPages(
                         RecordLocation.createPairKey(0, 0),
                         RecordLocation.createPairKey(Integer.MAX_VALUE, 0),
                         page -> Futures.runSequentially(
@@ -86,7 +110,7 @@ final class LogCompactor {
                                         .toList(),
                                 step -> Futures.collectResults(step.stream()
                                         .map(batch -> moveBatch(batch, segmentIds))
-                                        .toList())))
+                                        .toList()))))
                 .thenCompose(_ -> context.streams().rewriteStreams())
                 .thenCompose(_ -> context.store().deleteSegments(segmentIds))
                 .thenAccept(sizeBytes -> deletedBytes += sizeBytes);
@@ -103,38 +127,26 @@ final class LogCompactor {
                 .noneMatch(nodeId -> nodeId == context.getNodeId() || context.isLost(nodeId));
     }
 
-    /** Removes the batches that both current members of the pair list. */
+    /** Removes the batches that both current members of the pair hold. */
     private CompletableFuture<Void> dropPair(RecordLocation pair) {
         byte[] endKey = RecordLocation.createPairKey(pair.copysetId(), pair.excludedSlot() + 1);
         return Futures.recoverFromOperatingError(
-                visitPages(pair.toIndexKey(), endKey, page -> {
-                    ListRequest request = ListRequest.newBuilder()
-                            .setStartKey(ByteString.copyFrom(
-                                    RecordLocation.getLast(page.getFirst().getHeader())
-                                            .toIndexKey()))
-                            .setEndKey(ByteString.copyFrom(endKey))
-                            .build();
-                    return Futures.collectResults(pair.listNodeIds(context.getMap()).stream()
-                                    .map(nodeId -> context.call(nodeId, LogMethods.LIST, request))
-                                    .toList())
-                            .thenCompose(responses -> {
-                                List<BatchHeader> batches = new ArrayList<>(page.stream()
-                                        .map(IndexedBatch::getHeader)
-                                        .toList());
-                                for (ListResponse response : responses) {
-                                    Set<RecordLocation> listed = new HashSet<>(response.getBatchesList().stream()
-                                            .map(RecordLocation::getLast)
-                                            .toList());
-                                    batches.removeIf(batch -> !listed.contains(RecordLocation.getLast(batch)));
-                                }
-                                return context.store().removeBatches(isFormerPair(pair) ? batches : List.of());
-                            })
-                            .thenRun(() -> {
-                                if (!isFormerPair(pair)) {
-                                    repairTrigger.run();
-                                }
-                            });
-                }),
+                visitPages(
+                        pair.toIndexKey(),
+                        endKey,
+                        page -> new PairHandover(context, pair)
+                                .handOverBatches(
+                                        page.stream()
+                                                .map(IndexedBatch::getHeader)
+                                                .toList(),
+                                        endKey)
+                                .thenCompose(batches ->
+                                        context.store().removeBatches(isFormerPair(pair) ? batches : List.of()))
+                                .thenRun(() -> {
+                                    if (!isFormerPair(pair)) {
+                                        repairTrigger.run();
+                                    }
+                                })),
                 () -> {});
     }
 

@@ -26,6 +26,8 @@ import org.slf4j.LoggerFactory;
 final class LogMaintenance {
     private static final Logger LOGGER = LoggerFactory.getLogger(LogMaintenance.class);
     private static final Duration FIRST_SCRUB_DELAY = Duration.ofSeconds(5);
+    private static final Duration SIZE_CHECK_INTERVAL = Duration.ofSeconds(5);
+    private static final Duration MAX_SIZE_CHECK_INTERVAL = Duration.ofMinutes(1);
     private static final Duration MIN_SCRUB_PAUSE = Duration.ofMillis(100);
     private static final int SCRUB_STEP_BATCH_COUNT = 32;
 
@@ -34,6 +36,7 @@ final class LogMaintenance {
 
     private final LogContext context;
     private final ReplicaSelector selector;
+    private final LogCompactor compactor;
     private final Map<Integer, CopysetRepair> repairs = new TreeMap<>();
     private final Set<ByteString> corruptLocations = new HashSet<>();
     private long repairedBytes;
@@ -44,25 +47,22 @@ final class LogMaintenance {
         this.selector = selector;
         context.store().setCorruptionListener(this::replaceCorruptBatch);
         context.store().setWriteFailureListener(this::requestRepair);
+        context.store().setDamageListener(this::reportDamage);
         Metrics metrics = context.environment().getMetrics();
         metrics.registerCounter("log_repaired_bytes", "Record bytes that catch-up and repair copied to this node", () ->
                 (double) repairedBytes);
         metrics.registerCounter("log_corrupt_batches", "Checksum failures found by reads and scrubbing", () ->
                 (double) corruptBatchCount);
-        metrics.registerGauge(
-                "log_unrepaired_copysets",
-                "Copysets in which this node may lack bodies",
-                () -> repairs.size()
-                        - context.peers()
-                                .getPeer(context.getNodeId())
-                                .repairedCopysetIds
-                                .size());
+        metrics.registerGauge("log_unrepaired_copysets", "Copysets in which this node may lack bodies", () -> (double)
+                repairs.values().stream().filter(repair -> !repair.isIntact()).count());
+        compactor = new LogCompactor(
+                context, batch -> copyBatch(batch, /* keepsLostRecords= */ false), this::requestRepair);
     }
 
     void start() {
         updateCopysets(context.getMap());
-        new LogCompactor(context, batch -> copyBatch(batch, /* keepsLostRecords= */ false), this::requestRepair)
-                .start();
+        compactor.start();
+        context.schedule(SIZE_CHECK_INTERVAL.toNanos(), this::verifySizesRepeatedly);
         context.membership().addMapListener(this::updateCopysets);
         context.schedule(FIRST_SCRUB_DELAY.toNanos(), () -> scrubFrom(RecordLocation.createPairKey(0, 0)));
     }
@@ -73,6 +73,38 @@ final class LogMaintenance {
                 .distinct()
                 .sorted()
                 .toList();
+    }
+
+    /** Whether this node holds the bytes of every batch of its pairs in the copyset, as far as it knows. */
+    boolean isIntact(int copysetId) {
+        CopysetRepair repair = repairs.get(copysetId);
+        return repair != null && repair.isIntact();
+    }
+
+    boolean isEvacuated() {
+        return compactor.isEvacuated();
+    }
+
+    private void reportDamage() {
+        LOGGER.warn(
+                "A segment of the message log is missing, truncated or corrupt; repairing it from the other copies");
+
+        repairs.values().forEach(CopysetRepair::reportDamage);
+    }
+
+    private void verifySizesRepeatedly() {
+        long startNanos = context.getNanoTime();
+        Runnable scheduleCheck = () -> context.schedule(
+                Math.clamp(
+                        SCRUB_PAUSE_FACTOR * (context.getNanoTime() - startNanos),
+                        SIZE_CHECK_INTERVAL.toNanos(),
+                        MAX_SIZE_CHECK_INTERVAL.toNanos()),
+                this::verifySizesRepeatedly);
+        Futures.handleResult(
+                context.environment(),
+                context.store().verifySegmentSizes(Priority.REPAIR),
+                _ -> scheduleCheck.run(),
+                _ -> scheduleCheck.run());
     }
 
     private void requestRepair() {
@@ -189,7 +221,7 @@ final class LogMaintenance {
     private void replaceCorruptBatch(BatchHeader batch) {
         if (corruptLocations.size() < SCRUB_STEP_BATCH_COUNT && corruptLocations.add(batch.getFirstLocation())) {
             if (Long.bitCount(++corruptBatchCount) == 1) {
-                requestRepair(); // The same fault may have damaged entries that the index never received.
+
                 LOGGER.warn(
                         "Replacing the corrupt batch at {} (corruptBatchCount={})",
                         RecordLocation.getFirst(batch),
@@ -198,8 +230,20 @@ final class LogMaintenance {
             Futures.handleResult(
                     context.environment(),
                     repairBatch(batch).whenComplete((_, _) -> corruptLocations.remove(batch.getFirstLocation())),
-                    _ -> {},
-                    _ -> {});
+                    _ -> reportDamageNear(batch),
+                    failure -> {
+                        // No pass can restore a record without an intact copy.
+                        if (!(failure instanceof RecordLostException)) {
+                            reportDamageNear(batch);
+                        }
+                    });
+        }
+    }
+
+    private void reportDamageNear(BatchHeader batch) {
+        CopysetRepair repair = repairs.get(RecordLocation.getFirst(batch).copysetId());
+        if (repair != null) {
+            repair.reportDamage();
         }
     }
 

@@ -1,6 +1,7 @@
 package io.stageflow.cluster.log;
 
 import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.io.KeyValueStore;
 import io.stageflow.cluster.io.MemoryShare;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.log.proto.BatchHeader;
@@ -19,6 +20,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -65,6 +67,8 @@ final class LogStore {
     private final SegmentReader reader;
 
     private Runnable writeFailureListener = () -> {};
+    private Runnable damageListener = () -> {};
+    private KeyValueStore.WriteStatus indexStatus = KeyValueStore.WriteStatus.WRITABLE;
     private CompletableFuture<Void> lastEntryDurable = CompletableFuture.completedFuture(null);
     private long pendingBytes;
     private long writtenBytes;
@@ -76,7 +80,8 @@ final class LogStore {
 
     LogStore(NodeEnvironment environment) {
         this.environment = environment;
-        segments = new SegmentFiles(environment.getDisk());
+        segments = new SegmentFiles(
+                environment.getDisk(), () -> environment.getEventLoop().execute(() -> damageListener.run()));
         index = new LogIndex(
                 environment.getKeyValueStore(),
                 Math.min(MAX_RECENT_BATCH_BYTES, MemoryShare.MESSAGE_LOG.getBytes(environment) / 4));
@@ -98,7 +103,8 @@ final class LogStore {
             segments.replayEntries(position, (entry, entryPosition) -> {
                 IndexUpdate update = new IndexUpdate(index);
                 update.addEntry(entry, entryPosition);
-                update.commit(position);
+                // The position names the segment, so that its id is not used again if its file is deleted.
+                update.commit(Math.max(position, entryPosition >>> 32 << 32));
             });
         } catch (IOException exception) {
             throw new UncheckedIOException("cannot replay the message log", exception);
@@ -111,13 +117,25 @@ final class LogStore {
         this.writeFailureListener = writeFailureListener;
     }
 
+    /** {@code damageListener} runs when any number of stored batches may have become unreadable. */
+    void setDamageListener(Runnable damageListener) {
+        this.damageListener = damageListener;
+    }
+
     void setCorruptionListener(Consumer<BatchHeader> corruptionListener) {
         this.corruptionListener = corruptionListener;
     }
 
     /** Whether new bodies must go elsewhere, because the disk has reached its reserve or a write has just failed. */
     boolean isFull() {
-        return !reserve.allowsNewBodies(freeBytes) || remainingFailureChecks > 0;
+        return !reserve.allowsNewBodies(freeBytes)
+                || remainingFailureChecks > 0
+                || indexStatus == KeyValueStore.WriteStatus.DISK_FULL;
+    }
+
+    /** Whether the index takes no writes, for another reason than a full disk. */
+    boolean isIndexBlocked() {
+        return indexStatus == KeyValueStore.WriteStatus.STALLED || indexStatus == KeyValueStore.WriteStatus.FAILED;
     }
 
     boolean isDiskExhausted() {
@@ -165,31 +183,52 @@ final class LogStore {
         });
     }
 
-    /**
-     * Closes and returns segments that are at least half dead, and whose live bytes fit in a quarter of the free space.
-     */
+    /** Returns segments that are at least half dead, and whose live bytes fit in a quarter of the free space. */
     CompletableFuture<Set<Long>> selectSparseSegments() {
+        return readExecutor.submit(Priority.REPAIR, () -> {
+            Set<Long> segmentIds = new TreeSet<>();
+            long remainingBytes = environment.getDisk().getFreeBytes() / 4;
+            for (Map.Entry<Long, Long> segment : segments.getSegmentSizes().entrySet()) {
+                long liveBytes = index.getLiveBytes(segment.getKey());
+                if (segment.getValue() - liveBytes >= Math.max(liveBytes, MIN_RECLAIMED_BYTES)
+                        && liveBytes <= remainingBytes) {
+                    remainingBytes -= liveBytes;
+                    segmentIds.add(segment.getKey());
+                }
+            }
+            return segmentIds;
+        });
+    }
+
+    Set<Long> listSegmentIds() {
+        return new TreeSet<>(segments.getSegmentSizes().keySet());
+    }
+
+    /** Completes when nothing more is appended to the segments. */
+    CompletableFuture<?> closeSegments(Set<Long> segmentIds) {
+        return writeExecutor.submit(Priority.ACCEPTED, () -> {
+            for (long segmentId : segmentIds) {
+                segments.closeSegment(segmentId);
+            }
+            return true;
+        });
+    }
+
+    /** Reports deleted and truncated segments to the damage listener, before the result completes. */
+    CompletableFuture<?> verifySegmentSizes(Priority priority) {
         return readExecutor
-                .submit(Priority.REPAIR, () -> {
-                    Set<Long> segmentIds = new TreeSet<>();
-                    long remainingBytes = environment.getDisk().getFreeBytes() / 4;
-                    for (Map.Entry<Long, Long> segment :
-                            segments.getSegmentSizes().entrySet()) {
-                        long liveBytes = index.getLiveBytes(segment.getKey());
-                        if (segment.getValue() - liveBytes >= Math.max(liveBytes, MIN_RECLAIMED_BYTES)
-                                && liveBytes <= remainingBytes) {
-                            remainingBytes -= liveBytes;
-                            segmentIds.add(segment.getKey());
-                        }
-                    }
-                    return segmentIds;
+                .submit(priority, () -> {
+                    reader.verifySizes();
+                    return true;
                 })
-                .thenCompose(segmentIds -> writeExecutor.submit(Priority.ACCEPTED, () -> {
-                    for (long segmentId : segmentIds) {
-                        segments.closeSegment(segmentId);
-                    }
-                    return segmentIds;
-                }));
+                .thenRunAsync(() -> {}, environment.getEventLoop());
+    }
+
+    /**
+     * Returns the local copy of each batch, unless the index lacks it or its bytes are missing or known to be damaged.
+     */
+    CompletableFuture<List<Optional<IndexedBatch>>> findStoredBatches(List<BatchHeader> batches) {
+        return readExecutor.submit(Priority.CATCH_UP, () -> reader.findStoredBatches(batches));
     }
 
     /** Makes the index durable, deletes segments to which it does not refer, and returns their size in bytes. */
@@ -289,6 +328,7 @@ final class LogStore {
     }
 
     private void checkFreeSpace() {
+        indexStatus = environment.getKeyValueStore().probeWrite();
         remainingFailureChecks = Math.max(0, remainingFailureChecks - 1);
         Futures.handleResult(
                 environment,

@@ -86,6 +86,7 @@ final class PairAppender {
 
     private boolean isLive(int nodeId, int copysetId) {
         return context.peers().getPeer(nodeId).readyCopysetIds.contains(copysetId)
+                && !(nodeId == context.getNodeId() && context.store().isIndexBlocked())
                 && !context.membership().isSuspected(nodeId)
                 && !context.isLost(nodeId);
     }

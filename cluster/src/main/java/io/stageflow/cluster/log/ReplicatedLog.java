@@ -122,6 +122,21 @@ public final class ReplicatedLog implements MessageLog {
         return context.peers().getPeer(nodeId).repairedCopysetIds.contains(copysetId);
     }
 
+    /** Whether this node has repaired the copyset, and knows of no later damage to its segments. */
+    public boolean isIntact(int copysetId) {
+        return maintenance.isIntact(copysetId);
+    }
+
+    /** Completes when {@link #isIntact} reflects every segment that was deleted or truncated before this call. */
+    public CompletableFuture<?> verifySegmentSizes() {
+        return context.store().verifySegmentSizes(Priority.CATCH_UP);
+    }
+
+    /** Whether this node has no slot, and has deleted every file that held a body. */
+    public boolean isEvacuated() {
+        return maintenance.isEvacuated();
+    }
+
     @Override
     public @Nullable StreamId getCurrentStream() {
         KnownStream stream = opener.getCurrentStream();
@@ -288,7 +303,7 @@ public final class ReplicatedLog implements MessageLog {
             LogHeartbeat.Builder heartbeat = LogHeartbeat.newBuilder()
                     .setCurrentEpoch(self.currentEpoch)
                     .setIncarnation(self.incarnation)
-                    .addAllReadyCopysetIds(self.readyCopysetIds)
+                    .addAllReadyCopysetIds(context.store().isIndexBlocked() ? List.of() : self.readyCopysetIds)
                     .addAllRepairedCopysetIds(self.repairedCopysetIds)
                     .setSourceLoad((float) self.sourceLoad)
                     .setIsFull(context.store().isFull());

@@ -3,13 +3,19 @@ package io.stageflow.cluster.log;
 import io.stageflow.cluster.io.Disk;
 import io.stageflow.cluster.io.DiskFile;
 import io.stageflow.cluster.log.proto.BatchHeader;
+import io.stageflow.cluster.log.proto.IndexedBatch;
 import io.stageflow.cluster.log.proto.SegmentEntry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -39,13 +45,25 @@ final class SegmentFiles {
     private static final int MAX_UNSYNCED_BYTES = 4 << 20;
 
     private final Disk disk;
-    private final Map<Long, Long> finalSizes = new TreeMap<>();
+
+    /** By segment id: the size at the start of the process, or after the last write or detected truncation. */
+    private final NavigableMap<Long, Long> knownSizes = new ConcurrentSkipListMap<>();
+
+    /** The segments in which this process has found damage. */
+    private final Set<Long> damagedSegmentIds = ConcurrentHashMap.newKeySet();
+
+    /** The highest segment that was truncated or deleted while this process ran. Nothing more is appended to it. */
+    private final AtomicLong truncatedSegmentId = new AtomicLong();
+
+    private final Runnable damageListener;
     private ByteBuffer buffer = ByteBuffer.allocate(0);
     private @Nullable DiskFile activeFile;
     private long activeSegmentId;
     private int activeOffset;
 
-    SegmentFiles(Disk disk) {
+    /** {@code damageListener} runs on the thread that finds a segment damaged, or shorter than before. */
+    SegmentFiles(Disk disk, Runnable damageListener) {
+        this.damageListener = damageListener;
         this.disk = disk;
     }
 
@@ -53,6 +71,7 @@ final class SegmentFiles {
     void replayEntries(long startPosition, EntryVisitor visitor) throws IOException {
         activeSegmentId = startPosition >>> 32;
         for (long segmentId : listSegmentIds()) {
+            knownSizes.put(segmentId, readSizeBytes(segmentId));
             if (segmentId >= startPosition >>> 32) {
                 activeSegmentId = segmentId;
                 try (DiskFile file = openSegment(segmentId << 32)) {
@@ -78,12 +97,20 @@ final class SegmentFiles {
 
     /** Writes and syncs {@code entries}, and returns the position after them. {@code visitor} runs before the sync. */
     long appendEntries(List<Entry> entries, EntryVisitor visitor) throws IOException {
+        // A write behind a truncation would restore the size and hide the gap.
+        if (activeFile != null) {
+            checkSize(activeSegmentId, activeOffset, activeFile.getSizeBytes());
+        }
+        if (truncatedSegmentId.get() == activeSegmentId) {
+            closeSegment(activeSegmentId);
+        }
         DiskFile file = activeFile;
         activeFile = null;
         buffer.clear();
         if (file == null) {
             activeOffset = 0;
             file = openSegment(++activeSegmentId << 32);
+            knownSizes.put(activeSegmentId, 0L);
             reserveBytes(PREFIX_SIZE_BYTES).putInt(MAGIC).putInt(FORMAT_VERSION).putInt(~FORMAT_VERSION);
         }
         try {
@@ -113,6 +140,7 @@ final class SegmentFiles {
                 disk.syncDirectory(DIRECTORY);
             }
             activeOffset += buffer.limit();
+            knownSizes.put(activeSegmentId, (long) activeOffset);
             activeFile = activeOffset < SEGMENT_SIZE_BYTES ? file : null;
             return startPosition + buffer.limit();
         } finally {
@@ -126,23 +154,53 @@ final class SegmentFiles {
         return disk.openFile(formatPath(position >>> 32));
     }
 
-    /** Returns the size in bytes of each segment, by segment id. Only compaction calls this. */
-    Map<Long, Long> getSegmentSizes() throws IOException {
-        Map<Long, Long> sizes = new TreeMap<>();
-        List<Long> segmentIds = listSegmentIds();
-        for (long segmentId : segmentIds) {
-            Long sizeBytes = finalSizes.get(segmentId);
-            if (sizeBytes == null) {
-                try (DiskFile file = openSegment(segmentId << 32)) {
-                    sizeBytes = file.getSizeBytes();
-                }
-            }
-            sizes.put(segmentId, sizeBytes);
-            if (segmentId != segmentIds.getLast()) {
-                finalSizes.put(segmentId, sizeBytes);
-            }
+    /** Returns the size in bytes of each segment, without a failed write at its end, by segment id. */
+    Map<Long, Long> getSegmentSizes() {
+        return new TreeMap<>(knownSizes);
+    }
+
+    /** Finds the segments that were deleted or truncated while this process ran. Reads no content. */
+    void verifySizes() throws IOException {
+        for (Map.Entry<Long, Long> segment : knownSizes.entrySet()) {
+            checkSize(segment.getKey(), segment.getValue(), readSizeBytes(segment.getKey()));
         }
-        return sizes;
+    }
+
+    /** Whether the bytes of {@code batch} exist. Reads them only if their segment is known to be damaged. */
+    boolean isBatchStored(IndexedBatch batch) throws IOException {
+        return isWithinSegment(batch)
+                && (!damagedSegmentIds.contains(batch.getPosition() >>> 32) || isBatchIntact(batch));
+    }
+
+    /** Records a checksum failure. Unless a known truncation explains it, the rest of the segment is in doubt too. */
+    void reportCorruptBatch(IndexedBatch batch) {
+        if (isWithinSegment(batch) && damagedSegmentIds.add(batch.getPosition() >>> 32)) {
+            damageListener.run();
+        }
+    }
+
+    private boolean isWithinSegment(IndexedBatch batch) {
+        long endOffset = batch.getPosition() & 0xFFFFFFFFL;
+        for (int sizeBytes : batch.getHeader().getRecordSizesList()) {
+            endOffset += sizeBytes;
+        }
+        return endOffset <= knownSizes.getOrDefault(batch.getPosition() >>> 32, 0L);
+    }
+
+    private void checkSize(long segmentId, long expectedBytes, long actualBytes) {
+        if (actualBytes < expectedBytes) {
+            damagedSegmentIds.add(segmentId);
+            truncatedSegmentId.accumulateAndGet(segmentId, Math::max);
+            knownSizes.replace(segmentId, expectedBytes, actualBytes);
+            damageListener.run();
+        }
+    }
+
+    /** Creates a missing segment again, empty. */
+    private long readSizeBytes(long segmentId) throws IOException {
+        try (DiskFile file = openSegment(segmentId << 32)) {
+            return file.getSizeBytes();
+        }
     }
 
     /** Ensures that nothing more is appended to the segment. For the write thread. */
@@ -156,12 +214,10 @@ final class SegmentFiles {
 
     /** Deletes a closed segment and returns its size in bytes. Only compaction calls this. */
     long deleteSegment(long segmentId) throws IOException {
-        long sizeBytes;
-        try (DiskFile file = openSegment(segmentId << 32)) {
-            sizeBytes = file.getSizeBytes();
-        }
-        finalSizes.remove(segmentId);
+        long sizeBytes = readSizeBytes(segmentId);
         disk.deleteFile(formatPath(segmentId));
+        knownSizes.remove(segmentId);
+        damagedSegmentIds.remove(segmentId);
         return sizeBytes;
     }
 
@@ -215,7 +271,14 @@ final class SegmentFiles {
         }
     }
 
-    static boolean isBatchIntact(DiskFile file, long position, BatchHeader batch) throws IOException {
+    /** Opens the file anew, to notice a deleted one. */
+    boolean isBatchIntact(IndexedBatch batch) throws IOException {
+        try (DiskFile file = openSegment(batch.getPosition())) {
+            return isBatchIntact(file, batch.getPosition(), batch.getHeader());
+        }
+    }
+
+    private static boolean isBatchIntact(DiskFile file, long position, BatchHeader batch) throws IOException {
         RecordLocation first = RecordLocation.getFirst(batch);
         long recordPosition = position;
         for (int index = 0; index < batch.getRecordSizesCount(); index++) {

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
@@ -45,21 +46,41 @@ final class SegmentReader {
         }
     }
 
-    /**
-     * Verifies and returns the first {@code maxCount} batches from {@code startKey}. It opens each file anew, to notice
-     * a deleted one.
-     */
+    /** Verifies and returns the first {@code maxCount} batches from {@code startKey}. */
     List<IndexedBatch> verifyBatches(byte[] startKey, int maxCount) throws IOException {
         deletionLock.readLock().lock();
         try {
             List<IndexedBatch> batches =
                     index.listBatches(startKey, RecordLocation.createPairKey(Integer.MAX_VALUE, 0), maxCount);
             for (IndexedBatch batch : batches) {
-                try (DiskFile file = segments.openSegment(batch.getPosition())) {
-                    if (!SegmentFiles.isBatchIntact(file, batch.getPosition(), batch.getHeader())) {
-                        corruptionListener.accept(batch.getHeader());
-                    }
+                if (!segments.isBatchIntact(batch)) {
+                    reportCorruptBatch(batch);
                 }
+            }
+            return batches;
+        } finally {
+            deletionLock.readLock().unlock();
+        }
+    }
+
+    /** See {@link SegmentFiles#verifySizes}. */
+    void verifySizes() throws IOException {
+        deletionLock.readLock().lock();
+        try {
+            segments.verifySizes();
+        } finally {
+            deletionLock.readLock().unlock();
+        }
+    }
+
+    /** See {@link LogStore#findStoredBatches}. */
+    List<Optional<IndexedBatch>> findStoredBatches(List<BatchHeader> headers) throws IOException {
+        deletionLock.readLock().lock();
+        try {
+            List<Optional<IndexedBatch>> batches = new ArrayList<>();
+            for (BatchHeader header : headers) {
+                IndexedBatch batch = index.getBatch(header);
+                batches.add(batch != null && segments.isBatchStored(batch) ? Optional.of(batch) : Optional.empty());
             }
             return batches;
         } finally {
@@ -76,6 +97,11 @@ final class SegmentReader {
         } finally {
             deletionLock.writeLock().unlock();
         }
+    }
+
+    private void reportCorruptBatch(IndexedBatch batch) {
+        segments.reportCorruptBatch(batch);
+        corruptionListener.accept(batch.getHeader());
     }
 
     private DiskFile acquireFile(long segmentId) throws IOException {
@@ -133,7 +159,7 @@ final class SegmentReader {
             if (RecordCodec.isIntact(location.messageId(), record)) {
                 return record;
             }
-            corruptionListener.accept(header);
+            reportCorruptBatch(batch);
             return LogStore.NO_RECORD;
         }
 

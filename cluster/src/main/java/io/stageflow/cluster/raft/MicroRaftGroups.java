@@ -41,6 +41,7 @@ public final class MicroRaftGroups implements RaftGroups {
     private final RequestRouter router;
     private final StateSender stateSender;
     private final LeadershipBalancer balancer;
+    private final MembersFlusher membersFlusher;
     private final FollowerBudget followerBudget = new FollowerBudget();
     private final NavigableMap<Integer, Replica> replicas = new TreeMap<>();
     private List<Integer> partnerIds = List.of();
@@ -59,6 +60,7 @@ public final class MicroRaftGroups implements RaftGroups {
         this.router = new RequestRouter(context);
         this.stateSender = new StateSender(context);
         this.balancer = new LeadershipBalancer(context);
+        this.membersFlusher = new MembersFlusher(context);
         Metrics metrics = environment.getMetrics();
         for (ReplicaStatus.Phase phase : ReplicaStatus.Phase.values()) {
             metrics.registerGauge(
@@ -152,6 +154,11 @@ public final class MicroRaftGroups implements RaftGroups {
         return replica != null && replica.isCaughtUp() ? replica.state.getReader() : null;
     }
 
+    /** Reads the part of the write-ahead log that a start needs, and returns whether it is intact. */
+    public CompletableFuture<Boolean> verifyLog() {
+        return wal.verifyRecords();
+    }
+
     /** Returns the condition of each local replica, in ascending order of group id. */
     public List<ReplicaStatus> listReplicaStatuses() {
         return replicas.values().stream().map(Replica::getStatus).toList();
@@ -159,21 +166,24 @@ public final class MicroRaftGroups implements RaftGroups {
 
     /**
      * Whether this node is a caught-up voter in each group of the copyset. The target of a move also waits until no
-     * former member votes.
+     * former member votes, even after a restart.
      */
     public boolean isCopysetComplete(int copysetId) {
         ClusterMap map = context.membership.getMap();
         return IntStream.range(ClusterMap.MAP_GROUP_ID, map.getPartitionCount())
                 .filter(groupId -> map.getGroupCopyset(groupId).copysetId() == copysetId)
                 .mapToObj(replicas::get)
-                .allMatch(replica -> replica != null && isSettledVoter(replica.getStatus()));
+                .allMatch(replica -> replica != null && isSettledVoter(replica));
     }
 
-    private boolean isSettledVoter(ReplicaStatus status) {
+    private boolean isSettledVoter(Replica replica) {
+        ReplicaStatus status = replica.getStatus();
         Copyset copyset = context.membership.getMap().getGroupCopyset(status.groupId());
         return (status.phase() == ReplicaStatus.Phase.FOLLOWER || status.phase() == ReplicaStatus.Phase.LEADER)
                 && status.voterIds().contains(context.nodeId)
-                && (!copyset.isMoveTarget(context.nodeId) || copyset.nodeIds().containsAll(status.voterIds()));
+                && (!copyset.isMoveTarget(context.nodeId)
+                        || (copyset.nodeIds().containsAll(status.voterIds())
+                                && membersFlusher.areMembersDurable(status.groupId(), replica)));
     }
 
     private void updateMap(ClusterMap map) {
@@ -220,6 +230,7 @@ public final class MicroRaftGroups implements RaftGroups {
     }
 
     private void onTick() {
+        wal.checkStore();
         long nowNanos = context.environment.getEventLoop().getNanoTime();
         context.slowNodes.onTick(followerBudget.isCongested());
         followerBudget.onTick(nowNanos - lastTickNanos, context.slowNodes.isLocalNodeSlow(), replicas.size());
@@ -246,6 +257,7 @@ public final class MicroRaftGroups implements RaftGroups {
         router.onTick();
         context.highWaterMarks.onTick();
         stateSender.onTick();
+        membersFlusher.onTick(replicas);
         limitLogPositions();
     }
 

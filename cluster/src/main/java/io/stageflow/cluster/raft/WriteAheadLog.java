@@ -1,6 +1,7 @@
 package io.stageflow.cluster.raft;
 
 import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.io.KeyValueStore;
 import io.stageflow.cluster.io.MemoryShare;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.raft.proto.RaftEntry;
@@ -75,7 +76,9 @@ final class WriteAheadLog {
     private long lastWriteNanos;
     private boolean isWriteScheduled;
     private boolean isFailing;
+    private boolean isStoreWritable = true;
     private boolean needsNewSegment;
+    private int flushedSegmentId;
     private long scrubPosition;
     private long scrubCount;
     private long damagedSegmentCount;
@@ -140,22 +143,53 @@ final class WriteAheadLog {
         }
     }
 
-    /** Whether the last write failed. It is repeated until it succeeds. */
+    /** While the key-value store takes no writes, no entry can be applied and no segment deleted. */
+    void checkStore() {
+        isStoreWritable = environment.getKeyValueStore().probeWrite() == KeyValueStore.WriteStatus.WRITABLE;
+    }
+
+    /** Whether the store takes no writes, or the last write failed. That write is repeated until it succeeds. */
     boolean isFailing() {
-        return isFailing;
+        return isFailing || !isStoreWritable;
     }
 
     /** Whether callers may take on work that appends records or waits for them. */
     boolean hasCapacity() {
         long waiterCount = pending.waiters.size() + (inFlight == null ? 0L : inFlight.waiters.size());
         int waiterSizeBytes = 128;
-        return !isFailing
+        return !isFailing()
                 && pending.sizeBytes - pending.checkpointSizeBytes + waiterCount * waiterSizeBytes < maxPendingBytes;
     }
 
     /** Reads durable entries at catch-up priority, as {@link WalSegments#readEntries} does. */
     CompletableFuture<List<RaftEntry>> readEntries(long[] positions, int maxSizeBytes) {
         return background.submit(Priority.CATCH_UP, () -> segments.readEntries(positions, maxSizeBytes));
+    }
+
+    /**
+     * Returns whether a start would find every record appended so far. Scrubbing replaces a segment for which it would
+     * not.
+     */
+    CompletableFuture<Boolean> verifyRecords() {
+        if (!hasCapacity()) {
+            return CompletableFuture.completedFuture(false);
+        }
+        long endPosition = pending.position + pending.sizeBytes;
+        int segmentId = WalSegments.getSegmentId(endPosition);
+        long firstPosition = WalSegments.getFirstPosition(segmentId);
+        boolean needsEarlierSegments = flushedSegmentId != segmentId;
+        CompletableFuture<Void> durable = new CompletableFuture<>();
+        runWhenDurable(endPosition - 1, () -> durable.complete(null));
+        return durable.thenCompose(_ -> background.submit(Priority.CATCH_UP, () -> {
+            if (needsEarlierSegments) {
+                environment.getKeyValueStore().flush();
+            }
+            OptionalLong position = OptionalLong.of(firstPosition);
+            while (position.orElse(endPosition) < endPosition) {
+                position = segments.verifyRecords(position.getAsLong(), endPosition, SCRUB_STEP_BYTES);
+            }
+            return position.isPresent();
+        }));
     }
 
     private void scheduleScrub() {
@@ -271,16 +305,23 @@ final class WriteAheadLog {
             environment.getKeyValueStore().flush();
             return segments.deleteOldSegments(checkpointSegmentId, RETAINED_SEGMENT_COUNT * segmentSizeBytes);
         });
-        Futures.handleResult(environment, deletion, owner::onSegmentsDeleted, failure -> {
-            if (checkpointSegmentId == WalSegments.getSegmentId(pending.position)) {
-                LOGGER.warn(
-                        "Cannot delete Raft log segments before segmentId={}: {}",
-                        checkpointSegmentId,
-                        failure.toString());
-                environment
-                        .getEventLoop()
-                        .schedule(FLUSH_RETRY_DELAY.toNanos(), () -> deleteOldSegments(checkpointSegmentId));
-            }
-        });
+        Futures.handleResult(
+                environment,
+                deletion,
+                firstPosition -> {
+                    flushedSegmentId = checkpointSegmentId;
+                    owner.onSegmentsDeleted(firstPosition);
+                },
+                failure -> {
+                    if (checkpointSegmentId == WalSegments.getSegmentId(pending.position)) {
+                        LOGGER.warn(
+                                "Cannot delete Raft log segments before segmentId={}: {}",
+                                checkpointSegmentId,
+                                failure.toString());
+                        environment
+                                .getEventLoop()
+                                .schedule(FLUSH_RETRY_DELAY.toNanos(), () -> deleteOldSegments(checkpointSegmentId));
+                    }
+                });
     }
 }

@@ -3,18 +3,26 @@ package io.stageflow.cluster.io;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stageflow.cluster.io.KeyValueStore.WriteStatus;
 import io.stageflow.core.graph.KeyValueReader;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RocksDbStoreTest {
@@ -97,15 +105,88 @@ class RocksDbStoreTest {
         assertOpensEmpty(storeDirectory);
     }
 
-    private static void flipBit(Path storeDirectory, String fileNamePart) throws IOException {
+    @ParameterizedTest
+    @CsvSource({".sst,true", ".sst,false", "MANIFEST,true", "MANIFEST,false", "CURRENT,true", "CURRENT,false"})
+    void findsAMissingOrTruncatedFileOfAnOpenStore(String fileNamePart, boolean deletesFile) throws IOException {
+        Path storeDirectory = directory.resolve("state");
+        try (RocksDbStore store = RocksDbStore.open(storeDirectory, MEMORY_BYTES)) {
+            putKeys(store, 1, 2);
+            store.flush();
+            store.verifyFileSizes();
+            Path file = findFile(storeDirectory, fileNamePart);
+            if (deletesFile) {
+                Files.delete(file);
+            } else {
+                Files.write(file, Arrays.copyOf(Files.readAllBytes(file), (int) Files.size(file) - 1));
+            }
+            assertThatIllegalStateException()
+                    .isThrownBy(store::verifyFileSizes)
+                    .isInstanceOf(RestartRequiredException.class);
+            assertThat(store.probeWrite()).isEqualTo(WriteStatus.FAILED);
+        }
+        assertOpensEmpty(storeDirectory);
+    }
+
+    @Test
+    void reportsAFailedFlushAndKeepsTheEarlierBatches() throws IOException {
+        List<Path> tablePaths = IntStream.range(0, 50)
+                .mapToObj(number -> directory.resolve("%06d.sst".formatted(number)))
+                .collect(Collectors.toCollection(ArrayList::new));
+        try (RocksDbStore store = RocksDbStore.open(directory, MEMORY_BYTES)) {
+            putKeys(store, 1);
+            store.flush();
+            assertThat(store.probeWrite()).isEqualTo(WriteStatus.WRITABLE);
+            // The next table file cannot be created where a directory has its name.
+            tablePaths.removeIf(path -> !path.toFile().mkdir());
+            putKeys(store, 2);
+            assertThatThrownBy(store::flush).isInstanceOf(UncheckedIOException.class);
+            for (Path path : tablePaths) {
+                Files.deleteIfExists(path);
+            }
+            assertThat(store.probeWrite()).isEqualTo(WriteStatus.FAILED);
+        }
+        try (RocksDbStore store = RocksDbStore.open(directory, MEMORY_BYTES)) {
+            putKeys(store, 3);
+            assertThat(listKeys(store)).containsExactly(1, 3);
+        }
+    }
+
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void writesDuringAStallFillTheCacheAndThenFailWithoutBlocking() throws Exception {
+        try (RocksDbStore store = RocksDbStore.open(directory, MEMORY_BYTES)) {
+            store.database.pauseBackgroundWork();
+            WriteBackStore cache = new WriteBackStore(store, 1 << 20);
+            List<KeyValueStore.Mutation> largeBatch =
+                    List.of(new KeyValueStore.Mutation(createKey(1), new byte[100_000]));
+            while (cache.probeWrite() == WriteStatus.WRITABLE) {
+                cache.write(largeBatch);
+            }
+            assertThat(cache.probeWrite()).isEqualTo(WriteStatus.STALLED);
+            Collections.nCopies(5, largeBatch).forEach(cache::write);
+            putKeys(cache, 2);
+            assertThatThrownBy(() -> Collections.nCopies(10, largeBatch).forEach(cache::write))
+                    .isInstanceOf(UncheckedIOException.class);
+            store.database.continueBackgroundWork();
+            store.flush();
+            cache.flush();
+            assertThat(listKeys(store)).containsExactly(1, 2);
+        }
+    }
+
+    private static Path findFile(Path storeDirectory, String fileNamePart) throws IOException {
         try (Stream<Path> files = Files.list(storeDirectory)) {
-            Path file = files.filter(path -> path.getFileName().toString().contains(fileNamePart))
+            return files.filter(path -> path.getFileName().toString().contains(fileNamePart))
                     .findFirst()
                     .orElseThrow();
-            byte[] content = Files.readAllBytes(file);
-            content[10] ^= 1;
-            Files.write(file, content);
         }
+    }
+
+    private static void flipBit(Path storeDirectory, String fileNamePart) throws IOException {
+        Path file = findFile(storeDirectory, fileNamePart);
+        byte[] content = Files.readAllBytes(file);
+        content[10] ^= 1;
+        Files.write(file, content);
     }
 
     private void assertOpensEmpty(Path storeDirectory) throws IOException {
@@ -113,6 +194,7 @@ class RocksDbStoreTest {
             assertThat(listKeys(store)).isEmpty();
         }
         assertThat(directory).isDirectoryContaining("glob:**/state.damaged-*");
+        assertThat(RocksDbStore.listDamagedStores(storeDirectory)).hasSize(1);
     }
 
     private static byte[] createKey(int value) {

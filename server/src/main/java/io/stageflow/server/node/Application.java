@@ -8,6 +8,8 @@ import io.stageflow.server.admin.AdminServer;
 import io.stageflow.server.admin.NodeOperations;
 import io.stageflow.server.config.Settings;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
 
 /** What a program adds to a node: a graph, and the front ends that feed and read it. */
 public interface Application<I> {
@@ -34,5 +36,13 @@ public interface Application<I> {
     /** Returns the node's weight for a load balancer, from 0 to 100. Thread-safe. */
     default int getWeightPercent() {
         return 100;
+    }
+
+    /**
+     * Returns the application's own files and directories with users' data. A drained node deletes them when it is
+     * removed.
+     */
+    default List<Path> listDataPaths() {
+        return List.of();
     }
 }

@@ -13,6 +13,7 @@ import io.stageflow.server.config.UserError;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -43,7 +44,7 @@ public final class ControlRoutes {
         AdminServer server = services.adminServer();
         addMapRoute("drain", node -> administration.drainNode(node.nodeId()));
         addMapRoute("undrain", node -> administration.joinNode(node.withState(NodeInfo.State.ACTIVE)));
-        addMapRoute("remove", node -> administration.removeNode(node.nodeId()));
+        addMapRoute("remove", this::removeNode);
         addMapRoute("declare-lost", node -> administration.declareLost(node.nodeId()));
         server.addRoute("POST", "/nodes/join", this::joinNode);
         server.addRoute(
@@ -51,16 +52,19 @@ public final class ControlRoutes {
                 "/nodes/check-stop",
                 exchange -> AdminServer.Response.createJson(
                         200,
-                        administration
+                        services.runtime()
                                 .checkStop(getNodeParameter(exchange, services.runtime())
                                         .nodeId())
                                 .join()));
         server.addRoute("GET", "/nodes/copyset-count", exchange -> {
             int nodeId = getNodeParameter(exchange, services.runtime()).nodeId();
             ClusterMap map = services.runtime().getMembership().getMap();
-            // A node that has left its last copyset holds data until its successor has copied it.
+            // A node that has left its last copyset holds data until its successor has copied it and it has deleted it.
             return AdminServer.Response.createJson(
-                    200, Math.max(map.listCopysets(nodeId).size(), map.holdsData(nodeId) ? 1 : 0));
+                    200,
+                    Math.max(
+                            map.listCopysets(nodeId).size(),
+                            map.holdsData(nodeId) || isDeletingBodies(nodeId) ? 1 : 0));
         });
         server.addRoute(
                 "POST",
@@ -70,12 +74,39 @@ public final class ControlRoutes {
                         List.of(services.operations()
                                 .runOnNode(nodeSettings.nodeId(), "reload", "", String[].class, RELOAD_TIMEOUT)
                                 .join())));
+        services.operations()
+                .addOperation(
+                        "is-evacuated",
+                        _ -> CompletableFuture.supplyAsync(
+                                        services.runtime().getLog()::isEvacuated,
+                                        services.runtime().getEventLoop())
+                                .join());
         services.operations().addOperation("reload", _ -> settings.reloadFiles());
         server.addRoute(
                 "POST",
                 "/reload",
                 _ -> AdminServer.Response.createJson(
                         200, services.operations().runOnAllNodes("reload", "", String[].class, RELOAD_TIMEOUT)));
+    }
+
+    private CompletableFuture<ClusterMap> removeNode(NodeInfo node) {
+        if (node.state() == NodeInfo.State.DRAINING
+                && !services.runtime().getMembership().getMap().holdsData(node.nodeId())
+                && isDeletingBodies(node.nodeId())) {
+            throw new UserError(
+                    "nodeId=%d has not yet deleted its bodies; `node drain` waits for that".formatted(node.nodeId()));
+        }
+        return administration.removeNode(node.nodeId());
+    }
+
+    /** Returns false for a node that does not answer, which may never do so. */
+    private boolean isDeletingBodies(int nodeId) {
+        return Objects.equals(
+                services.operations()
+                        .runOnNode(nodeId, "is-evacuated", "", Boolean.class, PROBE_TIMEOUT)
+                        .join()
+                        .value(),
+                false);
     }
 
     private void addMapRoute(String name, Function<NodeInfo, CompletableFuture<ClusterMap>> change) {

@@ -132,7 +132,7 @@ public final class MonitoringRoutes {
                     info.failureDomain(),
                     info.state(),
                     map.holdsData(info.nodeId()),
-                    status != null && status.ready(),
+                    status != null && status.problems().isEmpty(),
                     status == null ? List.of(String.valueOf(result.error())) : status.problems(),
                     result.responseSeconds(),
                     status == null ? Map.of() : status.metrics()));

@@ -56,7 +56,11 @@ public final class NodeProcess {
             ClusterNode<I> node = new ClusterNode<>(environment, initialMap, graph);
             node.getAdministration().setReplacementDelay(nodeSettings.replacementDelay());
             node.getDeliveryForwarder().setMinRelayNodeCount(nodeSettings.minRelayNodeCount());
+            DataEraser eraser =
+                    new DataEraser(environment, node, nodeSettings.dataDirectory(), application.listDataPaths());
+            environment.setExclusionHandler(eraser::eraseIfEvacuated);
             node.start();
+            eraser.deleteDamagedStoresAfterCatchUp();
             new ProcessMetrics(environment).registerMetrics(nodeSettings);
             CompilerPriority compilerPriority = new CompilerPriority();
             environment

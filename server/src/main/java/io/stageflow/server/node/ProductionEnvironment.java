@@ -7,6 +7,7 @@ import io.stageflow.cluster.io.KeyValueStore;
 import io.stageflow.cluster.io.Mechanism;
 import io.stageflow.cluster.io.MemoryShare;
 import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.io.RestartRequiredException;
 import io.stageflow.cluster.io.RocksDbStore;
 import io.stageflow.cluster.io.WriteBackStore;
 import io.stageflow.cluster.membership.NodeExcludedException;
@@ -31,6 +32,7 @@ import org.slf4j.LoggerFactory;
 final class ProductionEnvironment implements NodeEnvironment {
     private static final Logger LOGGER = LoggerFactory.getLogger(ProductionEnvironment.class);
     private static final int DEFECT_EXIT_CODE = 70;
+    static final String STORE_DIRECTORY_NAME = "state";
 
     private final NodeSettings settings;
     private final Metrics metrics = new Metrics();
@@ -41,12 +43,14 @@ final class ProductionEnvironment implements NodeEnvironment {
     private final NettyTransport transport;
     private final FileDisk disk;
     private final KeyValueStore store;
+    private Runnable exclusionHandler = () -> {};
 
     ProductionEnvironment(NodeSettings settings) throws IOException {
         this.settings = settings;
         // RocksDB's lock keeps a second process out of the data directory.
         store = new WriteBackStore(
-                RocksDbStore.open(settings.dataDirectory().resolve("state"), settings.memoryBudgetBytes() / 4),
+                RocksDbStore.open(
+                        settings.dataDirectory().resolve(STORE_DIRECTORY_NAME), settings.memoryBudgetBytes() / 4),
                 MemoryShare.STORE_CACHE.getBytes(this));
         disk = new FileDisk(settings.dataDirectory());
         disk.registerMetrics(metrics);
@@ -59,6 +63,11 @@ final class ProductionEnvironment implements NodeEnvironment {
                         MemoryShare.TRANSPORT.getBytes(this),
                         credentials == null ? null : () -> credentials.get().getTransportTls()),
                 metrics);
+    }
+
+    /** {@code exclusionHandler} runs on the event loop before a node stops because it was removed or declared lost. */
+    void setExclusionHandler(Runnable exclusionHandler) {
+        this.exclusionHandler = exclusionHandler;
     }
 
     <T> T callOnEventLoop(Supplier<T> task) {
@@ -135,6 +144,14 @@ final class ProductionEnvironment implements NodeEnvironment {
         boolean isExcluded = cause instanceof NodeExcludedException;
         try {
             LOGGER.error("The node stops: {}", cause.getMessage(), isExcluded ? null : cause);
+            if (isExcluded) {
+                exclusionHandler.run();
+            } else if (RestartRequiredException.isResolvedByRestart(cause)) {
+                LOGGER.warn("Restarting after a storage failure");
+                ProcessRestart.replaceProcess();
+            }
+        } catch (IOException exception) {
+            LOGGER.error("Cannot restart", exception);
         } finally {
             Runtime.getRuntime().halt(isExcluded ? NodeProcess.EXCLUDED_EXIT_CODE : DEFECT_EXIT_CODE);
         }

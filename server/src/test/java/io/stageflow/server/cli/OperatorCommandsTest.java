@@ -3,6 +3,7 @@ package io.stageflow.server.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stageflow.server.node.NodeProcess;
 import io.stageflow.server.tls.NodeCredentials;
 import jakarta.mail.Folder;
 import jakarta.mail.Session;
@@ -102,6 +103,8 @@ class OperatorCommandsTest {
                 result -> result.exitCode() == 0 && result.output().lines().count() == 5);
         cluster.waitUntil("node drain --id 3", result -> result.output().contains("holds data of 0 copysets"));
         cluster.runCommand("node remove --id 3").assertResult(0, "Node 3 is removed");
+        assertThat(cluster.awaitExitCode(3)).isEqualTo(NodeProcess.EXCLUDED_EXIT_CODE);
+        assertThat(directory.resolve("data-3")).isDirectoryNotContaining("glob:**/{log,raft,state}*");
         cluster.runCommand("node drain --id 99").assertResult(1, "nodeId=99 is not in the cluster map");
     }
 

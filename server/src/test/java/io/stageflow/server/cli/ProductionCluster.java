@@ -101,11 +101,16 @@ final class ProductionCluster implements AutoCloseable {
 
     void stopNode(int nodeId) {
         processes.get(nodeId).destroy();
-        processes
+        awaitExitCode(nodeId);
+    }
+
+    int awaitExitCode(int nodeId) {
+        return processes
                 .get(nodeId)
                 .onExit()
                 .orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS)
-                .join();
+                .join()
+                .exitValue();
     }
 
     int getPort(int nodeId, String listener) {

@@ -2,6 +2,7 @@ package io.stageflow.simulation.scenario;
 
 import io.stageflow.cluster.ClusterNode;
 import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.io.RestartRequiredException;
 import io.stageflow.cluster.keyed.DeliveryForwarder;
 import io.stageflow.cluster.membership.ClusterAdministration;
 import io.stageflow.cluster.membership.ClusterMap;
@@ -191,9 +192,10 @@ final class ScenarioCluster {
         traceEvent("halt nodeId=" + machine.getNodeId() + ": " + cause);
         boolean isExpected = cause instanceof NodeExcludedException
                 ? isRetired(machine)
-                : isStarting
-                        && faultyDiskNodeIds.get(machine.getNodeId())
-                        && (cause instanceof IOException || cause.getCause() instanceof IOException);
+                : faultyDiskNodeIds.get(machine.getNodeId())
+                        && (cause instanceof RestartRequiredException
+                                || (isStarting
+                                        && (cause instanceof IOException || cause.getCause() instanceof IOException)));
         if (isExpected) {
             simulation.schedule(Duration.ofSeconds(1), () -> ensureRunning(machine));
         } else {

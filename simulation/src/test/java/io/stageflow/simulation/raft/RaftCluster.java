@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.io.RestartRequiredException;
+import io.stageflow.cluster.io.StoreMonitor;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.Copyset;
 import io.stageflow.cluster.membership.MembershipService;
@@ -15,6 +17,7 @@ import io.stageflow.simulation.SimulatedCluster;
 import io.stageflow.simulation.SimulatedMachine;
 import io.stageflow.simulation.SimulatedProcess;
 import io.stageflow.simulation.Simulation;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -52,11 +55,14 @@ final class RaftCluster {
     long applyCpuNanos;
     private long lastOperationId;
     private int loadGeneration;
+    private boolean isRestarting;
 
     RaftCluster(long seed, int nodeCount, Consumer<SimulatedMachine<Node>> configuration) {
         initialMap = SimulatedCluster.createMap(nodeCount);
         nodes = new SimulatedCluster<>(seed, nodeCount, this::startNode);
         simulation = nodes.getSimulation();
+        nodes.listMachines()
+                .forEach(machine -> machine.setHaltHandler(cause -> restartAfterStoreFailure(machine, cause)));
         nodes.listMachines().forEach(configuration);
         nodes.startNodes();
     }
@@ -72,7 +78,22 @@ final class RaftCluster {
                 membership.getStateMachine());
         groups.start();
         membership.start(groups);
+        new StoreMonitor(environment).start();
         return new Node(environment, membership, groups);
+    }
+
+    /** Any other halt fails the test. The restart itself may meet the failing disk. */
+    private void restartAfterStoreFailure(SimulatedMachine<Node> machine, Throwable cause) {
+        if (!(isRestarting ? cause instanceof UncheckedIOException : cause instanceof RestartRequiredException)) {
+            simulation.reportFailure("nodeId=" + machine.getNodeId() + " halted: " + cause, cause);
+        }
+        simulation.schedule(Duration.ZERO, () -> {
+            if (!machine.isRunning()) {
+                isRestarting = true;
+                machine.start();
+                isRestarting = false;
+            }
+        });
     }
 
     ClusterMap getNewestMap() {

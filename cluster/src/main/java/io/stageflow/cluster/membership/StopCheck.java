@@ -1,0 +1,104 @@
+package io.stageflow.cluster.membership;
+
+import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.membership.proto.StorageReport;
+import io.stageflow.cluster.membership.proto.StorageRequest;
+import io.stageflow.cluster.rpc.Packet;
+import io.stageflow.cluster.rpc.Rpc;
+import io.stageflow.cluster.rpc.RpcMethod;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether the cluster can do without a node and its disk. Owned by the event loop. */
+public final class StopCheck {
+    private static final RpcMethod<StorageRequest, StorageReport> VERIFY_STORAGE =
+            new RpcMethod<>(9, "VerifyStorage", StorageRequest.parser(), StorageReport.parser());
+    private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+    private final NodeEnvironment environment;
+    private final Rpc rpc;
+    private final Membership membership;
+
+    /** {@code storageVerifier} checks this node's files and then describes its condition. */
+    public StopCheck(
+            NodeEnvironment environment,
+            Rpc rpc,
+            Membership membership,
+            Supplier<CompletableFuture<StorageReport>> storageVerifier) {
+        this.environment = environment;
+        this.rpc = rpc;
+        this.membership = membership;
+        rpc.registerHandler(VERIFY_STORAGE, (_, _) -> storageVerifier.get().thenApply(Packet::of));
+    }
+
+    /**
+     * Returns why stopping the node now could leave a copyset with two members down. An empty list means that it is
+     * safe. Thread-safe.
+     */
+    public CompletableFuture<List<String>> listObstacles(int nodeId) {
+        return CompletableFuture.completedFuture(nodeId)
+                .thenComposeAsync(this::collectObstacles, environment.getEventLoop());
+    }
+
+    private CompletableFuture<List<String>> collectObstacles(int nodeId) {
+        ClusterMap map = membership.getMap();
+        Set<Integer> nodeIds = new TreeSet<>(map.listPartners(nodeId));
+        // These know of a newer map that gives the node other partners.
+        nodeIds.add(nodeId);
+        nodeIds.addAll(map.getGroupCopyset(ClusterMap.MAP_GROUP_ID).nodeIds());
+        nodeIds.removeIf(map::isLost);
+        return rpc.callAll(
+                        List.copyOf(nodeIds), VERIFY_STORAGE, StorageRequest.getDefaultInstance(), TIMEOUT, _ -> false)
+                .thenApply(reports -> evaluateReports(map, nodeId, reports));
+    }
+
+    private static List<String> evaluateReports(ClusterMap map, int nodeId, Map<Integer, StorageReport> reports) {
+        List<String> obstacles = new ArrayList<>();
+        if (reports.values().stream().anyMatch(report -> report.getMapEpoch() != map.epoch())) {
+            obstacles.add("the cluster map is changing");
+        }
+        if (map.getGroupCopyset(ClusterMap.MAP_GROUP_ID).nodeIds().stream()
+                        .filter(reports::containsKey)
+                        .count()
+                < 2) {
+            obstacles.add("no majority of the map group confirms mapEpoch=" + map.epoch());
+        }
+        for (Copyset copyset : map.copysets()) {
+            // Until a move ends, its sources vote and hold bodies, and its target may not.
+            if (copyset.move() != null && copyset.holdsData(nodeId)) {
+                obstacles.add("a slot of copysetId=%d is moving from nodeIds=%s to nodeId=%d"
+                        .formatted(
+                                copyset.copysetId(),
+                                copyset.listMoveSources(),
+                                copyset.move().targetNodeId()));
+            }
+        }
+        for (Copyset copyset : map.listCopysets(nodeId)) {
+            for (int memberId : copyset.nodeIds()) {
+                StorageReport report = reports.get(memberId);
+                if (memberId != nodeId
+                        && (report == null
+                                || report.hasStoreProblem()
+                                || !report.getIntactCopysetIdsList().contains(copyset.copysetId()))) {
+                    obstacles.add("nodeId=%d of copysetId=%d %s"
+                            .formatted(memberId, copyset.copysetId(), describeMember(report)));
+                }
+            }
+        }
+        return obstacles;
+    }
+
+    private static String describeMember(@Nullable StorageReport report) {
+        if (report == null) {
+            return "does not answer";
+        }
+        return report.hasStoreProblem() ? "is out of service: " + report.getStoreProblem() : "is catching up";
+    }
+}

@@ -1,0 +1,97 @@
+package io.stageflow.simulation.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stageflow.cluster.io.DiskFile;
+import io.stageflow.cluster.membership.Membership;
+import io.stageflow.simulation.SimulatedMachine;
+import io.stageflow.simulation.log.ReferenceStage.Element;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class StopCheckTest {
+    private static final String SEGMENT_PATH = "log/00000001.segment";
+
+    @ParameterizedTest
+    @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+    void diskCanBeReplacedAsSoonAsAPartnerWithALostSegmentAllowsIt(boolean deletesSegment, boolean restartsPartner)
+            throws IOException {
+        LogCluster cluster = new LogCluster(1, 3);
+        List<Element> elements = storeBodiesOnNodes1And2(cluster);
+        SimulatedMachine<?> partner = cluster.machines.getMachine(1);
+        if (deletesSegment) {
+            partner.getDisk().deleteFile(SEGMENT_PATH);
+        } else {
+            truncateSegment(partner);
+        }
+        if (restartsPartner) {
+            partner.kill();
+            partner.start();
+        }
+        assertDiskOfNode2Replaceable(cluster, elements);
+    }
+
+    @Test
+    void laterAppendsDoNotHideATruncation() throws IOException {
+        LogCluster cluster = new LogCluster(1, 3);
+        List<Element> elements = storeBodiesOnNodes1And2(cluster);
+        truncateSegment(cluster.machines.getMachine(1));
+        cluster.sendRequests(1, List.of("b"), 10, 1000);
+        assertDiskOfNode2Replaceable(cluster, elements);
+    }
+
+    @Test
+    void oneChecksumFailureCausesTheVerificationOfItsSegment() throws IOException {
+        LogCluster cluster = new LogCluster(1, 3);
+        List<Element> elements = storeBodiesOnNodes1And2(cluster);
+        try (DiskFile file = cluster.machines.getMachine(1).getDisk().openFile(SEGMENT_PATH)) {
+            file.write(0, ByteBuffer.allocate((int) file.getSizeBytes()));
+        }
+        cluster.waitUntil(() -> cluster.machines.sumMetric("log_corrupt_batches") > 0);
+        assertDiskOfNode2Replaceable(cluster, elements);
+    }
+
+    @Test
+    void refusesToStopTheSourceOfAMove() {
+        LogCluster cluster = new LogCluster(1, 4);
+        cluster.runCall(node -> node.getAdministration().drainNode(3));
+        Membership membership = cluster.machines.getNode(0).getMembership();
+        cluster.waitUntil(() -> cluster.machines.listRunningNodes().stream()
+                .allMatch(node -> node.getMembership().getMap().listCopysets(3).isEmpty()));
+        assertThat(membership.getMap().holdsData(3)).isTrue();
+        assertThat(listObstacles(cluster, 3)).anyMatch(obstacle -> obstacle.contains("is moving from nodeIds=[3]"));
+        cluster.waitUntil(() -> listObstacles(cluster, 3).isEmpty());
+        assertThat(membership.getMap().holdsData(3)).isFalse();
+    }
+
+    /** Stores more batches than scrubbing verifies during a test. */
+    private static List<Element> storeBodiesOnNodes1And2(LogCluster cluster) {
+        cluster.machines.getMachine(0).kill();
+        cluster.sendRequests(1, List.of("a"), 1500, 200);
+        cluster.machines.getMachine(0).start();
+        cluster.awaitReady();
+        cluster.simulation.advanceTime(Duration.ofSeconds(10));
+        return cluster.awaitElements("a", 1500);
+    }
+
+    private static void truncateSegment(SimulatedMachine<?> machine) throws IOException {
+        try (DiskFile file = machine.getDisk().openFile(SEGMENT_PATH)) {
+            file.truncate(file.getSizeBytes() / 2);
+        }
+    }
+
+    private static void assertDiskOfNode2Replaceable(LogCluster cluster, List<Element> elements) {
+        cluster.waitUntil(() -> listObstacles(cluster, 2).isEmpty());
+        cluster.machines.getMachine(2).wipeStorage();
+        cluster.assertReadable(elements);
+    }
+
+    private static List<String> listObstacles(LogCluster cluster, int nodeId) {
+        return cluster.runCall(node -> node.checkStop(nodeId));
+    }
+}
