@@ -1,97 +1,128 @@
 package io.stageflow.cluster.execution;
 
-import io.stageflow.core.graph.Body;
+import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.metrics.Metrics;
-import java.util.LinkedHashSet;
-import java.util.Set;
+import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
+import java.util.function.LongSupplier;
 
 /**
- * The bytes that a writer holds for requests (I1). Thread-safe.
+ * The bytes that a writer holds for requests (I1). Thread-safe, except where noted.
  *
- * <p>An upload beyond {@link #SMALL_BODY_SIZE_BYTES} needs a permit, which covers all the buffers that it will use, so
- * an upload that has one is never refused. Granted permits and waiting ones each take 40% of the capacity at most, so
- * large bodies neither starve small ones nor deadlock with partly filled buffers.
+ * <p>Uploads count by the bytes that they hold. Beyond their part of the capacity they use the {@link UploadSpool}, so
+ * no upload waits for another client.
  */
 final class BodyMemory {
+    /** Bodies up to this size may fill more of the capacity than larger ones. */
     static final int SMALL_BODY_SIZE_BYTES = 64 * 1024;
 
-    /** A small body and the write that made it large. */
-    static final int MAX_WAITING_SIZE_BYTES = 2 * SMALL_BODY_SIZE_BYTES;
+    // Shares of the capacity.
+    private static final double SLOW_UPLOAD_SHARE = 0.25;
+    private static final double LARGE_UPLOAD_SHARE = 0.5;
+    private static final double SMALL_UPLOAD_SHARE = 0.625;
+    private static final double SPOOL_READ_SHARE = 0.125;
 
-    private static final int PERMIT_SIZE_BYTES = 2 * Body.CHUNK_SIZE_BYTES + MAX_WAITING_SIZE_BYTES;
+    /** Stays free for bytes on their way to the spool. */
+    private static final double SPOOL_WRITE_SHARE = 0.125;
 
-    /** Completes when it is granted. */
-    static final class Permit extends CompletableFuture<Void> {
-        private final int waitingSizeBytes;
+    /** The requests that hold the memory may be waiting for this read, as later commits of its session. */
+    private static final long READ_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
 
-        private Permit(int waitingSizeBytes) {
-            this.waitingSizeBytes = waitingSizeBytes;
-        }
-    }
+    private record PendingRead(int sizeBytes, long deadlineNanos, CompletableFuture<Void> grant) {}
 
     private final long capacityBytes;
-    private final long permitShareBytes;
-    private final AtomicLong usedBytes = new AtomicLong();
-    private final Set<Permit> waitingPermits = new LinkedHashSet<>();
-    private final AtomicLong grantedBytes = new AtomicLong();
-    private final AtomicLong waitingBytes = new AtomicLong();
+    private final LongSupplier nanoClock;
+    private final AtomicLong committedBytes = new AtomicLong();
+    private final AtomicLong uploadBytes = new AtomicLong();
+    private final AtomicLong readBytes = new AtomicLong();
+    private final ArrayDeque<PendingRead> pendingReads = new ArrayDeque<>();
 
-    BodyMemory(long capacityBytes, Metrics metrics) {
+    BodyMemory(long capacityBytes, LongSupplier nanoClock, Metrics metrics) {
+        this.nanoClock = nanoClock;
         this.capacityBytes = capacityBytes;
-        permitShareBytes = Math.max(PERMIT_SIZE_BYTES, capacityBytes * 2 / 5);
-        metrics.registerGauge("source_memory_bytes", "Bytes held or reserved for requests in flight", () ->
-                (double) (usedBytes.get() + grantedBytes.get() + waitingBytes.get()));
+        metrics.registerGauge("source_memory_bytes", "Bytes held for requests in flight", this::getTotalBytes);
     }
 
     /**
-     * Returns the bytes in use divided by those at which admission stops, which leaves a quarter for admitted requests.
+     * Returns the bytes of committed requests divided by those at which admission stops, which leaves a quarter for
+     * admitted requests.
      */
     double getLoad() {
-        return usedBytes.doubleValue() / (0.75 * (double) getUnreservedBytes());
+        return committedBytes.doubleValue() / (0.75 * Math.max(1, capacityBytes - uploadBytes.get() - readBytes.get()));
     }
 
     boolean isExhausted() {
-        return usedBytes.get() > getUnreservedBytes();
+        return getTotalBytes() > capacityBytes;
     }
 
-    /** Counts bytes that no permit covers. */
+    /** Whether only the memory for writes to the spool is left. */
+    boolean isNearlyExhausted() {
+        return getTotalBytes() > (1 - SPOOL_WRITE_SHARE) * capacityBytes;
+    }
+
+    /** Counts bytes of committed requests. */
     void addBytes(long deltaBytes) {
-        usedBytes.addAndGet(deltaBytes);
+        committedBytes.addAndGet(deltaBytes);
     }
 
-    /** Returns null if no permit is free and {@code waitingSizeBytes} exceed the memory for waiting uploads. */
-    synchronized @Nullable Permit requestPermit(int waitingSizeBytes) {
-        Permit permit = new Permit(waitingSizeBytes);
-        long freeBytes = getUnreservedBytes() - usedBytes.get();
-        if (PERMIT_SIZE_BYTES <= Math.min(freeBytes, permitShareBytes - grantedBytes.get())) {
-            grantedBytes.addAndGet(PERMIT_SIZE_BYTES);
-            permit.complete(null);
-        } else if (grantedBytes.get() > 0
-                && waitingSizeBytes <= Math.min(freeBytes, permitShareBytes - waitingBytes.get())) {
-            waitingBytes.addAndGet(waitingSizeBytes);
-            waitingPermits.add(permit);
-        } else {
-            return null;
+    /** Counts buffers that are being filled, appended or spooled. */
+    void addUploadBytes(long deltaBytes) {
+        uploadBytes.addAndGet(deltaBytes);
+    }
+
+    /** Whether an upload that has received {@code bodySizeBytes} may enlarge its buffer. */
+    boolean canGrowBuffer(long bodySizeBytes) {
+        double share = bodySizeBytes <= SMALL_BODY_SIZE_BYTES ? SMALL_UPLOAD_SHARE : LARGE_UPLOAD_SHARE;
+        return uploadBytes.get() < share * capacityBytes && !isNearlyExhausted();
+    }
+
+    boolean mustSpoolSlowUploads() {
+        return uploadBytes.get() > SLOW_UPLOAD_SHARE * capacityBytes;
+    }
+
+    /** Completes when {@code sizeBytes} may be read from the spool. Runs on the event loop. */
+    CompletableFuture<Void> reserveReadBytes(int sizeBytes) {
+        PendingRead read =
+                new PendingRead(sizeBytes, nanoClock.getAsLong() + READ_TIMEOUT_NANOS, new CompletableFuture<>());
+        pendingReads.add(read);
+        grantReads();
+        return read.grant();
+    }
+
+    /** Runs on the event loop. */
+    void releaseReadBytes(int sizeBytes) {
+        readBytes.addAndGet(-sizeBytes);
+        grantReads();
+    }
+
+    /** Runs on the event loop. */
+    void grantReads() {
+        while (!pendingReads.isEmpty()) {
+            PendingRead read = pendingReads.element();
+            if (canStartRead()) {
+                readBytes.addAndGet(read.sizeBytes());
+                pendingReads.remove().grant().complete(null);
+            } else if (nanoClock.getAsLong() - read.deadlineNanos() > 0) {
+                pendingReads.remove().grant().completeExceptionally(createExhaustedException());
+            } else {
+                return;
+            }
         }
-        return permit;
     }
 
-    /** Passes a granted permit to the upload that has waited longest. Runs on the event loop. */
-    synchronized void releasePermit(Permit permit) {
-        if (waitingPermits.isEmpty()) {
-            grantedBytes.addAndGet(-PERMIT_SIZE_BYTES);
-            return;
-        }
-        Permit next = permit.isDone() ? waitingPermits.iterator().next() : permit;
-        waitingPermits.remove(next);
-        waitingBytes.addAndGet(-next.waitingSizeBytes);
-        next.complete(null);
+    static UnavailableException createExhaustedException() {
+        return new UnavailableException("the memory for bodies is exhausted");
     }
 
-    private long getUnreservedBytes() {
-        return Math.max(1, capacityBytes - grantedBytes.get() - waitingBytes.get());
+    /** Uploads alone never stop all reads, because they may be waiting for one. */
+    private boolean canStartRead() {
+        return (readBytes.get() == 0 && getLoad() < 1)
+                || (readBytes.get() < SPOOL_READ_SHARE * capacityBytes && !isNearlyExhausted());
+    }
+
+    private long getTotalBytes() {
+        return committedBytes.get() + uploadBytes.get() + readBytes.get();
     }
 }

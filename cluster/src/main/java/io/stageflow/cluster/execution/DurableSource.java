@@ -46,6 +46,7 @@ final class DurableSource<I> implements Source<I> {
     private final ExecutionContext<I> context;
     private final AdmissionWindow window;
     private final BodyMemory memory;
+    private final BodyBuffers buffers;
     private final RequestWriter<I> writer;
     private final boolean isAdmissionControlEnabled;
     private final boolean isPartitionRefusalEnabled;
@@ -59,7 +60,11 @@ final class DurableSource<I> implements Source<I> {
         this.context = context;
         NodeEnvironment environment = context.environment();
         window = new AdmissionWindow(environment);
-        memory = new BodyMemory(MemoryShare.SOURCE_BODIES.getBytes(environment), environment.getMetrics());
+        memory = new BodyMemory(
+                MemoryShare.SOURCE_BODIES.getBytes(environment),
+                environment.getEventLoop()::getNanoTime,
+                environment.getMetrics());
+        buffers = new BodyBuffers(environment, context.log(), memory);
         writer = new RequestWriter<>(context, window, memory);
         isAdmissionControlEnabled = environment.isEnabled(Mechanism.ADMISSION_CONTROL);
         isPartitionRefusalEnabled = environment.isEnabled(Mechanism.PARTITION_REFUSAL);
@@ -80,6 +85,7 @@ final class DurableSource<I> implements Source<I> {
     void start(DeferredRunner deferredRunner, Membership membership) {
         membership.addMapListener(_ -> backlogAges.clearPartnerAges());
         context.environment().getEventLoop().scheduleRepeatedly(AdmissionController.UPDATE_INTERVAL, () -> {
+            buffers.reclaimMemory();
             window.setDeliveryLingerNanos(context.router().getExtraLingerNanos());
             window.updateSize(
                     context.pipeline().getBlockingNanos(),
@@ -167,13 +173,11 @@ final class DurableSource<I> implements Source<I> {
         RequestWriter<I>.Session session = writer.openSession();
         return (declaredSizeBytes, maxLoad) -> {
             OverloadReason reason = checkCapacity(maxLoad);
-            BodyMemory.Permit permit = null;
-            if (reason == null && declaredSizeBytes > BodyMemory.SMALL_BODY_SIZE_BYTES) {
-                permit = memory.requestPermit(BodyMemory.MAX_WAITING_SIZE_BYTES);
-                reason = permit == null ? OverloadReason.MEMORY_FULL : null;
+            if (reason == null && declaredSizeBytes > BodyMemory.SMALL_BODY_SIZE_BYTES && memory.isNearlyExhausted()) {
+                reason = OverloadReason.MEMORY_FULL;
             }
             return reason == null
-                    ? new Admission.Admitted<>(new SourceUpload(session, permit))
+                    ? new Admission.Admitted<>(new SourceUpload(session))
                     : new Admission.Refused<>(countRefusal(reason));
         };
     }
@@ -200,9 +204,9 @@ final class DurableSource<I> implements Source<I> {
         private final AtomicInteger reservations = window.addReservation();
         private @Nullable BodyBuffer buffer;
 
-        SourceUpload(RequestWriter<I>.Session session, BodyMemory.@Nullable Permit permit) {
+        SourceUpload(RequestWriter<I>.Session session) {
             this.session = session;
-            buffer = new BodyBuffer(context.environment().getEventLoop(), context.log(), memory, permit);
+            buffer = new BodyBuffer(buffers);
         }
 
         @Override

@@ -3,39 +3,45 @@ package io.stageflow.cluster.execution;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.core.metrics.Metrics;
-import java.util.List;
-import java.util.Objects;
-import java.util.stream.Stream;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class BodyMemoryTest {
-    private final BodyMemory memory = new BodyMemory(2 << 20, new Metrics());
+    private static final int CAPACITY_BYTES = 8 << 20;
+
+    private long nowNanos;
+    private final BodyMemory memory = new BodyMemory(CAPACITY_BYTES, () -> nowNanos, new Metrics());
 
     @Test
-    void grantsPermitsInOrderAndSkipsAbortedUploads() {
-        List<BodyMemory.Permit> permits = requestAllPermits();
-        assertThat(permits).hasSize(7).filteredOn(BodyMemory.Permit::isDone).containsExactly(permits.getFirst());
-        assertThat(memory.getLoad()).as("load for small bodies").isZero();
-
-        memory.releasePermit(permits.get(1));
-        assertThat(permits.get(2)).isNotDone();
-        memory.releasePermit(permits.get(0));
-        assertThat(permits.get(2)).isCompleted();
-        assertThat(permits.get(3)).isNotDone();
-
-        permits.subList(2, 7).forEach(memory::releasePermit);
-        assertThat(requestAllPermits()).hasSize(7);
+    void largeUploadsLeaveMemoryForSmallBodies() {
+        memory.addUploadBytes(CAPACITY_BYTES / 2);
+        assertThat(memory.canGrowBuffer(BodyMemory.SMALL_BODY_SIZE_BYTES + 1)).isFalse();
+        assertThat(memory.canGrowBuffer(BodyMemory.SMALL_BODY_SIZE_BYTES)).isTrue();
+        assertThat(memory.getLoad()).isZero();
     }
 
     @Test
-    void refusesPermitWhileSmallBodiesFillTheMemory() {
-        memory.addBytes(3 << 19);
-        assertThat(requestAllPermits()).isEmpty();
+    void grantsReadsInOrderWithinTheirShare() {
+        assertThat(memory.reserveReadBytes(CAPACITY_BYTES / 8)).isCompleted();
+        CompletableFuture<Void> second = memory.reserveReadBytes(CAPACITY_BYTES / 8);
+        CompletableFuture<Void> third = memory.reserveReadBytes(1);
+        assertThat(second).isNotDone();
+        memory.releaseReadBytes(CAPACITY_BYTES / 8);
+        assertThat(second).isCompleted();
+        assertThat(third).isNotDone();
     }
 
-    private List<BodyMemory.Permit> requestAllPermits() {
-        return Stream.generate(() -> memory.requestPermit(BodyMemory.MAX_WAITING_SIZE_BYTES))
-                .takeWhile(Objects::nonNull)
-                .toList();
+    @Test
+    void readWaitsForCommittedRequestsUntilItsTimeout() {
+        memory.addBytes(CAPACITY_BYTES);
+        CompletableFuture<Void> expired = memory.reserveReadBytes(1);
+        nowNanos += Duration.ofMinutes(1).toNanos();
+        CompletableFuture<Void> waiting = memory.reserveReadBytes(1);
+        assertThat(expired).isCompletedExceptionally();
+        assertThat(waiting).isNotDone();
+        memory.addBytes(-CAPACITY_BYTES / 2);
+        memory.grantReads();
+        assertThat(waiting).isCompleted();
     }
 }
