@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * acknowledged, so it is never synced. Thread-safe: one thread runs the operations in order, and owns all state.
  */
 final class UploadSpool {
-    private static final String DIRECTORY = "spool";
-    private static final String PATH = DIRECTORY + "/uploads";
+    private static final String DIRECTORY = "uploads";
+    private static final String PATH = DIRECTORY + "/spool";
 
     /** The space for one chunk. */
     static final class Slot {

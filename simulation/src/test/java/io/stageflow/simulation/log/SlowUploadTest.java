@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class SlowUploadTest {
-    private static final String SPOOL_PATH = "spool/uploads";
+    private static final String SPOOL_PATH = "uploads/spool";
     private static final int PREFIX_BYTES = 100_000;
 
     private final LogCluster cluster = new LogCluster(1, 3);
