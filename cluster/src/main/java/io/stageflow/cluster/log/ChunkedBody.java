@@ -3,14 +3,10 @@ package io.stageflow.cluster.log;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.BodyReference;
-import io.stageflow.core.graph.UnavailableException;
-import java.io.InputStream;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -45,11 +41,7 @@ record ChunkedBody(List<BodyReference> chunks, byte[] tail, Function<BodyReferen
     }
 
     @Override
-    public InputStream openStream() {
-        return new ChunkStream();
-    }
-
-    private CompletableFuture<Body> readChunk(int index) {
+    public CompletableFuture<Body> readChunk(int index) {
         return index >= chunks.size()
                 ? CompletableFuture.completedFuture(Body.wrap(tail))
                 : reader.apply(chunks.get(index));
@@ -57,39 +49,5 @@ record ChunkedBody(List<BodyReference> chunks, byte[] tail, Function<BodyReferen
 
     private static byte[] getBytes(Body chunk) {
         return Objects.requireNonNull(chunk.getBytesIfInMemory(), "a chunk lists further chunks");
-    }
-
-    /** Reads one chunk ahead. */
-    private final class ChunkStream extends InputStream {
-        private CompletableFuture<Body> nextChunk = readChunk(0);
-        private int nextIndex;
-        private ByteBuffer chunk = ByteBuffer.allocate(0);
-
-        @Override
-        public int read() {
-            return hasBytes() ? chunk.get() & 0xFF : -1;
-        }
-
-        @Override
-        public int read(byte[] target, int offset, int length) {
-            if (length > 0 && !hasBytes()) {
-                return -1;
-            }
-            int copyLength = Math.min(length, chunk.remaining());
-            chunk.get(target, offset, copyLength);
-            return copyLength;
-        }
-
-        private boolean hasBytes() {
-            if (!chunk.hasRemaining() && nextIndex <= chunks.size()) {
-                try {
-                    chunk = ByteBuffer.wrap(getBytes(nextChunk.join()));
-                } catch (CompletionException exception) {
-                    throw exception.getCause() instanceof UnavailableException unavailable ? unavailable : exception;
-                }
-                nextChunk = readChunk(++nextIndex);
-            }
-            return chunk.hasRemaining();
-        }
     }
 }

@@ -20,11 +20,20 @@ public interface Body {
     /** Reads {@code length} bytes at {@code offset}, or fewer at the end of the body. Never blocks. */
     CompletableFuture<byte[]> readRange(long offset, int length);
 
+    /** Returns the chunk at {@code index} as a body that is in memory, without a copy if possible. Never blocks. */
+    default CompletableFuture<Body> readChunk(int index) {
+        return index == 0 && getSizeBytes() <= CHUNK_SIZE_BYTES && getBytesIfInMemory() != null
+                ? CompletableFuture.completedFuture(this)
+                : readRange((long) index * CHUNK_SIZE_BYTES, CHUNK_SIZE_BYTES).thenApply(Body::wrap);
+    }
+
     /**
      * Opens a stream over the body. Unless the body is in memory, reads block and must not run on an event loop. They
      * throw {@link UnavailableException} when no copy answers.
      */
-    InputStream openStream();
+    default InputStream openStream() {
+        return new ChunkStream(this);
+    }
 
     static Body wrap(byte[] bytes) {
         return new InMemoryBody(bytes);

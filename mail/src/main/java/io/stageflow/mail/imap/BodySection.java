@@ -1,8 +1,7 @@
 package io.stageflow.mail.imap;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import io.stageflow.core.util.SequenceSet;
+import io.stageflow.mail.mime.MimeEntity;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,16 +9,16 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** A section of FETCH, such as {@code [2.HEADER.FIELDS (To)]<0.100>}. {@code label} is its name in the response. */
-record BodySection(String label, List<Long> path, String kind, List<String> fieldNames, long offset, long maxLength) {
+record BodySection(String label, List<Long> path, String kind, Set<String> fieldNames, long offset, long maxLength) {
     private static final Set<String> KINDS = Set.of("", "HEADER", "HEADER.FIELDS", "HEADER.FIELDS.NOT", "TEXT", "MIME");
     private static final Pattern PART_NUMBER = Pattern.compile("\\G([1-9][0-9]*)(?:\\.(?!$)|$)");
-    private static final Pattern FIELD_START = Pattern.compile("(?<=\n)(?![ \t])");
-    private static final int MAX_FILTERED_HEADER_BYTES = 1 << 20;
 
     static BodySection createWhole(String label, String kind) {
-        return new BodySection(label, List.of(), kind, List.of(), 0, Long.MAX_VALUE);
+        return new BodySection(label, List.of(), kind, Set.of(), 0, Long.MAX_VALUE);
     }
 
     /** Reads what follows the opening bracket. */
@@ -45,58 +44,45 @@ record BodySection(String label, List<Long> path, String kind, List<String> fiel
                                         .map(name -> name.matches("[\\w.-]+") ? name : ImapSyntax.formatString(name)))
                         : "")
                 + "]";
+        Set<String> lowerCaseNames =
+                fieldNames.stream().map(name -> name.toLowerCase(Locale.ROOT)).collect(Collectors.toSet());
         if (!reader.acceptCharacter('<')) {
-            return new BodySection(label, path, kind, fieldNames, 0, Long.MAX_VALUE);
+            return new BodySection(label, path, kind, lowerCaseNames, 0, Long.MAX_VALUE);
         }
         long offset = reader.readNumber();
         reader.expectCharacter('.');
         long maxLength = reader.readNumber();
         reader.expectCharacter('>');
-        return new BodySection(label + "<" + offset + ">", path, kind, fieldNames, offset, maxLength);
+        return new BodySection(label + "<" + offset + ">", path, kind, lowerCaseNames, offset, maxLength);
     }
 
-    /** Locates the section. A section that does not exist is empty. */
-    FetchCommand.Value locateIn(MessageContent content) throws IOException {
-        SequenceSet.Range range = findRange(content);
-        if (!kind.startsWith("HEADER.")) {
-            SequenceSet.Range partial = applyPartial(range.start(), range.end());
-            return new FetchCommand.Value(formatPrefix(partial), partial.start(), partial.end());
-        }
-        StringBuilder header = new StringBuilder();
-        for (String field : FIELD_START.split(
-                new String(
-                        content.readRange(
-                                range.start(), Math.min(range.end(), range.start() + MAX_FILTERED_HEADER_BYTES)),
-                        ISO_8859_1),
-                -1)) {
-            if (field.isBlank()
-                    || fieldNames.contains(StructureParser.findFieldName(field).toUpperCase(Locale.ROOT))
-                            != kind.endsWith("NOT")) {
-                header.append(field);
-            }
-        }
-        SequenceSet.Range partial = applyPartial(0, header.length());
-        return FetchCommand.Value.ofText(
-                formatPrefix(partial) + header.substring((int) partial.start(), (int) partial.end()));
+    boolean filtersFields() {
+        return kind.startsWith("HEADER.");
     }
 
-    private String formatPrefix(SequenceSet.Range literal) {
-        return label + " {" + (literal.end() - literal.start()) + "}\r\n";
+    /** Takes a name as {@code HeaderParser.FieldVisitor} gets it. The empty line is always selected. */
+    boolean selectsField(@Nullable String name) {
+        boolean isNegated = kind.equals("HEADER.FIELDS.NOT");
+        return name == null ? isNegated : name.isEmpty() || fieldNames.contains(name) != isNegated;
     }
 
-    private SequenceSet.Range applyPartial(long start, long end) {
-        long partialStart = start + Math.min(offset, end - start);
-        return new SequenceSet.Range(partialStart, partialStart + Math.min(maxLength, end - partialStart));
+    /** Returns the requested range of a section of {@code length} bytes. */
+    SequenceSet.Range applyPartial(long length) {
+        long start = Math.min(offset, length);
+        return new SequenceSet.Range(start, start + Math.min(maxLength, length - start));
     }
 
-    private SequenceSet.Range findRange(MessageContent content) throws IOException {
+    /** Returns the offsets of the section, before any filter. A section that does not exist is empty. */
+    SequenceSet.Range findExtent(MessageContent content) throws IOException {
         if (path.isEmpty()) {
-            long bodyStart = kind.isEmpty() ? 0 : content.parseHeader().bodyStart();
+            long start = kind.isEmpty()
+                    ? content.getStart()
+                    : content.parseHeader().message().bodyStart();
             return kind.startsWith("HEADER")
-                    ? new SequenceSet.Range(0, bodyStart)
-                    : new SequenceSet.Range(bodyStart, content.message.getSizeBytes());
+                    ? new SequenceSet.Range(content.getStart(), start)
+                    : new SequenceSet.Range(start, content.getEnd());
         }
-        MimeEntity entity = content.parseStructure().findPart(path);
+        MimeEntity entity = content.parseStructure().message().findPart(path);
         if (entity != null && !kind.isEmpty() && !kind.equals("MIME")) {
             entity = entity.isMessage() ? entity.children().getFirst() : null;
         }
@@ -105,6 +91,7 @@ record BodySection(String label, List<Long> path, String kind, List<String> fiel
         }
         return kind.isEmpty() || kind.equals("TEXT")
                 ? new SequenceSet.Range(entity.bodyStart(), entity.bodyEnd())
-                : new SequenceSet.Range(entity.headerStart(), entity.bodyStart());
+                : new SequenceSet.Range(
+                        entity.headerStart() == 0 ? content.getStart() : entity.headerStart(), entity.bodyStart());
     }
 }

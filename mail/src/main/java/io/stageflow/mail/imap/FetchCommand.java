@@ -1,47 +1,64 @@
 package io.stageflow.mail.imap;
 
-import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.BodyReader;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
 import io.stageflow.mail.mailbox.MailboxClient;
 import io.stageflow.mail.mailbox.SystemFlag;
+import io.stageflow.mail.mime.MimeEntity;
+import io.stageflow.mail.mime.StructureParser.Structure;
+import io.stageflow.mail.net.TimeSlice;
 import io.stageflow.mail.proto.FlagSet;
 import io.stageflow.mail.proto.FolderState;
 import io.stageflow.mail.proto.MailboxReply;
+import io.stageflow.mail.proto.StoredMessage;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** FETCH. It reads bodies ahead within a byte bound, and streams large ones a chunk at a time. */
+/**
+ * FETCH. It opens the bodies of a window of messages together, so that their reads share requests. It locates the items
+ * of a message, and then streams them a chunk at a time.
+ */
 final class FetchCommand {
-    private static final int READ_AHEAD_BYTES = 2 * Body.CHUNK_SIZE_BYTES;
+    private static final int WINDOW_BYTES = MessageContent.MAX_BUFFER_BYTES;
+    /** The estimated heap size of a {@code StoredMessage}. */
+    private static final int RECORD_BYTES = 256;
+    /** Records and parsed fields up to this size are within the memory that each connection has. */
+    private static final int UNRESERVED_BYTES = 32 * 1024;
+    /** A field is copied this often on its way to the socket, including the original. */
+    private static final int FIELD_COPY_COUNT = 4;
+
     private static final int MAX_ITEM_COUNT = 64;
     private static final List<String> FULL_ITEMS = List.of("FLAGS", "INTERNALDATE", "RFC822.SIZE", "ENVELOPE", "BODY");
 
-    /** A response item: {@code text}, and then the message's bytes in {@code [start, end)}. */
-    record Value(String text, long start, long end) {
-        static Value ofText(String text) {
-            return new Value(text, 0, 0);
-        }
-    }
+    /** What was read for a response before its first byte. */
+    private record Response(@Nullable MimeEntity message, List<LocatedSection> sections) {}
 
     private final BodyReader bodyReader;
+    private final FetchCache cache;
     private final ImapConnection connection;
     private final SelectedFolder folder;
     private final Set<String> itemNames = new LinkedHashSet<>();
     private final List<BodySection> sections = new ArrayList<>();
+    private final ArrayDeque<MessageContent> window = new ArrayDeque<>();
+    private long recordsBytes;
+    private long structureBytes;
     private boolean setsSeen;
     private long lostCount;
 
     FetchCommand(BodyReader bodyReader, ImapConnection connection, SelectedFolder folder) {
         this.bodyReader = bodyReader;
+        this.cache = connection.resources.fetchCache;
         this.connection = connection;
         this.folder = folder;
     }
@@ -90,6 +107,8 @@ final class FetchCommand {
 
     /** Returns the number of messages that still existed. */
     private int fetchBatch(List<Long> batch) throws IOException {
+        recordsBytes = (long) batch.size() * RECORD_BYTES;
+        reserveCommandMemory(0);
         MailboxReply reply = folder.readMessages(batch);
         if (setsSeen && !reply.getMessagesList().stream().allMatch(SystemFlag.SEEN::isSetOn)) {
             reply = folder.changeFlags(
@@ -98,41 +117,58 @@ final class FetchCommand {
         }
         boolean readsBodies = !sections.isEmpty()
                 || Stream.of("ENVELOPE", "BODY", "BODYSTRUCTURE").anyMatch(itemNames::contains);
-        ArrayDeque<MessageContent> openContents = new ArrayDeque<>();
-        long openBytes = 0;
         int writtenCount = 0;
-        for (var messages = reply.getMessagesList().iterator(); messages.hasNext() || !openContents.isEmpty(); ) {
-            // Refilling in bursts lets the reads share requests.
-            for (boolean isRefilling = openBytes < READ_AHEAD_BYTES / 2;
-                    isRefilling && messages.hasNext();
-                    isRefilling = openBytes < READ_AHEAD_BYTES) {
-                openContents.add(new MessageContent(messages.next(), bodyReader));
-                openBytes += openContents.getLast().message.getSizeBytes();
-                if (readsBodies) {
-                    openContents.getLast().openBody();
-                }
+        long windowBytes = 0;
+        for (StoredMessage message : reply.getMessagesList()) {
+            MessageContent content = new MessageContent(message, bodyReader, cache);
+            long bufferBytes = readsBodies ? content.estimateBufferBytes() : 0;
+            if (windowBytes + bufferBytes > WINDOW_BYTES) {
+                writtenCount += writeWindow(reply.getState(), windowBytes, readsBodies);
+                windowBytes = 0;
             }
-            MessageContent content = openContents.remove();
-            openBytes -= content.message.getSizeBytes();
-            writtenCount += writeMessage(reply.getState(), content, readsBodies) ? 1 : 0;
+            window.add(content);
+            windowBytes += bufferBytes;
+        }
+        return writtenCount + writeWindow(reply.getState(), windowBytes, readsBodies);
+    }
+
+    private int writeWindow(FolderState state, long windowBytes, boolean readsBodies) throws IOException {
+        if (readsBodies) {
+            connection.reserveContentMemory(windowBytes, () -> window.forEach(MessageContent::dropBuffers));
+            for (MessageContent content : window) {
+                var _ = content.openBody();
+            }
+        }
+        int writtenCount = 0;
+        for (; !window.isEmpty(); window.remove()) {
+            Response response = prepareResponse(window.element(), readsBodies);
+            if (response != null) {
+                writeResponse(state, window.element(), response);
+                writtenCount++;
+            }
         }
         return writtenCount;
     }
 
-    /** Returns false if the message was expunged and reclaimed meanwhile, or if its body is lost. */
-    private boolean writeMessage(FolderState state, MessageContent content, boolean readsBody) throws IOException {
-        List<Value> values = new ArrayList<>();
+    /** Returns null if the message was expunged and reclaimed meanwhile, or if its body is lost. */
+    private @Nullable Response prepareResponse(MessageContent content, boolean readsBody) throws IOException {
         try {
             if (readsBody) {
                 content.openBody().join();
             }
-            for (String name : itemNames) {
-                values.add(Value.ofText(name + " " + formatItem(name, state, content)));
+            int sizeBytes = parseFields(content).map(Structure::sizeBytes).orElse(0);
+            if (sizeBytes > structureBytes) {
+                // If this waits, it drops the structure with the other buffers.
+                reserveCommandMemory(sizeBytes);
             }
+            MimeEntity message = parseFields(content).map(Structure::message).orElse(null);
+            List<LocatedSection> locatedSections = new ArrayList<>();
             for (BodySection section : sections) {
-                values.add(section.locateIn(content));
-                checkReadable(content, values.getLast());
+                locatedSections.add(new LocatedSection(section, content));
+                TimeSlice.yieldIfExpired();
             }
+            content.dropStructure();
+            return new Response(message, locatedSections);
         } catch (CompletionException | UnavailableException failure) {
             if (folder.readMessages(List.of(content.message.getUid())).getMessagesCount() > 0) {
                 if (!UnavailableException.isPermanentLoss(failure)) {
@@ -140,47 +176,55 @@ final class FetchCommand {
                 }
                 lostCount++;
             }
-            return false;
+            return null;
         }
+    }
+
+    private Optional<Structure> parseFields(MessageContent content) throws IOException {
+        if (itemNames.contains("BODY") || itemNames.contains("BODYSTRUCTURE")) {
+            return Optional.of(content.parseStructure());
+        }
+        return itemNames.contains("ENVELOPE") ? Optional.of(content.parseHeader()) : Optional.empty();
+    }
+
+    private void reserveCommandMemory(long structureBytes) {
+        this.structureBytes = structureBytes;
+        connection.reserveCommandMemory(
+                Math.max(0, recordsBytes + FIELD_COPY_COUNT * structureBytes - UNRESERVED_BYTES));
+    }
+
+    private void writeResponse(FolderState state, MessageContent content, Response response) throws IOException {
         String separator = "* " + folder.view.findNumber(content.message.getUid()) + " FETCH (";
-        for (Value value : values) {
-            connection.writeText(separator + value.text());
-            writeContent(content, value.start(), value.end());
+        for (String name : itemNames) {
+            connection.writeText(separator + name + " ");
+            writeItem(name, state, content.message, response);
             separator = " ";
         }
-        connection.writeLine(")");
-        return true;
-    }
-
-    /** Reads the chunks of a large message in advance, because a response cannot report an error once it has begun. */
-    private static void checkReadable(MessageContent content, Value value) {
-        if (content.message.getSizeBytes() >= Body.CHUNK_SIZE_BYTES) {
-            for (long offset = value.start(); offset < value.end(); offset += READ_AHEAD_BYTES) {
-                content.readRange(offset, Math.min(value.end(), offset + READ_AHEAD_BYTES));
-            }
-        }
-    }
-
-    private void writeContent(MessageContent content, long start, long end) throws IOException {
         try {
-            for (long offset = start; offset < end; offset += Body.CHUNK_SIZE_BYTES) {
-                connection.writeBytes(content.readRange(offset, Math.min(end, offset + Body.CHUNK_SIZE_BYTES)));
+            for (LocatedSection section : response.sections()) {
+                connection.writeText(separator);
+                section.writeTo(connection);
+                separator = " ";
             }
-        } catch (CompletionException failure) {
+        } catch (CompletionException | UnavailableException failure) {
+            if (UnavailableException.isPermanentLoss(failure)) {
+                content.markDamaged();
+            }
             // Any further byte would count as content of the literal.
             connection.closeChannel();
             throw new IOException("The body became unavailable", failure);
         }
+        connection.writeLine(")");
     }
 
-    private String formatItem(String name, FolderState state, MessageContent content) throws IOException {
-        return switch (name) {
-            case "UID" -> Long.toString(content.message.getUid());
-            case "FLAGS" -> folder.formatFlags(state, content.message);
-            case "INTERNALDATE" -> ImapSyntax.formatDateTime(content.message.getReceivedEpochSeconds());
-            case "RFC822.SIZE" -> Long.toString(content.message.getSizeBytes());
-            case "ENVELOPE" -> StructureFormatter.formatEnvelope(content.parseHeader());
-            default -> StructureFormatter.formatBody(content.parseStructure(), name.equals("BODYSTRUCTURE"));
-        };
+    private void writeItem(String name, FolderState state, StoredMessage message, Response response)
+            throws IOException {
+        switch (name) {
+            case "UID" -> connection.writeText(Long.toString(message.getUid()));
+            case "FLAGS" -> connection.writeText(folder.formatFlags(state, message));
+            case "INTERNALDATE" -> connection.writeText(ImapSyntax.formatDateTime(message.getReceivedEpochSeconds()));
+            case "RFC822.SIZE" -> connection.writeText(Long.toString(message.getSizeBytes()));
+            default -> StructureFormatter.writeItem(name, Objects.requireNonNull(response.message()), connection);
+        }
     }
 }

@@ -40,6 +40,7 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
     private static final int TERMINATION_TIMEOUT_SECONDS = 2;
 
+    final ImapResources resources;
     private final ConnectionLease lease;
     private final SessionMemory memory;
     private final ResponseWriter writer;
@@ -56,6 +57,7 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> {
     ImapConnection(SocketChannel channel, InetAddress clientAddress, ImapResources resources, ConnectionLease lease) {
         this.clientAddress = clientAddress;
         this.channel = channel;
+        this.resources = resources;
         this.lease = lease;
         this.memory = new SessionMemory(resources, ImapResources.formatAddressOwner(clientAddress));
         this.writer = new ResponseWriter(channel, memory);

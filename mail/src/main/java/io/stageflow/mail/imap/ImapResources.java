@@ -22,11 +22,14 @@ public final class ImapResources {
     final FairShareLimiter<String> connections;
     final FairShareLimiter<String> contentMemory;
     final FairShareLimiter<String> commandMemory;
+    final FetchCache fetchCache;
 
     public ImapResources(int maxConnectionCount, long memoryBytes, Metrics metrics) {
         connections =
                 new FairShareLimiter<>(maxConnectionCount, BASE_CONNECTION_COUNT, Math.ceilDiv(maxConnectionCount, 2));
-        contentMemory = createMemoryPool("content", memoryBytes * 2 / 3, metrics);
+        long cacheBytes = memoryBytes / 24;
+        fetchCache = new FetchCache(cacheBytes);
+        contentMemory = createMemoryPool("content", memoryBytes * 2 / 3 - cacheBytes, metrics);
         commandMemory = createMemoryPool("command", memoryBytes / 3, metrics);
     }
 

@@ -1,65 +1,172 @@
 package io.stageflow.mail.imap;
 
-import com.google.protobuf.ByteString;
+import static io.stageflow.core.graph.Body.CHUNK_SIZE_BYTES;
+
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.BodyReader;
+import io.stageflow.core.graph.BodyReference;
 import io.stageflow.core.scheduler.Priority;
 import io.stageflow.mail.mailbox.MailboxStage;
+import io.stageflow.mail.mime.ByteSearch;
+import io.stageflow.mail.mime.HeaderParser;
+import io.stageflow.mail.mime.StructureParser;
+import io.stageflow.mail.mime.StructureParser.Structure;
 import io.stageflow.mail.proto.StoredMessage;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.SequenceInputStream;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The bytes of a stored message: its header prefix and then its body. The methods block, and read the body on demand.
+ * The bytes of a stored message: its header prefix and then its body. Offsets are those of the body, so the prefix has
+ * negative ones. The methods block, and read chunks on demand.
  */
 final class MessageContent {
+    /** The cached chunks, the last one, and one that is being decompressed. */
+    static final int MAX_BUFFER_BYTES = (CachingBody.CHUNK_COUNT + 2) * CHUNK_SIZE_BYTES;
+
+    /** RFC 3501 forbids NUL in a literal. Dovecot sends this byte instead, too. */
+    private static final byte NUL_SUBSTITUTE = (byte) 0x80;
+
     final StoredMessage message;
     private final BodyReader bodyReader;
+    private final FetchCache cache;
     private @Nullable CompletableFuture<Body> body;
-    private @Nullable MimeEntity structure;
+    private @Nullable Structure header;
+    private @Nullable Structure structure;
 
-    MessageContent(StoredMessage message, BodyReader bodyReader) {
+    MessageContent(StoredMessage message, BodyReader bodyReader, FetchCache cache) {
         this.message = message;
         this.bodyReader = bodyReader;
+        this.cache = cache;
+    }
+
+    long getStart() {
+        return -message.getHeaderPrefix().size();
+    }
+
+    long getEnd() {
+        return getStart() + message.getSizeBytes();
+    }
+
+    /** Returns the memory that reading the body needs. */
+    long estimateBufferBytes() {
+        return Math.min(2 * getEnd(), MAX_BUFFER_BYTES);
     }
 
     CompletableFuture<Body> openBody() {
         if (body == null) {
-            body = bodyReader.openBody(MailboxStage.getBodyReference(message), Priority.INTERACTIVE);
+            body = bodyReader.openBody(getReference(), Priority.INTERACTIVE).thenApply(CachingBody::new);
         }
         return body;
     }
 
-    MimeEntity parseHeader() throws IOException {
-        return structure != null ? structure : parseContent(true);
+    /** Discards everything that was read. Later calls read it again. */
+    void dropBuffers() {
+        body = null;
+        dropStructure();
     }
 
-    MimeEntity parseStructure() throws IOException {
+    void dropStructure() {
+        header = null;
+        structure = null;
+    }
+
+    Structure parseHeader() throws IOException {
+        if (header == null) {
+            header = structure != null
+                    ? structure
+                    : StructureParser.parseMessageHeader(openBody().join());
+        }
+        return header;
+    }
+
+    Structure parseStructure() throws IOException {
+        boolean isCached = getEnd() > CHUNK_SIZE_BYTES;
+        if (structure == null && isCached) {
+            structure = cache.structures.getIfPresent(getReference());
+        }
         if (structure == null) {
-            structure = parseContent(false);
+            structure = StructureParser.parseMessage(openBody().join(), List.of());
+            if (isCached) {
+                cache.structures.put(getReference(), structure);
+            }
         }
         return structure;
     }
 
-    byte[] readRange(long start, long end) {
-        ByteString prefix = message.getHeaderPrefix();
-        long bodyStart = Math.max(0, start - prefix.size());
-        int bodyLength = (int) (Math.max(0, end - prefix.size()) - bodyStart);
-        return ByteBuffer.allocate((int) (end - start))
-                .put(prefix.substring((int) Math.min(start, prefix.size()), (int) Math.min(end, prefix.size()))
-                        .asReadOnlyByteBuffer())
-                .put(openBody().join().readRange(bodyStart, bodyLength).join(), 0, bodyLength)
-                .array();
+    /** Visits the header fields in {@code [start, end)} until {@code visitor} returns false. */
+    void locateFields(long start, long end, HeaderParser.FieldVisitor visitor) throws IOException {
+        long prefixSize = -getStart();
+        boolean continues = start >= 0
+                || HeaderParser.locateFields(
+                        Body.wrap(message.getHeaderPrefix().toByteArray()),
+                        start + prefixSize,
+                        prefixSize,
+                        (name, fieldStart, fieldEnd) ->
+                                visitor.visitField(name, fieldStart - prefixSize, fieldEnd - prefixSize));
+        if (continues) {
+            HeaderParser.locateFields(openBody().join(), Math.max(0, start), end, visitor);
+        }
     }
 
-    private MimeEntity parseContent(boolean isHeaderOnly) throws IOException {
-        try (InputStream stream = new SequenceInputStream(
-                message.getHeaderPrefix().newInput(), openBody().join().openStream())) {
-            return StructureParser.parseMessage(stream, isHeaderOnly);
+    /**
+     * Waits for the first chunks of {@code [start, end)}, because a response cannot report an error once it has begun.
+     * After {@link #markDamaged}, it reads them all.
+     */
+    void awaitRange(long start, long end) {
+        long firstIndex = Math.max(0, start) / CHUNK_SIZE_BYTES;
+        long endIndex = start < end ? Math.ceilDiv(end, CHUNK_SIZE_BYTES) : 0;
+        if (endIndex > firstIndex + CachingBody.CHUNK_COUNT
+                && cache.damagedBodies.getIfPresent(getReference()) == null) {
+            endIndex = firstIndex + CachingBody.CHUNK_COUNT;
         }
+        for (long index = firstIndex; index < endIndex; index++) {
+            readChunk(index, index + 1 < endIndex).join();
+        }
+    }
+
+    void markDamaged() {
+        cache.damagedBodies.put(getReference(), true);
+    }
+
+    /** Returns the start of {@code [start, end)}, up to the end of its chunk. */
+    ByteBuffer readRange(long start, long end) {
+        if (start < 0) {
+            return sliceLiteral(message.getHeaderPrefix().toByteArray(), (int) (start - getStart()), end - start);
+        }
+        long index = start / CHUNK_SIZE_BYTES;
+        Body chunk = readChunk(index, (index + 1) * CHUNK_SIZE_BYTES < end).join();
+        return sliceLiteral(
+                Objects.requireNonNull(chunk.getBytesIfInMemory()), (int) (start % CHUNK_SIZE_BYTES), end - start);
+    }
+
+    private CompletableFuture<Body> readChunk(long index, boolean readsAhead) {
+        Body openedBody = openBody().join();
+        CompletableFuture<Body> chunk = openedBody.readChunk((int) index);
+        if (readsAhead) {
+            var _ = openedBody.readChunk((int) index + 1);
+        }
+        return chunk;
+    }
+
+    private BodyReference getReference() {
+        return MailboxStage.getBodyReference(message);
+    }
+
+    /** Copies only a slice that has a NUL. */
+    private static ByteBuffer sliceLiteral(byte[] bytes, int start, long maxLength) {
+        int end = (int) Math.min(bytes.length, Objects.checkIndex(start, bytes.length) + maxLength);
+        if (ByteSearch.findByte(bytes, start, end, '\0') == end) {
+            return ByteBuffer.wrap(bytes, start, end - start);
+        }
+        byte[] copy = Arrays.copyOfRange(bytes, start, end);
+        for (int index = 0; index < copy.length; index++) {
+            copy[index] = copy[index] == 0 ? NUL_SUBSTITUTE : copy[index];
+        }
+        return ByteBuffer.wrap(copy);
     }
 }

@@ -1,104 +1,158 @@
 package io.stageflow.mail.imap;
 
-import static io.stageflow.mail.imap.ImapSyntax.formatList;
 import static io.stageflow.mail.imap.ImapSyntax.formatString;
 
+import io.stageflow.mail.mime.AddressParser;
+import io.stageflow.mail.mime.MimeEntity;
+import io.stageflow.mail.mime.ParameterizedValue;
+import io.stageflow.mail.mime.ParameterizedValue.Parameter;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Function;
-import java.util.stream.Stream;
-import org.apache.james.mime4j.stream.NameValuePair;
-import org.apache.james.mime4j.stream.RawBody;
+import java.util.StringTokenizer;
+import org.jspecify.annotations.Nullable;
 
-/** Formats ENVELOPE, BODY and BODYSTRUCTURE (RFC 3501 7.4.2). */
+/** Writes ENVELOPE, BODY and BODYSTRUCTURE (RFC 3501 7.4.2) in pieces, because they can be many times their fields. */
 final class StructureFormatter {
-    private static final String NIL = "NIL";
+    private static final int PIECE_LENGTH = 4096;
 
-    private StructureFormatter() {}
+    private final ImapConnection connection;
+    private final StringBuilder piece = new StringBuilder(512);
 
-    static String formatEnvelope(MimeEntity message) {
-        Function<String, String> text = name -> formatString(message.fields().get(name));
-        Function<String, String> addresses =
-                name -> AddressFormatter.formatAddresses(message.fields().getOrDefault(name, ""));
-        Function<String, String> addressesOrFrom =
-                addresses.andThen(list -> list.equals(NIL) ? addresses.apply("from") : list);
-        return formatList(Stream.of(
-                text.apply("date"),
-                text.apply("subject"),
-                addresses.apply("from"),
-                addressesOrFrom.apply("sender"),
-                addressesOrFrom.apply("reply-to"),
-                addresses.apply("to"),
-                addresses.apply("cc"),
-                addresses.apply("bcc"),
-                text.apply("in-reply-to"),
-                text.apply("message-id")));
+    private StructureFormatter(ImapConnection connection) {
+        this.connection = connection;
     }
 
-    static String formatBody(MimeEntity entity, boolean includesExtensions) {
-        Map<String, String> fields = entity.fields();
-        String[] type = entity.mediaType().split("/", 2);
-        List<NameValuePair> parameters =
-                new ArrayList<>(StructureParser.parseParameters(fields.getOrDefault("content-type", ""))
-                        .getParams());
-        List<String> items = new ArrayList<>();
-        if (entity.isMultipart()) {
-            items.add(String.join(
-                    "",
-                    entity.children().stream()
-                            .map(child -> formatBody(child, includesExtensions))
-                            .toList()));
-            items.add(formatString(type[1]));
+    /** Writes the value of the FETCH item {@code itemName}. */
+    static void writeItem(String itemName, MimeEntity message, ImapConnection connection) throws IOException {
+        StructureFormatter formatter = new StructureFormatter(connection);
+        if (itemName.equals("ENVELOPE")) {
+            formatter.appendEnvelope(message);
         } else {
-            boolean isText = type[0].equals("text");
-            if (isText
-                    && parameters.stream()
-                            .noneMatch(parameter -> parameter.getName().equalsIgnoreCase("charset"))) {
-                parameters.add(new NameValuePair("charset", "us-ascii"));
+            formatter.appendBody(message, itemName.equals("BODYSTRUCTURE"));
+        }
+        formatter.writePiece();
+    }
+
+    private void appendEnvelope(MimeEntity message) throws IOException {
+        appendString("(", message.fields().get("date"));
+        appendString(" ", message.fields().get("subject"));
+        for (String name : List.of("from", "sender", "reply-to", "to", "cc", "bcc")) {
+            boolean defaultsToFrom = name.equals("sender") || name.equals("reply-to");
+            if (!appendAddresses(message, name) && !(defaultsToFrom && appendAddresses(message, "from"))) {
+                piece.append(" NIL");
             }
-            items.addAll(List.of(
-                    formatString(type[0]),
-                    formatString(type[1]),
-                    formatParameters(parameters),
-                    formatString(fields.get("content-id")),
-                    formatString(fields.get("content-description")),
-                    formatString(
-                            StructureParser.parseParameters(fields.getOrDefault("content-transfer-encoding", "7bit"))
-                                    .getValue()),
-                    Long.toString(entity.bodyEnd() - entity.bodyStart())));
-            for (MimeEntity message : entity.children()) {
-                items.addAll(List.of(formatEnvelope(message), formatBody(message, includesExtensions)));
+        }
+        appendString(" ", message.fields().get("in-reply-to"));
+        appendString(" ", message.fields().get("message-id"));
+        piece.append(')');
+    }
+
+    /** Returns false, and appends nothing, if the field has no address. */
+    private boolean appendAddresses(MimeEntity message, String fieldName) throws IOException {
+        AddressParser parser = new AddressParser(message.fields().getOrDefault(fieldName, ""));
+        boolean hasAddress = false;
+        for (AddressParser.Address address = parser.readAddress(); address != null; address = parser.readAddress()) {
+            appendString(hasAddress ? "(" : " ((", address.name());
+            appendString(" ", address.route());
+            appendString(" ", address.localPart());
+            appendString(" ", address.domain());
+            piece.append(')');
+            hasAddress = true;
+        }
+        piece.append(hasAddress ? ")" : "");
+        return hasAddress;
+    }
+
+    private void appendBody(MimeEntity entity, boolean includesExtensions) throws IOException {
+        String[] type = entity.mediaType().split("/", 2);
+        piece.append('(');
+        if (entity.isMultipart()) {
+            for (MimeEntity child : entity.children()) {
+                appendBody(child, includesExtensions);
             }
-            if (isText || entity.isMessage()) {
-                items.add(Long.toString(entity.lineCount()));
-            }
+            appendString(" ", type[1]);
+        } else {
+            appendString("", type[0]);
+            appendString(" ", type[1]);
+            appendPartFields(entity, type[0].equals("text"), includesExtensions);
         }
         if (includesExtensions) {
-            RawBody disposition = StructureParser.parseParameters(fields.getOrDefault("content-disposition", ""));
-            String languages = StructureParser.parseParameters(fields.getOrDefault("content-language", ""))
-                    .getValue();
-            items.add(entity.isMultipart() ? formatParameters(parameters) : formatString(fields.get("content-md5")));
-            items.add(
-                    disposition.getValue().isEmpty()
-                            ? NIL
-                            : formatList(Stream.of(
-                                    formatString(disposition.getValue()), formatParameters(disposition.getParams()))));
-            items.add(
-                    languages.isEmpty()
-                            ? NIL
-                            : formatList(Stream.of(languages.split(",", -1))
-                                    .map(language -> formatString(language.trim()))));
-            items.add(formatString(fields.get("content-location")));
+            appendExtensions(entity);
         }
-        return formatList(items.stream());
+        piece.append(')');
     }
 
-    private static String formatParameters(List<NameValuePair> parameters) {
-        List<String> pairs = parameters.stream()
-                .filter(parameter -> parameter.getValue() != null)
-                .map(parameter -> formatString(parameter.getName()) + " " + formatString(parameter.getValue()))
-                .toList();
-        return pairs.isEmpty() ? NIL : formatList(pairs.stream());
+    private void appendPartFields(MimeEntity entity, boolean isText, boolean includesExtensions) throws IOException {
+        List<Parameter> parameters =
+                new ArrayList<>(parseField(entity, "content-type").parameters());
+        if (isText
+                && parameters.stream().noneMatch(parameter -> parameter.name().equalsIgnoreCase("charset"))) {
+            parameters.add(new Parameter("charset", "us-ascii"));
+        }
+        String encoding = parseField(entity, "content-transfer-encoding").value();
+        appendParameters(parameters);
+        appendString(" ", entity.fields().get("content-id"));
+        appendString(" ", entity.fields().get("content-description"));
+        appendString(" ", encoding.isEmpty() ? "7bit" : encoding);
+        piece.append(' ').append(entity.bodyEnd() - entity.bodyStart());
+        if (entity.isMessage()) {
+            piece.append(' ');
+            appendEnvelope(entity.children().getFirst());
+            piece.append(' ');
+            appendBody(entity.children().getFirst(), includesExtensions);
+        }
+        if (isText || entity.isMessage()) {
+            piece.append(' ').append(entity.lineCount());
+        }
+    }
+
+    private void appendExtensions(MimeEntity entity) throws IOException {
+        if (entity.isMultipart()) {
+            appendParameters(parseField(entity, "content-type").parameters());
+        } else {
+            appendString(" ", entity.fields().get("content-md5"));
+        }
+        ParameterizedValue disposition = parseField(entity, "content-disposition");
+        if (disposition.value().isEmpty()) {
+            piece.append(" NIL");
+        } else {
+            appendString(" (", disposition.value());
+            appendParameters(disposition.parameters());
+            piece.append(')');
+        }
+        StringTokenizer languages =
+                new StringTokenizer(parseField(entity, "content-language").value(), ", ");
+        String listEnd = languages.hasMoreTokens() ? ")" : " NIL";
+        for (String separator = " ("; languages.hasMoreTokens(); separator = " ") {
+            appendString(separator, languages.nextToken());
+        }
+        piece.append(listEnd);
+        appendString(" ", entity.fields().get("content-location"));
+    }
+
+    private void appendParameters(List<Parameter> parameters) throws IOException {
+        String separator = " (";
+        for (Parameter parameter : parameters) {
+            appendString(separator, parameter.name());
+            appendString(" ", parameter.value());
+            separator = " ";
+        }
+        piece.append(parameters.isEmpty() ? " NIL" : ")");
+    }
+
+    private void appendString(String separator, @Nullable String value) throws IOException {
+        if (piece.append(separator).append(formatString(value)).length() >= PIECE_LENGTH) {
+            writePiece();
+        }
+    }
+
+    private void writePiece() throws IOException {
+        connection.writeText(piece.toString());
+        piece.setLength(0);
+    }
+
+    private static ParameterizedValue parseField(MimeEntity entity, String name) {
+        return ParameterizedValue.parseValue(entity.fields().getOrDefault(name, ""));
     }
 }

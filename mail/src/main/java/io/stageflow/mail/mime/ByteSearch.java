@@ -30,19 +30,37 @@ public final class ByteSearch {
         return (long) LONG_VIEW.get(bytes, index);
     }
 
-    /** Returns the index after the first LF, or {@code end}. */
-    static int findLineEnd(byte[] bytes, int start, int end) {
+    /** Returns the index of the first byte that equals the ASCII {@code value}, or {@code end}. */
+    public static int findByte(byte[] bytes, int start, int end, char value) {
         int index = start;
         for (; index <= end - Long.BYTES; index += Long.BYTES) {
-            long matches = markZeroBytes(readWord(bytes, index) ^ (LOW_BITS * '\n'));
+            long matches = markZeroBytes(readWord(bytes, index) ^ (LOW_BITS * value));
             if (matches != 0) {
-                return index + Long.numberOfTrailingZeros(matches) / Byte.SIZE + 1;
+                return index + Long.numberOfTrailingZeros(matches) / Byte.SIZE;
             }
         }
-        while (index < end && bytes[index] != '\n') {
+        while (index < end && bytes[index] != value) {
             index++;
         }
-        return Math.min(index + 1, end);
+        return index;
+    }
+
+    /** Returns the index after the first LF, or {@code end}. */
+    static int findLineEnd(byte[] bytes, int start, int end) {
+        return Math.min(findByte(bytes, start, end, '\n') + 1, end);
+    }
+
+    static int countLineFeeds(byte[] bytes, int start, int end) {
+        int count = 0;
+        int index = start;
+        for (; index <= end - Long.BYTES; index += Long.BYTES) {
+            long word = readWord(bytes, index) ^ (LOW_BITS * '\n');
+            count += Long.bitCount(~(((word & ~HIGH_BITS) + ~HIGH_BITS) | word) & HIGH_BITS);
+        }
+        for (; index < end; index++) {
+            count += bytes[index] == '\n' ? 1 : 0;
+        }
+        return count;
     }
 
     /** Whether there are at least 9 bytes, no 8-bit byte and no {@code =?}. */

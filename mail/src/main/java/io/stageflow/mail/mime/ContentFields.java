@@ -1,95 +1,111 @@
 package io.stageflow.mail.mime;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.io.ByteArrayOutputStream;
-import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.Locale;
-import java.util.Map;
-import org.apache.james.mime4j.stream.NameValuePair;
-import org.apache.james.mime4j.stream.ParserCursor;
-import org.apache.james.mime4j.stream.RawBody;
-import org.apache.james.mime4j.stream.RawFieldParser;
-import org.apache.james.mime4j.util.ByteArrayBuffer;
 
 /** The header fields that describe the content of one entity. The first of repeated fields counts. */
 final class ContentFields {
-    private final Map<String, String> parameters = new HashMap<>();
-    private String mediaType = "";
-    private String transferEncoding = "";
-    private boolean hasExtendedParameter;
+    static final String TEXT_TYPE = "text/plain";
+    static final String MESSAGE_TYPE = "message/rfc822";
+
+    /** RFC 6838 4.2. */
+    private static final int MAX_TYPE_NAME_LENGTH = 127;
+
+    private String mediaType;
+    private ParameterizedValue contentType = ParameterizedValue.EMPTY;
+    private ParameterizedValue disposition = ParameterizedValue.EMPTY;
+    private ParameterizedValue transferEncoding = ParameterizedValue.EMPTY;
+
+    ContentFields(String defaultMediaType) {
+        mediaType = defaultMediaType;
+    }
 
     void addField(HeaderField field) {
         switch (field.getName()) {
-            case "content-type" -> mediaType = mediaType.isEmpty() ? parseField(field) : mediaType;
-            case "content-transfer-encoding" ->
-                transferEncoding = transferEncoding.isEmpty() ? parseField(field) : transferEncoding;
-            case "content-disposition" -> parseField(field);
+            case "content-type" -> {
+                if (isAbsent(contentType)) {
+                    contentType = ParameterizedValue.parseValue(field.getRawValue());
+                    parseMediaType(contentType.value());
+                }
+            }
+            case "content-transfer-encoding" -> transferEncoding = parseFirst(transferEncoding, field);
+            case "content-disposition" -> disposition = parseFirst(disposition, field);
             default -> {}
         }
     }
 
+    /** Returns the type and subtype in lower case. */
+    String getMediaType() {
+        return mediaType;
+    }
+
+    boolean isMessage() {
+        return mediaType.equals(MESSAGE_TYPE) || mediaType.equals("message/global");
+    }
+
+    /** Returns the boundary of a multipart, or an empty string. */
     String getBoundary() {
-        return decodeParameter("boundary").stripTrailing();
+        return mediaType.startsWith("multipart/")
+                ? contentType.findParameter("boundary").stripTrailing()
+                : "";
     }
 
-    MimePart createPart(String defaultMediaType) {
-        String fileName = decodeParameter("filename");
+    MimePart.TransferEncoding getTransferEncoding() {
+        return switch (transferEncoding.value().toLowerCase(Locale.ROOT)) {
+            case "base64" -> MimePart.TransferEncoding.BASE64;
+            case "quoted-printable" -> MimePart.TransferEncoding.QUOTED_PRINTABLE;
+            default -> MimePart.TransferEncoding.IDENTITY;
+        };
+    }
+
+    MimePart createPart() {
+        String fileName = disposition.decodeParameter("filename");
         return new MimePart(
-                mediaType.contains("/") ? mediaType : defaultMediaType,
-                parameters.getOrDefault("charset", "").toLowerCase(Locale.ROOT),
-                switch (transferEncoding) {
-                    case "base64" -> MimePart.TransferEncoding.BASE64;
-                    case "quoted-printable" -> MimePart.TransferEncoding.QUOTED_PRINTABLE;
-                    default -> MimePart.TransferEncoding.IDENTITY;
-                },
-                HeaderField.decodeEncodedWords(fileName.isEmpty() ? decodeParameter("name") : fileName));
+                mediaType,
+                contentType.findParameter("charset").toLowerCase(Locale.ROOT),
+                getTransferEncoding(),
+                findLineFolding(),
+                fileName.isEmpty() ? contentType.decodeParameter("name") : fileName);
     }
 
-    /** Stores the parameters of {@code field} and returns its main value in lower case. */
-    private String parseField(HeaderField field) {
-        byte[] value = field.unfoldValue().getBytes(UTF_8);
-        RawBody body = RawFieldParser.DEFAULT.parseRawBody(
-                new ByteArrayBuffer(value, true), new ParserCursor(0, value.length));
-        for (NameValuePair parameter : body.getParams()) {
-            if (parameter.getValue() != null) {
-                hasExtendedParameter |= parameter.getName().contains("*");
-                parameters.putIfAbsent(parameter.getName().toLowerCase(Locale.ROOT), parameter.getValue());
-            }
-        }
-        return body.getValue().toLowerCase(Locale.ROOT);
+    private MimePart.LineFolding findLineFolding() {
+        return switch (mediaType) {
+            case "text/calendar", "text/vcard", "text/x-vcard", "text/directory" -> MimePart.LineFolding.CONTENT_LINES;
+            case TEXT_TYPE ->
+                contentType.findParameter("delsp").equalsIgnoreCase("yes")
+                                && contentType.findParameter("format").equalsIgnoreCase("flowed")
+                        ? MimePart.LineFolding.FLOWED
+                        : MimePart.LineFolding.NONE;
+            default -> MimePart.LineFolding.NONE;
+        };
     }
 
-    /** Returns a parameter, with the continuations and percent-encoding of RFC 2231 resolved. */
-    private String decodeParameter(String name) {
-        if (!hasExtendedParameter) {
-            return parameters.getOrDefault(name, "");
+    /** Ignores text after the subtype, and keeps the default if {@code value} is invalid (RFC 2045 5.2). */
+    private void parseMediaType(String value) {
+        int slashIndex = value.indexOf('/');
+        String type = value.substring(0, Math.max(0, slashIndex)).strip();
+        String subtype = readToken(value.substring(slashIndex + 1).strip());
+        if (!type.isEmpty() && readToken(type).equals(type) && !subtype.isEmpty()) {
+            mediaType = (type + "/" + subtype).toLowerCase(Locale.ROOT);
         }
-        StringBuilder value = new StringBuilder(parameters.getOrDefault(name + "*", ""));
-        for (int index = 0; index < parameters.size(); index++) {
-            String key = name + "*" + index;
-            value.append(parameters.getOrDefault(key + "*", parameters.getOrDefault(key, "")));
-        }
-        String[] charsetLanguageText = value.toString().split("'", 3);
-        if (charsetLanguageText.length == 3 && !parameters.containsKey(name + "*0")) {
-            return new String(
-                    decodePercentEscapes(charsetLanguageText[2]), TextDecoder.findCharset(charsetLanguageText[0]));
-        }
-        return value.isEmpty() ? parameters.getOrDefault(name, "") : value.toString();
     }
 
-    private static byte[] decodePercentEscapes(String text) {
-        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-        int index = 0;
-        while (index < text.length()) {
-            boolean isEscape = text.charAt(index) == '%'
-                    && index + 2 < text.length()
-                    && HexFormat.isHexDigit(text.charAt(index + 1))
-                    && HexFormat.isHexDigit(text.charAt(index + 2));
-            bytes.write(isEscape ? HexFormat.fromHexDigits(text, index + 1, index + 3) : text.charAt(index));
-            index += isEscape ? 3 : 1;
+    private static String readToken(String text) {
+        int length = 0;
+        while (length < Math.min(text.length(), MAX_TYPE_NAME_LENGTH) && isTokenCharacter(text.charAt(length))) {
+            length++;
         }
-        return bytes.toByteArray();
+        return text.substring(0, length);
+    }
+
+    private static boolean isTokenCharacter(char character) {
+        return character > ' ' && character < 127 && (character > ']' || "()<>@,;:\\\"/[]?=".indexOf(character) < 0);
+    }
+
+    private static ParameterizedValue parseFirst(ParameterizedValue earlier, HeaderField field) {
+        return isAbsent(earlier) ? ParameterizedValue.parseValue(field.getRawValue()) : earlier;
+    }
+
+    private static boolean isAbsent(ParameterizedValue value) {
+        return value.value().isEmpty() && value.parameters().isEmpty();
     }
 }

@@ -1,17 +1,9 @@
 package io.stageflow.mail.mime;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.util.regex.Pattern;
-import org.apache.james.mime4j.codec.DecodeMonitor;
-import org.apache.james.mime4j.codec.DecoderUtil;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 /** A header field in the parser's buffer. Its value is decoded on request. */
 public final class HeaderField {
-    // The charset name, and the language that RFC 2231 allows after it.
-    private static final Pattern ENCODED_WORD_START =
-            Pattern.compile("=\\?([\\w.:-]++)(?:\\*[\\w-]++)?(?=\\?[BbQq]\\?[^?]*+\\?=)");
-
     private final String name;
     private final byte[] bytes;
     private final int nameStart;
@@ -52,38 +44,22 @@ public final class HeaderField {
         return ByteSearch.isPlainAscii(bytes, nameStart, valueEnd);
     }
 
+    /** Returns the unfolded and trimmed value, with its 8-bit bytes and encoded words (RFC 2047) decoded. */
     public String decodeValue() {
-        return decodeValue(bytes, valueStart, valueEnd);
+        return isPlainAscii() ? getRawValue() : EncodedWords.decodeText(getRawValue());
     }
 
-    /** Unfolds and trims a field value, and decodes its 8-bit bytes and encoded words (RFC 2047). */
-    public static String decodeValue(byte[] bytes, int start, int end) {
-        return decodeEncodedWords(unfoldValue(bytes, start, end));
-    }
-
-    static String decodeEncodedWords(String value) {
-        if (!value.contains("=?")) {
-            return value;
-        }
-        String normalized = ENCODED_WORD_START
-                .matcher(value)
-                .replaceAll(
-                        match -> "=?" + TextDecoder.findCharset(match.group(1)).name());
-        return DecoderUtil.decodeEncodedWords(normalized, DecodeMonitor.SILENT, UTF_8);
-    }
-
-    String unfoldValue() {
-        return unfoldValue(bytes, valueStart, valueEnd);
-    }
-
-    private static String unfoldValue(byte[] bytes, int start, int end) {
+    /** Returns the unfolded and trimmed value, with one character per byte. */
+    String getRawValue() {
+        int start = valueStart;
+        int end = valueEnd;
         while (start < end && InputWindow.isWhitespace(bytes[start])) {
             start++;
         }
         while (start < end && InputWindow.isWhitespace(bytes[end - 1])) {
             end--;
         }
-        String value = TextDecoder.decodeUndeclared(bytes, start, end - start);
+        String value = new String(bytes, start, end - start, ISO_8859_1);
         return value.indexOf('\n') < 0 ? value : value.replace("\r\n", "").replace("\n", "");
     }
 }

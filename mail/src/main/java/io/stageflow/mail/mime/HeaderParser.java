@@ -1,53 +1,110 @@
 package io.stageflow.mail.mime;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.stageflow.core.graph.Body;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
 
-/** Parses header sections. A section ends at an empty line, or before a line that is not a field, as in Postfix. */
-final class HeaderParser {
-    private static final byte[] MBOX_SEPARATOR = "From ".getBytes(UTF_8);
+/** Splits a header section into fields. */
+public final class HeaderParser {
+    static final int MAX_FIELD_BYTES = 1 << 20;
 
-    private final byte[] nameBuffer = new byte[256];
+    /** The colon of a field is within this many bytes of its start. */
+    private static final int MAX_COLON_OFFSET = 1024;
 
-    /** Passes each field of the section at the position of {@code input} to {@code handler}. */
-    ContentFields parseSection(InputWindow input, MimeHandler handler, boolean isTopLevel) throws IOException {
-        ContentFields contentFields = new ContentFields();
-        while (input.bufferBytes(InputWindow.MAX_LOOKAHEAD_BYTES)) {
-            int maxEnd = Math.min(input.limit, input.position + InputWindow.MAX_LOOKAHEAD_BYTES);
-            int nameLength = copyName(input);
-            int colonIndex = input.position + nameLength;
-            while (colonIndex < maxEnd && isBlank(input.bytes[colonIndex])) {
-                colonIndex++;
-            }
-            if (nameLength > 0 && colonIndex < maxEnd && input.bytes[colonIndex] == ':') {
-                int end = findFieldEnd(input, colonIndex, maxEnd);
-                String name = new String(nameBuffer, 0, nameLength, StandardCharsets.ISO_8859_1);
-                HeaderField field = new HeaderField(name, input.bytes, input.position, colonIndex + 1, end, isTopLevel);
-                contentFields.addField(field);
-                handler.onHeader(field);
-                input.position = end;
-                if (end == maxEnd) {
-                    skipTruncatedField(input);
-                }
-            } else if (input.startsWith(MBOX_SEPARATOR)) {
-                input.skipLine();
-            } else {
-                if (input.bytes[input.position] == '\r' || input.bytes[input.position] == '\n') {
-                    input.position =
-                            ByteSearch.findLineEnd(input.bytes, input.position, Math.min(input.position + 2, maxEnd));
-                }
-                break;
-            }
-        }
-        return contentFields;
+    private static final byte[] BYTE_ORDER_MARK = "\ufeff".getBytes(UTF_8);
+
+    /** Receives the extents of all lines of a header section. */
+    public interface FieldVisitor {
+        /**
+         * {@code name} is in lower case. It is empty for the empty line, and null for a line that is not a field.
+         * Returns whether to continue.
+         */
+        boolean visitField(@Nullable String name, long start, long end) throws IOException;
     }
 
-    private int copyName(InputWindow input) {
-        int maxLength = Math.min(nameBuffer.length, input.limit - input.position);
+    private final InputWindow input;
+    private final int maxFieldBytes;
+    private final byte[] nameBuffer = new byte[256];
+
+    HeaderParser(InputWindow input, int maxFieldBytes) {
+        this.input = input;
+        this.maxFieldBytes = maxFieldBytes;
+    }
+
+    /**
+     * Visits the fields of the header section at {@code [start, end)} of {@code body}, without buffering their values.
+     * Returns false if {@code visitor} did.
+     */
+    public static boolean locateFields(Body body, long start, long end, FieldVisitor visitor) throws IOException {
+        InputWindow input = InputWindow.openBody(body);
+        input.skipToLineBreak(start);
+        while (input.getOffset() < start && input.bufferBytes(1)) {
+            input.position++;
+        }
+        HeaderParser parser = new HeaderParser(input, MAX_COLON_OFFSET);
+        for (long offset = start; offset < end && input.bufferBytes(1); offset = input.getOffset()) {
+            HeaderField field = parser.peekField(false);
+            String name = field != null ? field.getName() : input.isAtEmptyLine() ? "" : null;
+            if (field != null) {
+                parser.skipField(field);
+            } else {
+                input.skipLine();
+            }
+            if (!visitor.visitField(name, offset, input.getOffset())) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Returns the field that starts on the current line, or null if there is none. It skips a byte order mark. */
+    @Nullable
+    HeaderField peekField(boolean isTopLevel) throws IOException {
+        if (!input.bufferBytes(BYTE_ORDER_MARK.length + MAX_COLON_OFFSET)) {
+            return null;
+        }
+        int nameStart = input.position
+                + (input.bytes[input.position] < 0 && input.startsWith(BYTE_ORDER_MARK) ? BYTE_ORDER_MARK.length : 0);
+        int maxEnd = Math.min(input.limit, nameStart + MAX_COLON_OFFSET);
+        int nameLength = copyName(nameStart);
+        int colonIndex = nameStart + nameLength;
+        while (colonIndex < maxEnd && isBlank(input.bytes[colonIndex])) {
+            colonIndex++;
+        }
+        if (nameLength == 0 || colonIndex == maxEnd || input.bytes[colonIndex] != ':') {
+            return null;
+        }
+        input.position = nameStart;
+        int colonOffset = colonIndex - nameStart;
+        int length = bufferField(colonOffset);
+        return new HeaderField(
+                new String(nameBuffer, 0, nameLength, ISO_8859_1),
+                input.bytes,
+                input.position,
+                input.position + colonOffset + 1,
+                input.position + length,
+                isTopLevel);
+    }
+
+    /** Advances past the result of {@link #peekField}, including what was truncated. */
+    void skipField(HeaderField field) throws IOException {
+        input.position += field.getRawLength();
+        if (field.getRawLength() == maxFieldBytes) {
+            input.position--; // The last byte read may be the LF of its line.
+            do {
+                input.skipLine();
+            } while (input.bufferBytes(1) && isBlank(input.bytes[input.position]));
+        }
+    }
+
+    private int copyName(int start) {
+        byte[] bytes = input.bytes;
+        int maxLength = Math.min(nameBuffer.length, input.limit - start);
         for (int length = 0; length < maxLength; length++) {
-            byte value = input.bytes[input.position + length];
+            byte value = bytes[start + length];
             if (value <= ' ' || value == ':') {
                 return length;
             }
@@ -56,19 +113,24 @@ final class HeaderParser {
         return maxLength;
     }
 
-    private static int findFieldEnd(InputWindow input, int start, int maxEnd) {
-        int end = start;
-        do {
-            end = ByteSearch.findLineEnd(input.bytes, end, maxEnd);
-        } while (end < maxEnd && isBlank(input.bytes[end]));
-        return end;
-    }
-
-    private static void skipTruncatedField(InputWindow input) throws IOException {
-        input.position--; // The last byte read may be the LF of its line.
-        do {
-            input.skipLine();
-        } while (input.bufferBytes(1) && isBlank(input.bytes[input.position]));
+    /** Buffers the current field with its continuation lines, up to {@code maxFieldBytes}, and returns its length. */
+    private int bufferField(int colonOffset) throws IOException {
+        int length = colonOffset + 1;
+        while (true) {
+            int maxEnd = input.position + Math.min(input.limit - input.position, maxFieldBytes);
+            int end = input.position + length - 1;
+            do {
+                end = ByteSearch.findLineEnd(input.bytes, end, maxEnd);
+            } while (end < maxEnd && isBlank(input.bytes[end]));
+            length = end - input.position;
+            if (end < maxEnd || length == maxFieldBytes) {
+                return length;
+            }
+            input.bufferBytes(length + 1);
+            if (input.limit - input.position == length) {
+                return length;
+            }
+        }
     }
 
     private static boolean isBlank(byte value) {

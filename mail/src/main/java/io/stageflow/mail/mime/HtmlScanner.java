@@ -28,6 +28,8 @@ final class HtmlScanner implements MimeHandler {
     private char lastTagCharacter;
     private String rawTextEnd = "";
     private int matchedLength;
+    private char lastFlushedCharacter;
+    private boolean followsTag;
 
     HtmlScanner(MimeHandler handler) {
         this.handler = handler;
@@ -37,6 +39,7 @@ final class HtmlScanner implements MimeHandler {
         this.handler = handler;
         state = State.TEXT;
         outputLength = 0;
+        lastFlushedCharacter = 0;
     }
 
     @Override
@@ -69,6 +72,9 @@ final class HtmlScanner implements MimeHandler {
         while (index < end && text[index] != '<' && text[index] != '&') {
             index++;
         }
+        if (followsTag && index > start) {
+            reportBoundary(text[start]);
+        }
         System.arraycopy(text, start, output, outputLength, index - start);
         outputLength += index - start;
         if (index == end) {
@@ -82,6 +88,7 @@ final class HtmlScanner implements MimeHandler {
             if (tagEnd < end) {
                 output[outputLength] = '\n';
                 outputLength += tag == HtmlTag.BLOCK ? 1 : 0;
+                followsTag = tag != HtmlTag.BLOCK;
                 return tagEnd + 1;
             }
         }
@@ -90,6 +97,16 @@ final class HtmlScanner implements MimeHandler {
         matchedLength = 0;
         lastTagCharacter = 0;
         return index + 1;
+    }
+
+    /** Reports the tags before {@code nextCharacter} if they are inside a word. */
+    private void reportBoundary(char nextCharacter) {
+        followsTag = false;
+        if (Character.isLetterOrDigit(nextCharacter)
+                && Character.isLetterOrDigit(outputLength > 0 ? output[outputLength - 1] : lastFlushedCharacter)) {
+            flushOutput();
+            handler.onInlineBoundary();
+        }
     }
 
     private boolean needsMarkup(HtmlTag tag) {
@@ -163,6 +180,7 @@ final class HtmlScanner implements MimeHandler {
     }
 
     private void endTag() {
+        followsTag = true;
         state = State.TEXT;
         HtmlTag tag = HtmlTag.classifyTag(markup, 0, markupLength);
         switch (tag) {
@@ -237,6 +255,9 @@ final class HtmlScanner implements MimeHandler {
         if (text.isEmpty()) {
             text = "&" + name + (hasSemicolon ? ";" : "");
         }
+        if (followsTag) {
+            reportBoundary(text.charAt(0));
+        }
         text.getChars(0, text.length(), output, outputLength);
         outputLength += text.length();
         state = State.TEXT;
@@ -261,6 +282,7 @@ final class HtmlScanner implements MimeHandler {
     }
 
     private void flushOutput() {
+        lastFlushedCharacter = outputLength > 0 ? output[outputLength - 1] : lastFlushedCharacter;
         handler.onText(output, 0, outputLength);
         outputLength = 0;
     }

@@ -5,138 +5,181 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.stageflow.core.graph.Body;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Walks the MIME structure of a message and passes its decoded content to a {@link MimeHandler}. */
-public final class MimeExtractor {
-    private static final int MAX_DEPTH = 32;
-    private static final int MAX_DELIMITER_BYTES = 202;
-    private static final ThreadLocal<HeaderParser> HEADER_PARSER = ThreadLocal.withInitial(HeaderParser::new);
+/** Passes the decoded content of a message to a {@link MimeHandler}. */
+public final class MimeExtractor extends MimeParser {
+    private static final byte[] MBOX_SEPARATOR = "From ".getBytes(UTF_8);
+    private static final int MIN_LOCATED_ATTACHMENT_BYTES = 16 * 1024;
+    private static final int MAX_LOCATED_ATTACHMENT_COUNT = 64;
+    /** Small, because a message may have any number of encoded messages attached. */
+    private static final int STREAM_BUFFER_BYTES = 2048;
+
     private static final ThreadLocal<PartDecoder> PART_DECODER = ThreadLocal.withInitial(PartDecoder::new);
 
-    private record Multipart(byte[] delimiter, String defaultMediaType) {}
-
-    private enum Delimiter {
-        NONE,
-        NEXT_PART,
-        CLOSE
-    }
-
-    private final InputWindow input;
     private final MimeHandler handler;
     private final PartDecoder partDecoder = PART_DECODER.get();
-    private final List<Multipart> openMultiparts = new ArrayList<>();
+    private final List<Long> locatedOffsets = new ArrayList<>();
+    private final long minLocatedBytes;
+    private boolean isInInvalidLines;
+    private boolean hasInvalidLine;
 
-    private MimeExtractor(InputWindow input, MimeHandler handler) {
-        this.input = input;
+    private MimeExtractor(InputWindow input, List<Long> attachmentOffsets, long minLocatedBytes, MimeHandler handler) {
+        super(input, attachmentOffsets);
+        this.minLocatedBytes = minLocatedBytes;
         this.handler = handler;
     }
 
     /**
      * Extracts {@code body} on the calling thread, and blocks unless it is in memory. {@code handler} must not call
      * this method.
+     *
+     * @return the start and the end offset of each large part that is not text, with which later parses skip it
      */
-    public static void extractMessage(Body body, MimeHandler handler) throws IOException {
-        byte[] bytes = body.getBytesIfInMemory();
-        if (bytes != null) {
-            new MimeExtractor(new InputWindow(bytes), handler).extractEntities();
+    public static List<Long> extractMessage(Body body, MimeHandler handler) throws IOException {
+        return extractMessage(body, List.of(), handler);
+    }
+
+    /** If {@code handler} uses only text, does not read the {@code attachmentOffsets} that an earlier call returned. */
+    public static List<Long> extractMessage(Body body, List<Long> attachmentOffsets, MimeHandler handler)
+            throws IOException {
+        MimeExtractor extractor = new MimeExtractor(
+                InputWindow.openBody(body),
+                attachmentOffsets,
+                Math.max(MIN_LOCATED_ATTACHMENT_BYTES, body.getSizeBytes() / MAX_LOCATED_ATTACHMENT_COUNT),
+                handler);
+        extractor.parseEntity(ContentFields.TEXT_TYPE, 0);
+        return extractor.locatedOffsets;
+    }
+
+    static void extractStream(InputStream stream, int depth, MimeHandler handler) throws IOException {
+        new MimeExtractor(new InputWindow(stream, STREAM_BUFFER_BYTES), List.of(), Long.MAX_VALUE, handler)
+                .parseEntity(ContentFields.TEXT_TYPE, depth);
+    }
+
+    @Override
+    void onField(HeaderField field) {
+        endInvalidLines();
+        handler.onHeader(field);
+    }
+
+    /** The line is content, because its sender may have omitted the empty line before the body. */
+    @Override
+    void readInvalidLine(ContentFields fields) throws IOException {
+        if (!hasInvalidLine && input.startsWith(MBOX_SEPARATOR)) {
+            input.skipLine();
             return;
         }
-        try (InputStream stream = body.openStream()) {
-            extractMessage(stream, handler);
+        if (!isInInvalidLines) {
+            partDecoder.startPart(hasInvalidLine ? MimePart.PLAIN_TEXT : fields.createPart(), handler);
+            isInInvalidLines = true;
+            hasInvalidLine = true;
         }
+        do {
+            decodeContent(ByteSearch.findLineEnd(input.bytes, input.position, input.limit));
+        } while (input.measurePrecedingBreak() == 0 && input.bufferBytes(1));
     }
 
-    public static void extractMessage(InputStream stream, MimeHandler handler) throws IOException {
-        new MimeExtractor(new InputWindow(stream), handler).extractEntities();
+    @Override
+    void endHeader(ContentFields fields) {
+        endInvalidLines();
+        hasInvalidLine = false;
     }
 
-    private void extractEntities() throws IOException {
-        HeaderParser headerParser = HEADER_PARSER.get();
-        String defaultMediaType = "text/plain";
-        for (boolean isTopLevel = true; !handler.isFinished(); isTopLevel = false) {
-            ContentFields fields = headerParser.parseSection(input, handler, isTopLevel);
-            MimePart part = fields.createPart(defaultMediaType);
-            if (isAttachedMessage(part)) {
-                defaultMediaType = "text/plain";
-                continue;
-            }
-            Delimiter delimiter = openMultipart(part, fields) ? extractTextBetweenParts() : extractPart(part);
-            while (delimiter == Delimiter.CLOSE) {
-                delimiter = extractTextBetweenParts();
-            }
-            if (delimiter == Delimiter.NONE) {
-                return;
-            }
-            defaultMediaType = openMultiparts.getLast().defaultMediaType();
-        }
+    @Override
+    void readLeaf(ContentFields fields) throws IOException {
+        extractPart(fields.createPart());
     }
 
-    private static boolean isAttachedMessage(MimePart part) {
-        return part.transferEncoding() == MimePart.TransferEncoding.IDENTITY
-                && (part.mediaType().equals("message/rfc822")
-                        || part.mediaType().equals("message/global"));
-    }
-
-    private boolean openMultipart(MimePart part, ContentFields fields) {
-        if (!part.mediaType().startsWith("multipart/") || openMultiparts.size() == MAX_DEPTH) {
-            return false;
-        }
-        byte[] delimiter = ("--" + fields.getBoundary()).getBytes(UTF_8);
-        if (delimiter.length == 2 || delimiter.length > MAX_DELIMITER_BYTES) {
-            return false;
-        }
-        openMultiparts.add(new Multipart(
-                delimiter, part.mediaType().equals("multipart/digest") ? "message/rfc822" : "text/plain"));
-        return true;
-    }
-
-    /** Extracts a preamble or an epilogue. When the declared boundary is wrong, the preamble is the whole body. */
-    private Delimiter extractTextBetweenParts() throws IOException {
+    @Override
+    void readTextBetweenParts() throws IOException {
         while (input.bufferBytes(1) && InputWindow.isWhitespace(input.bytes[input.position])) {
             input.position++;
         }
-        Delimiter delimiter = consumeDelimiter();
-        return delimiter == Delimiter.NONE && input.bufferBytes(1) ? extractPart(MimePart.PLAIN_TEXT) : delimiter;
+        if (hasContent()) {
+            extractPart(MimePart.PLAIN_TEXT);
+        }
     }
 
-    /** Extracts the lines before the next delimiter, with the last line break, and returns that delimiter. */
-    private Delimiter extractPart(MimePart part) throws IOException {
+    @Override
+    boolean isFinished() {
+        return handler.isFinished();
+    }
+
+    @Override
+    void parseAttachedMessage(ContentFields fields, int depth) throws IOException {
+        TransferDecoder decoder = TransferDecoder.createDecoder(fields.getTransferEncoding());
+        if (decoder == null) {
+            super.parseAttachedMessage(fields, depth);
+        } else {
+            extractStream(new DecodedContent(decoder), depth, handler);
+        }
+    }
+
+    /** Extracts the lines before the next delimiter, with the last line break. */
+    private void extractPart(MimePart part) throws IOException {
+        long start = input.getOffset();
         partDecoder.startPart(part, handler);
-        Delimiter delimiter = consumeDelimiter();
-        while (delimiter == Delimiter.NONE && !handler.isFinished() && input.bufferBytes(1)) {
-            int end = openMultiparts.isEmpty()
-                    ? input.limit
-                    : ByteSearch.findLineStartingWith(input.bytes, input.position, input.limit, '-');
-            partDecoder.decodeContent(input.bytes, input.position, end);
-            input.position = end;
-            if (input.bytes[end - 1] == '\n') {
-                delimiter = consumeDelimiter();
-            }
+        if (!part.isText() && handler.usesOnlyText() && !isFinished()) {
+            skipAttachment();
+        }
+        while (!isFinished() && hasContent()) {
+            decodeContent(findContentEnd());
         }
         partDecoder.endPart();
-        return delimiter;
+        if (input.getOffset() - start >= minLocatedBytes && !part.isText() && !isFinished()) {
+            locatedOffsets.add(start);
+            locatedOffsets.add(input.getOffset());
+        }
     }
 
-    /** Consumes the current line if it is a delimiter. That of an outer multipart closes the inner ones. */
-    private Delimiter consumeDelimiter() throws IOException {
-        input.bufferBytes(MAX_DELIMITER_BYTES + 2);
-        for (int depth = openMultiparts.size() - 1; depth >= 0; depth--) {
-            byte[] delimiter = openMultiparts.get(depth).delimiter();
-            if (!input.startsWith(delimiter)) {
-                continue;
-            }
-            int end = input.position + delimiter.length;
-            boolean isClose = end + 1 < input.limit && input.bytes[end] == '-' && input.bytes[end + 1] == '-';
-            if (isClose || end == input.limit || InputWindow.isWhitespace(input.bytes[end])) {
-                openMultiparts
-                        .subList(isClose ? depth : depth + 1, openMultiparts.size())
-                        .clear();
-                input.skipLine();
-                return isClose ? Delimiter.CLOSE : Delimiter.NEXT_PART;
-            }
+    private void decodeContent(int end) {
+        partDecoder.decodeContent(input.bytes, input.position, end);
+        input.position = end;
+    }
+
+    private void endInvalidLines() {
+        if (isInInvalidLines) {
+            partDecoder.endPart();
+            isInInvalidLines = false;
         }
-        return Delimiter.NONE;
+    }
+
+    /** The rest of the current entity, without its transfer encoding. */
+    private final class DecodedContent extends InputStream {
+        private final TransferDecoder decoder;
+        private final ByteBuffer decoded = ByteBuffer.allocate(STREAM_BUFFER_BYTES + TransferDecoder.MAX_PENDING_BYTES)
+                .limit(0);
+
+        DecodedContent(TransferDecoder decoder) {
+            this.decoder = decoder;
+        }
+
+        @Override
+        public int read() throws IOException {
+            return fillBuffer() ? decoded.get() & 0xff : -1;
+        }
+
+        @Override
+        public int read(byte[] target, int offset, int maxLength) throws IOException {
+            if (!fillBuffer()) {
+                return -1;
+            }
+            int length = Math.min(maxLength, decoded.remaining());
+            decoded.get(target, offset, length);
+            return length;
+        }
+
+        private boolean fillBuffer() throws IOException {
+            while (!decoded.hasRemaining() && hasContent()) {
+                int end = ByteSearch.findLineStartingWith(
+                        input.bytes, input.position, Math.min(input.limit, input.position + STREAM_BUFFER_BYTES), '-');
+                decoded.clear().limit(decoder.decodeChunk(input.bytes, input.position, end, decoded.array()));
+                input.position = end;
+            }
+            return decoded.hasRemaining();
+        }
     }
 }

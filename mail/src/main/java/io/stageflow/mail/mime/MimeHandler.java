@@ -14,6 +14,9 @@ public interface MimeHandler {
     /** Receives a chunk of the visible text of a text part. A word may span chunks; a surrogate pair does not. */
     default void onText(char[] text, int offset, int length) {}
 
+    /** Reports inline HTML markup between two letters or digits. Whether it separates them depends on style sheets. */
+    default void onInlineBoundary() {}
+
     /** Receives the target of a link or image in an HTML part. */
     default void onLink(String url) {}
 

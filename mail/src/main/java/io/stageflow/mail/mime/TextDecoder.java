@@ -1,14 +1,15 @@
 package io.stageflow.mail.mime;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.Charset;
 import java.nio.charset.CharsetDecoder;
-import java.util.HashMap;
-import java.util.Locale;
-import java.util.Map;
+import java.nio.charset.CoderResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -21,49 +22,45 @@ final class TextDecoder {
     private static final String WINDOWS_1252_CHARACTERS = IntStream.range(0, 256)
             .mapToObj(value -> new String(new byte[] {(byte) value}, WINDOWS_1252))
             .collect(Collectors.joining());
-    // Charset.forName searches the class path for each unknown name, which takes milliseconds.
-    private static final Map<String, Charset> CHARSETS_BY_NAME = indexCharsets();
+    private static final char REPLACEMENT_CHARACTER = 0xfffd;
     private static final int MAX_PENDING_BYTES = 32;
+    /** HTML declares its charset within this many bytes. */
+    private static final int HTML_PREFIX_BYTES = 1024;
 
-    private final ByteBuffer input = ByteBuffer.allocate(PartDecoder.CHUNK_SIZE + MAX_PENDING_BYTES);
-    private final CharBuffer output = CharBuffer.allocate(2 * input.capacity());
+    private static final Pattern META_CHARSET =
+            Pattern.compile("(?i)<meta\\s[^<>]*?charset\\s*+=[\\s\"']*+((?!utf-16|unicode)[\\w.:-]++)");
+
+    private final ByteBuffer input =
+            ByteBuffer.allocate(HTML_PREFIX_BYTES + PartDecoder.CHUNK_SIZE + MAX_PENDING_BYTES);
+    private final CharBuffer output = CharBuffer.allocate(2 * PartDecoder.CHUNK_SIZE);
     private CharsetDecoder decoder = UTF_8.newDecoder();
-
-    /** Returns the superset that senders mean by a charset name, as in the WHATWG Encoding Standard. */
-    static Charset findCharset(String name) {
-        Charset charset = CHARSETS_BY_NAME.getOrDefault(name.toLowerCase(Locale.ROOT), UTF_8);
-        return switch (charset.name()) {
-            case "US-ASCII" -> UTF_8;
-            case "ISO-8859-1" -> WINDOWS_1252;
-            case "GB2312", "GBK" -> Charset.forName("GB18030");
-            case "EUC-KR" -> Charset.forName("x-windows-949");
-            case "Shift_JIS" -> Charset.forName("windows-31j");
-            default -> charset;
-        };
-    }
+    private boolean awaitsMetaElement;
 
     static char decodeWindows1252(int value) {
         return WINDOWS_1252_CHARACTERS.charAt(value & 0xff);
     }
 
-    static String decodeUndeclared(byte[] bytes, int offset, int length) {
-        String text = new String(bytes, offset, length, UTF_8);
-        if (text.indexOf(0xfffd) < 0) {
+    static String decodeBytes(byte[] bytes, Charset charset) {
+        String text = new String(bytes, charset);
+        if (text.indexOf(REPLACEMENT_CHARACTER) < 0) {
             return text;
         }
-        CharBuffer characters = CharBuffer.allocate(length);
-        decodeBuffer(UTF_8.newDecoder(), ByteBuffer.wrap(bytes, offset, length), characters, true);
+        CharBuffer characters = CharBuffer.allocate(2 * bytes.length);
+        decodeBuffer(charset.newDecoder(), ByteBuffer.wrap(bytes), characters, true);
         return characters.flip().toString();
     }
 
-    void startText(String charsetName) {
-        decoder = findCharset(charsetName).newDecoder();
+    void startText(MimePart part) {
+        decoder = CharsetLabels.findCharset(part.charsetName()).newDecoder();
+        awaitsMetaElement = part.charsetName().isEmpty() && part.mediaType().equals("text/html");
         input.clear();
     }
 
     void decodeChunk(byte[] bytes, int offset, int length, MimeHandler handler) {
         input.put(bytes, offset, length);
-        emitText(handler, false);
+        if (!awaitsMetaElement || input.position() >= HTML_PREFIX_BYTES) {
+            emitText(handler, false);
+        }
     }
 
     void endText(MimeHandler handler) {
@@ -72,16 +69,22 @@ final class TextDecoder {
         }
     }
 
-    private static Map<String, Charset> indexCharsets() {
-        Map<String, Charset> charsets = new HashMap<>();
-        Charset.availableCharsets().forEach((name, charset) -> {
-            charsets.put(name.toLowerCase(Locale.ROOT), charset);
-            charset.aliases().forEach(alias -> charsets.put(alias.toLowerCase(Locale.ROOT), charset));
-        });
-        return charsets;
+    private void applyMetaElement() {
+        awaitsMetaElement = false;
+        String prefix = new String(input.array(), 0, Math.min(input.position(), HTML_PREFIX_BYTES), ISO_8859_1);
+        Matcher element = META_CHARSET.matcher(prefix);
+        for (int index = prefix.indexOf('<'); index >= 0; index = prefix.indexOf('<', index + 1)) {
+            if (element.region(index, prefix.length()).lookingAt()) {
+                decoder = CharsetLabels.findCharset(element.group(1)).newDecoder();
+                return;
+            }
+        }
     }
 
     private void emitText(MimeHandler handler, boolean isEndOfInput) {
+        if (awaitsMetaElement) {
+            applyMetaElement();
+        }
         decodeBuffer(decoder, input.flip(), output.clear(), isEndOfInput);
         input.compact();
         handler.onText(output.array(), 0, output.position());
@@ -89,8 +92,16 @@ final class TextDecoder {
 
     private static void decodeBuffer(
             CharsetDecoder decoder, ByteBuffer input, CharBuffer output, boolean isEndOfInput) {
-        while (decoder.decode(input, output, isEndOfInput).isError() && input.hasRemaining()) {
-            output.put(decodeWindows1252(input.get()));
+        for (CoderResult result = decoder.decode(input, output, isEndOfInput);
+                result.isError() && input.hasRemaining();
+                result = decoder.decode(input, output, isEndOfInput)) {
+            if (result.isUnmappable()) {
+                // Skipping only a part of the character would misalign the following ones.
+                input.position(Math.min(input.limit(), input.position() + result.length()));
+                output.put(REPLACEMENT_CHARACTER);
+            } else {
+                output.put(decodeWindows1252(input.get()));
+            }
         }
     }
 }

@@ -2,6 +2,7 @@ package io.stageflow.mail.mime;
 
 import java.util.HexFormat;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An incremental decoder for a transfer encoding of RFC 2045. It accepts any input, unlike {@code java.util.Base64}.
@@ -9,6 +10,15 @@ import java.util.stream.IntStream;
 sealed interface TransferDecoder {
     /** The most bytes by which the output of one call exceeds its input. */
     int MAX_PENDING_BYTES = 2;
+
+    /** Returns null if {@code encoding} leaves the content unchanged. */
+    static @Nullable TransferDecoder createDecoder(MimePart.TransferEncoding encoding) {
+        return switch (encoding) {
+            case IDENTITY -> null;
+            case BASE64 -> new Base64Decoder();
+            case QUOTED_PRINTABLE -> new QuotedPrintableDecoder();
+        };
+    }
 
     /** Decodes {@code input[start, end)} to the start of {@code output} and returns the decoded length. */
     int decodeChunk(byte[] input, int start, int end, byte[] output);

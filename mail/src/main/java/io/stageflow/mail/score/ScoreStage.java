@@ -10,6 +10,7 @@ import io.stageflow.mail.mime.MimePart;
 import io.stageflow.mail.proto.Delivery;
 import io.stageflow.mail.proto.Envelope;
 import java.io.IOException;
+import java.util.List;
 import java.util.function.Supplier;
 
 /** Scores a message with the classifier and the signatures. Spam and viruses go to Junk; nothing is dropped. */
@@ -35,8 +36,7 @@ public final class ScoreStage implements StatelessStage<Envelope, Delivery> {
         FeatureExtractor extractor = FEATURE_EXTRACTOR.get();
         FeatureSet features = extractor.startMessage();
         SignatureScanner scanner = new SignatureScanner(signatures.get());
-        ScoringHandler handler = new ScoringHandler(extractor, scanner);
-        MimeExtractor.extractMessage(body, handler);
+        List<Long> attachmentOffsets = MimeExtractor.extractMessage(body, new ScoringHandler(extractor, scanner));
         // Rounded down, so that the header shows the threshold only for spam.
         double score = Math.floor(model.get().computeScore(features) * 10) / 10;
         Signature signature = scanner.getMatch();
@@ -46,7 +46,7 @@ public final class ScoreStage implements StatelessStage<Envelope, Delivery> {
                         isJunk,
                         (isJunk ? "Yes" : "No") + ", score=" + score
                                 + (signature == null ? "" : " signature=" + signature.name()))
-                .setFinalAttachmentNumber(handler.finalAttachmentNumber)
+                .addAllAttachmentOffsets(attachmentOffsets)
                 .build();
     }
 
@@ -66,8 +66,6 @@ public final class ScoreStage implements StatelessStage<Envelope, Delivery> {
     private static final class ScoringHandler implements MimeHandler {
         private final FeatureExtractor extractor;
         private final SignatureScanner scanner;
-        private int partCount;
-        private int finalAttachmentNumber;
 
         ScoringHandler(FeatureExtractor extractor, SignatureScanner scanner) {
             this.extractor = extractor;
@@ -77,15 +75,12 @@ public final class ScoreStage implements StatelessStage<Envelope, Delivery> {
         @Override
         public void onHeader(HeaderField field) {
             extractor.onHeader(field);
-            finalAttachmentNumber = 0;
         }
 
         @Override
         public void startPart(MimePart part) {
             extractor.startPart(part);
             scanner.startPart();
-            partCount++;
-            finalAttachmentNumber = part.isText() ? 0 : partCount;
         }
 
         @Override

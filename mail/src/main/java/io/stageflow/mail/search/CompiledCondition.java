@@ -11,17 +11,26 @@ import org.apache.lucene.util.BytesRef;
 
 /** An analyzed condition, which both the index and {@link MessageScanner} evaluate. */
 sealed interface CompiledCondition {
-    /** Consecutive words, of which the last is a prefix. */
-    record Phrase(List<byte[]> words, boolean includesHeaders) implements CompiledCondition {}
+    /** The fields in which TEXT matches any substring, as their own search keys do. */
+    List<String> SUBSTRING_FIELDS = List.of("subject", "from", "to", "cc", "bcc");
+
+    /**
+     * Text in the body or, with {@code includesHeaders}, in a header field. At least one of {@code words} and
+     * {@code literal} is not empty.
+     *
+     * @param words consecutive words, of which the last is a prefix
+     * @param literal a result of {@link CompiledCondition#foldLiteral} that must occur too, which only a scan can
+     *     decide
+     * @param alternatives conditions of which each suffices for a match
+     */
+    record Phrase(List<byte[]> words, String literal, boolean includesHeaders, List<FieldValue> alternatives)
+            implements CompiledCondition {}
 
     /** A predicate that some folded value of the field {@code name} satisfies. It takes one or more values as lines. */
     record FieldValue(String name, Predicate<BytesRef> predicate) implements CompiledCondition {}
 
     /** Blank text, which every message contains. */
     record EveryMessage() implements CompiledCondition {}
-
-    /** Text without any word, such as {@code $$$}. It matches as a substring, which only a scan can decide. */
-    record Symbols(String text, boolean includesHeaders) implements CompiledCondition {}
 
     static IndexCondition encodeCondition(TextCondition condition) {
         IndexCondition.Builder builder = IndexCondition.newBuilder();
@@ -40,19 +49,28 @@ sealed interface CompiledCondition {
         return switch (condition.getKindCase()) {
             case BODY_TEXT, KIND_NOT_SET -> compilePhrase(condition.getBodyText(), false);
             case MESSAGE_TEXT -> compilePhrase(condition.getMessageText(), true);
-            case HEADER_TEXT -> {
-                String text = new String(TextFolding.foldText(condition.getHeaderText()), StandardCharsets.ISO_8859_1);
-                yield new FieldValue(
-                        condition.getFieldName().toLowerCase(Locale.ROOT),
-                        // With one character per byte, this is a vectorized search for bytes.
-                        values -> new String(values.bytes, values.offset, values.length, StandardCharsets.ISO_8859_1)
-                                .contains(text));
-            }
+            case HEADER_TEXT -> compileSubstring(condition.getFieldName(), condition.getHeaderText());
             case START_EPOCH_DAY ->
                 new FieldValue(
                         SentDays.FIELD_NAME,
                         SentDays.createPredicate(condition.getStartEpochDay(), condition.getEndEpochDay()));
         };
+    }
+
+    private static FieldValue compileSubstring(String fieldName, String text) {
+        String folded = new String(TextFolding.foldText(text), StandardCharsets.ISO_8859_1);
+        return new FieldValue(
+                fieldName.toLowerCase(Locale.ROOT),
+                // With one character per byte, this is a vectorized search for bytes.
+                values -> new String(values.bytes, values.offset, values.length, StandardCharsets.ISO_8859_1)
+                        .contains(folded));
+    }
+
+    /**
+     * Returns {@code text} folded, with one character per byte and without white space, which line wrapping changes.
+     */
+    static String foldLiteral(String text) {
+        return new String(TextFolding.foldText(text), StandardCharsets.ISO_8859_1).replace(" ", "");
     }
 
     static CompiledCondition compilePhrase(String text, boolean includesHeaders) {
@@ -70,9 +88,21 @@ sealed interface CompiledCondition {
         };
         tokenizer.addText(text.toCharArray(), 0, text.length());
         tokenizer.endWord();
-        if (words.isEmpty()) {
-            return text.isBlank() ? new EveryMessage() : new Symbols(text, includesHeaders);
+        boolean hasPunctuation = text.codePoints()
+                .anyMatch(codePoint -> TextFolding.foldCodePoint(codePoint).role() == TextFolding.Role.SEPARATOR
+                        && !foldLiteral(Character.toString(codePoint)).isEmpty());
+        String literal = hasPunctuation || words.isEmpty() ? foldLiteral(text) : "";
+        if (words.isEmpty() && literal.isEmpty()) {
+            return new EveryMessage();
         }
-        return new Phrase(words, includesHeaders);
+        return new Phrase(
+                words,
+                literal,
+                includesHeaders,
+                includesHeaders
+                        ? SUBSTRING_FIELDS.stream()
+                                .map(name -> compileSubstring(name, text))
+                                .toList()
+                        : List.of());
     }
 }

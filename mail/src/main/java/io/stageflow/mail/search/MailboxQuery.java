@@ -88,15 +88,18 @@ final class MailboxQuery {
         for (Hits hits : hitsByCondition) {
             switch (hits.condition()) {
                 case CompiledCondition.EveryMessage _ -> collectSequences(segment, documents, hits.matches());
-                case CompiledCondition.Symbols _ -> collectSequences(segment, documents, hits.candidates());
                 case CompiledCondition.FieldValue field -> searchField(segment, documents, field, hits);
                 case CompiledCondition.Phrase phrase -> {
                     boolean isExact = phrase.words().size() == 1
+                            && phrase.literal().isEmpty()
                             && phrase.words().getFirst().length <= IndexSchema.MAX_TERM_BYTES;
-                    collectSequences(
-                            segment,
-                            filterByWords(segment, phrase, documents),
-                            isExact ? hits.matches() : hits.candidates());
+                    FixedBitSet withWords = filterByWords(segment, phrase, documents);
+                    collectSequences(segment, withWords, isExact ? hits.matches() : hits.candidates());
+                    FixedBitSet others = documents.clone();
+                    others.andNot(withWords);
+                    for (CompiledCondition.FieldValue field : phrase.alternatives()) {
+                        searchField(segment, others, field, hits);
+                    }
                 }
             }
         }

@@ -6,6 +6,7 @@ import io.stageflow.mail.mime.MimeExtractor;
 import io.stageflow.mail.mime.MimeHandler;
 import io.stageflow.mail.mime.MimePart;
 import java.io.IOException;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -21,9 +22,7 @@ abstract class MessageTokenizer extends WordTokenizer implements MimeHandler {
     /** Whether the current word belongs to the body. */
     boolean isInBody;
 
-    private char[] characters = new char[1024];
-    private int remainingPartCount;
-    private boolean isInFinalAttachment;
+    private boolean hasDate;
 
     /** Receives a decoded field of the message's own header. */
     abstract void onMessageField(String name, String value);
@@ -35,7 +34,7 @@ abstract class MessageTokenizer extends WordTokenizer implements MimeHandler {
     public void onHeader(HeaderField field) {
         String value = field.decodeValue();
         isInBody = false;
-        addWords(field.getName());
+        addWords(field.getName() + ":");
         isInBody = isDisplayed(field);
         addWords(value);
         endSection();
@@ -52,7 +51,7 @@ abstract class MessageTokenizer extends WordTokenizer implements MimeHandler {
     final void addMessageField(String name, String value) {
         onMessageField(name, value);
         if (name.equals(SentDays.SOURCE_NAME)) {
-            SentDays.parseDay(value).ifPresent(day -> onMessageField(SentDays.FIELD_NAME, day.toString()));
+            addSentDay(value);
         }
         if (ADDRESS_FIELDS.contains(name) && value.endsWith(">") && value.lastIndexOf('(') > value.lastIndexOf('<')) {
             // IMAP searches the addresses of the envelope, which have no comments.
@@ -66,13 +65,12 @@ abstract class MessageTokenizer extends WordTokenizer implements MimeHandler {
     }
 
     @Override
-    public boolean isFinished() {
-        return isInFinalAttachment;
+    public final void onInlineBoundary() {
+        addOptionalBreak();
     }
 
     @Override
     public final void startPart(MimePart part) {
-        isInFinalAttachment = --remainingPartCount == 0 && !part.isText();
         isInBody = true;
         addWords(part.fileName());
         endSection();
@@ -89,22 +87,25 @@ abstract class MessageTokenizer extends WordTokenizer implements MimeHandler {
         endSection();
     }
 
-    private void addWords(String text) {
-        if (text.length() > characters.length) {
-            characters = new char[text.length()];
+    /** As in ENVELOPE, the first Date field counts. */
+    private void addSentDay(String dateValue) {
+        if (!hasDate) {
+            hasDate = true;
+            onMessageField(SentDays.FIELD_NAME, SentDays.parseDay(dateValue).toString());
         }
-        text.getChars(0, text.length(), characters, 0);
-        addText(characters, 0, text.length());
+    }
+
+    private void addWords(String text) {
+        addText(text.toCharArray(), 0, text.length());
         endWord();
     }
 
     /**
      * Tokenizes {@code headerPrefix}, which holds complete fields that do not describe the content, and then
-     * {@code body}. Unless {@code finalAttachmentNumber} is 0, the content of that part is not read.
+     * {@code body}. The content at {@code attachmentOffsets} is not read.
      */
-    final void tokenizeMessage(byte[] headerPrefix, Body body, int finalAttachmentNumber) throws IOException {
-        remainingPartCount = finalAttachmentNumber;
-        isInFinalAttachment = false;
+    final void tokenizeMessage(byte[] headerPrefix, Body body, List<Long> attachmentOffsets) throws IOException {
+        hasDate = false;
         discardWord();
         MimeExtractor.extractMessage(Body.wrap(headerPrefix), new MimeHandler() {
             @Override
@@ -112,6 +113,7 @@ abstract class MessageTokenizer extends WordTokenizer implements MimeHandler {
                 MessageTokenizer.this.onHeader(field);
             }
         });
-        MimeExtractor.extractMessage(body, this);
+        MimeExtractor.extractMessage(body, attachmentOffsets, this);
+        addSentDay("");
     }
 }

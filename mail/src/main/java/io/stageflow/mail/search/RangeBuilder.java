@@ -45,6 +45,8 @@ final class RangeBuilder extends MessageTokenizer {
     /** Header fields that need no decoding. Tokenizing them together is faster than one at a time. */
     private final byte[] plainFields = new byte[4 * BLOCK_LENGTH];
 
+    private final int[] numberBounds = new int[MAX_WORD_BYTES + BLOCK_LENGTH];
+
     private int plainFieldsLength;
     /** The content of the previous document, if that was analyzed. */
     private @Nullable Body previousBody;
@@ -69,7 +71,7 @@ final class RangeBuilder extends MessageTokenizer {
         previousValue = output.value();
         plainFieldsLength = 0;
         IndexOutput stored = IndexOutputs.decodeOutput(output);
-        tokenizeMessage(stored.getHeaderPrefix().toByteArray(), body, stored.getFinalAttachmentNumber());
+        tokenizeMessage(stored.getHeaderPrefix().toByteArray(), body, stored.getAttachmentOffsetsList());
         flushPlainFields();
         if (Math.max(headerWords.countDocumentTerms(), bodyWords.countDocumentTerms()) < MAX_WORD_COUNT) {
             endDocument(output);
@@ -141,6 +143,9 @@ final class RangeBuilder extends MessageTokenizer {
         FieldInverter field = isInBody ? bodyWords : headerWords;
         if (field.countDocumentTerms() < MAX_WORD_COUNT) {
             field.addTerms(text, bounds, wordCount);
+            if (isInBody) {
+                field.addTerms(text, numberBounds, EmbeddedNumbers.findAll(text, bounds, wordCount, numberBounds));
+            }
         }
     }
 

@@ -6,10 +6,10 @@ import java.time.LocalDate;
 import java.time.YearMonth;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRef;
 
 /** The day of a Date field, which is parsed once and then treated as the value of a field of its own. */
@@ -20,27 +20,41 @@ final class SentDays {
      */
     static final String FIELD_NAME = "SENT_DAY";
 
-    private static final Pattern DATE =
-            Pattern.compile("(?<![0-9])([0-9]{1,2})[ -]?([a-z]{3})[a-z]{0,6}[ -]?([0-9]{2,4})(?![0-9:])");
     private static final List<String> MONTHS =
             List.of("jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec");
+    private static final String MONTH_NAME = "(?<month>" + String.join("|", MONTHS) + ")[a-z]{0,6}";
+    /** The forms of RFC 5322, of asctime and American English, and of ISO 8601. */
+    private static final List<Pattern> DATE_FORMS = Stream.of(
+                    "(?<![0-9])(?<day>[0-9]{1,2})[ -]?" + MONTH_NAME + "[ -]?(?<year>[0-9]{2,4})(?![0-9:])",
+                    MONTH_NAME
+                            + " (?<day>[0-9]{1,2}),? (?:[0-9:]{5,8} (?:[a-z]{1,5} |[+-][0-9]{4} )?)?(?<year>[0-9]{4})(?![0-9])",
+                    "(?<![0-9])(?<year>[0-9]{4})[-/.](?<month>0?[1-9]|1[0-2])[-/.](?<day>[0-9]{1,2})(?![0-9])")
+            .map(Pattern::compile)
+            .toList();
+
     private static final long MIN_EPOCH_DAY = LocalDate.of(1, 1, 1).toEpochDay();
     private static final long MAX_EPOCH_DAY = LocalDate.of(9999, 12, 31).toEpochDay();
     private static final int VALUE_BYTES = 10;
 
     private SentDays() {}
 
-    static Optional<LocalDate> parseDay(String fieldValue) {
-        Matcher matcher = DATE.matcher(new String(TextFolding.foldText(fieldValue), UTF_8));
-        if (!matcher.find() || !MONTHS.contains(matcher.group(2))) {
-            return Optional.empty();
+    /** As in Dovecot, a value without a valid day means 1970-01-01, so that every message is in some range of days. */
+    static LocalDate parseDay(String fieldValue) {
+        String folded = new String(TextFolding.foldText(fieldValue), UTF_8);
+        for (Pattern form : DATE_FORMS) {
+            Matcher matcher = form.matcher(folded);
+            if (matcher.find()) {
+                int day = Integer.parseInt(matcher.group("day"));
+                int year = Integer.parseInt(matcher.group("year"));
+                int monthIndex = MONTHS.indexOf(matcher.group("month"));
+                // RFC 5322 4.3 defines years of two and three digits.
+                YearMonth month = YearMonth.of(
+                        year < 50 ? year + 2000 : year < 1000 ? year + 1900 : year,
+                        monthIndex < 0 ? Integer.parseInt(matcher.group("month")) : monthIndex + 1);
+                return month.isValidDay(day) ? month.atDay(day) : LocalDate.EPOCH;
+            }
         }
-        int day = Integer.parseInt(matcher.group(1));
-        int year = Integer.parseInt(matcher.group(3));
-        // RFC 5322 4.3 defines years of two and three digits.
-        YearMonth month = YearMonth.of(
-                year < 50 ? year + 2000 : year < 1000 ? year + 1900 : year, MONTHS.indexOf(matcher.group(2)) + 1);
-        return month.isValidDay(day) ? Optional.of(month.atDay(day)) : Optional.empty();
+        return LocalDate.EPOCH;
     }
 
     /** Returns a test of whether one of its lines is a day in {@code [startEpochDay, endEpochDay)}. */

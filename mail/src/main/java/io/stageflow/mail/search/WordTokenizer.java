@@ -13,12 +13,20 @@ import java.nio.charset.StandardCharsets;
  *
  * <p>A word is a run of letters and digits. In a script without spaces, each character and its successor form a word,
  * and the last character of the run is a word by itself; white space does not end such a run.
+ *
+ * <p>Where it is unknown whether a word ends, see {@link #addOptionalBreak}, both readings count.
  */
 abstract class WordTokenizer {
     /** The remainder of a longer word is ignored. */
     static final int MAX_WORD_BYTES = 256;
 
     static final int BLOCK_LENGTH = 2048;
+
+    /** Further optional breaks in a word are ignored. */
+    static final int MAX_FRAGMENT_COUNT = 32;
+
+    /** A compound with more fragments counts only if it starts with the first one. */
+    private static final int MAX_INNER_COMPOUND_FRAGMENTS = 3;
 
     private static final VarHandle LONG_VIEW =
             MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -39,6 +47,12 @@ abstract class WordTokenizer {
     /** In an unspaced run, the offset of the second character in {@code word}, or 0 if there is only one. */
     private int secondOffset;
 
+    /** The fragments of the current word that precede an optional break. */
+    private final byte[] compound = new byte[MAX_WORD_BYTES + TermBytes.PADDING_BYTES];
+
+    private final int[] fragmentStarts = new int[MAX_FRAGMENT_COUNT + 1];
+    private int fragmentCount;
+
     /** Receives a word, which is valid during the call and padded for {@link TermBytes}. */
     abstract void onWord(byte[] word, int offset, int length);
 
@@ -54,12 +68,27 @@ abstract class WordTokenizer {
         onWord(word, offset, length);
     }
 
+    /** Precedes the call of {@link #onWord} with the fragment at {@code index} of its word. */
+    void startFragment(int index) {}
+
+    /** Receives the concatenation of the fragments from {@code firstIndex} to the latest one. */
+    void onCompound(byte[] word, int offset, int length, int firstIndex) {
+        onWord(word, offset, length);
+    }
+
+    /** Makes the fragments on both sides of the position words, and their concatenation too. */
+    final void addOptionalBreak() {
+        if (!isUnspaced && wordLength > 0 && fragmentCount < MAX_FRAGMENT_COUNT - 1) {
+            emitFragment();
+        }
+    }
+
     /** Adds text, which must not end inside a surrogate pair. */
     void addText(char[] text, int offset, int length) {
         int end = offset + length;
         int index = offset;
         while (index < end) {
-            if (!isUnspaced && index + 1 < end && (text[index] | text[index + 1]) < 0x80) {
+            if (!isUnspaced && fragmentCount == 0 && index + 1 < end && (text[index] | text[index + 1]) < 0x80) {
                 // The encoder is vectorized, and stops at the first character that is not ASCII.
                 asciiEncoder.encode(
                         CharBuffer.wrap(text, index, Math.min(end - index, BLOCK_LENGTH)),
@@ -88,6 +117,8 @@ abstract class WordTokenizer {
         if (secondOffset > 0) {
             emitPair();
             onPairTail(word, 0, wordLength);
+        } else if (wordLength > 0 && fragmentCount > 0) {
+            emitFragment();
         } else if (wordLength > 0) {
             onWord(word, 0, wordLength);
         }
@@ -98,6 +129,22 @@ abstract class WordTokenizer {
         wordLength = 0;
         secondOffset = 0;
         isUnspaced = false;
+        fragmentCount = 0;
+    }
+
+    private void emitFragment() {
+        startFragment(fragmentCount);
+        onWord(word, 0, wordLength);
+        int start = fragmentStarts[fragmentCount];
+        int end = Math.min(start + wordLength, MAX_WORD_BYTES);
+        System.arraycopy(word, 0, compound, start, end - start);
+        for (int index = 0; index < fragmentCount && start < end; index++) {
+            if (index == 0 || fragmentCount - index < MAX_INNER_COMPOUND_FRAGMENTS) {
+                onCompound(compound, fragmentStarts[index], end - fragmentStarts[index], index);
+            }
+        }
+        fragmentStarts[++fragmentCount] = end;
+        wordLength = 0;
     }
 
     /**
@@ -135,7 +182,7 @@ abstract class WordTokenizer {
     }
 
     /** Sets the high bit of exactly those ASCII {@code bytes} that are in {@code [first, last]}. */
-    private static long markRange(long bytes, int first, int last) {
+    static long markRange(long bytes, int first, int last) {
         return (bytes + (0x80 - first) * LOW_BITS) & ~(bytes + (0x7f - last) * LOW_BITS);
     }
 

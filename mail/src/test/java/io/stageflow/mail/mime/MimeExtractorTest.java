@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.stageflow.core.graph.Body;
+import io.stageflow.mail.CountingBody;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -28,6 +29,7 @@ class MimeExtractorTest {
         final List<String> headers = new ArrayList<>();
         final List<MimePart> parts = new ArrayList<>();
         final List<String> links = new ArrayList<>();
+        final List<Integer> boundaryOffsets = new ArrayList<>();
         final StringBuilder text = new StringBuilder();
         final ByteArrayOutputStream content = new ByteArrayOutputStream();
 
@@ -52,6 +54,11 @@ class MimeExtractorTest {
         }
 
         @Override
+        public void onInlineBoundary() {
+            boundaryOffsets.add(text.length());
+        }
+
+        @Override
         public void onLink(String url) {
             links.add(url);
         }
@@ -66,7 +73,13 @@ class MimeExtractorTest {
         }
 
         List<Object> listEvents() {
-            return List.of(headers, parts, links, text.toString(), ByteString.copyFrom(content.toByteArray()));
+            return List.of(
+                    headers,
+                    parts,
+                    links,
+                    boundaryOffsets,
+                    text.toString(),
+                    ByteString.copyFrom(content.toByteArray()));
         }
     }
 
@@ -84,6 +97,16 @@ class MimeExtractorTest {
     @CsvSource({
         "gb2312,GB18030,会议镕",
         "ISO-2022-JP,ISO-2022-JP,会議です",
+        "iso-2022-jp,x-windows-iso2022jp,㈱②見積もり",
+        "euc-jp,x-eucJP-Open,②見積もり",
+        "cp932,windows-31j,②見積もり",
+        "big5,x-windows-950,裏面€價格",
+        "cp949,x-windows-949,햏펲",
+        "iso-2022-kr,ISO-2022-KR,회의",
+        "x-gbk,GBK,会议",
+        "ISO-8859-8-I,ISO-8859-8,שלום",
+        "macintosh,x-MacRoman,café",
+        "unicode-1-1-utf-7,UTF-7,Grüße a😀b",
         "koi8-r,KOI8-R,привет",
         "utf-16,UTF-16,a😀b",
         "us-ascii,UTF-8,café",
@@ -97,6 +120,81 @@ class MimeExtractorTest {
                         + Base64.getEncoder().encodeToString(text.getBytes(Charset.forName(actualCharset))))
                 .getBytes(UTF_8);
         assertThat(extractInReads(message, 1).getWords()).isEqualTo(text);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "=?utf-8?B?R3LDvMOfZQ?=,Grüße",
+        "=?latin1?Q?Grüße_=41?=,Grüße A",
+        "=?utf-8?Q?Gr=C3?= =?UTF8*de?B?vA==?=n,Grün",
+        "é =?koi8-r?Q?=C4=C1?= é,é да é",
+        "=?utf-8?X?a?=,=?utf-8?X?a?="
+    })
+    void decodesMalformedEncodedWords(String value, String expected) throws IOException {
+        assertThat(extractMessage(("Subject: " + value).getBytes(StandardCharsets.ISO_8859_1)).headers)
+                .containsExactly("subject=" + expected);
+    }
+
+    @Property(tries = 20, seed = "3")
+    void decodesAnyBytesInEveryCharset(@ForAll byte[] content) throws IOException {
+        String encoded = Base64.getEncoder().encodeToString(content);
+        for (String name : Charset.availableCharsets().keySet()) {
+            Recorder result = extractMessage(
+                    "Subject: =?%s?B?%s?=\nContent-Type: text/plain; charset=%s\nContent-Transfer-Encoding: base64\n\n%s"
+                            .formatted(name, encoded, name, encoded));
+            assertThat(result.content.toByteArray()).isEqualTo(content);
+        }
+    }
+
+    @Test
+    void usesTheMetaCharsetOnlyIfThePartDeclaresNone() throws IOException {
+        String html =
+                "\n\n<META http-equiv=Content-Type content='text/html; charset=koi8-r'>да" + " ".repeat(2000) + "нет";
+        assertThat(extractInReads(("Content-Type: text/html" + html).getBytes(Charset.forName("KOI8-R")), 7)
+                        .getWords())
+                .isEqualTo("да нет");
+        assertThat(extractMessage("Content-Type: text/html; charset=utf-8" + html)
+                        .getWords())
+                .isEqualTo("да нет");
+    }
+
+    @Test
+    void unfoldsFlowedTextAndCalendars() throws IOException {
+        assertThat(extractMessage(
+                                "Content-Type: text/plain; DelSp=Yes; format=flowed\n\n> sun \r\n> day  \r\nat\r\nnoon")
+                        .getWords())
+                .isEqualTo("> sunday at noon");
+        assertThat(extractMessage("Content-Type: text/calendar\n\nA:x\\\r\n nsun\r\n\tday\\, c:\\\\n\r\nB:y")
+                        .getWords())
+                .isEqualTo("A:x sunday, c:\\n B:y");
+    }
+
+    @Test
+    void walksAnEncodedAttachedMessage() throws IOException {
+        String attached = "Subject: inner\n" + MULTIPART + "--a\nContent-Transfer-Encoding: base64\n\nd29yZA==\n--a--";
+        Recorder result = extractMessage(MULTIPART
+                + "--a\nContent-Type: message/rfc822\nContent-Transfer-Encoding: base64\n\n"
+                + Base64.getMimeEncoder().encodeToString(attached.getBytes(UTF_8)) + "\n--a\n\nafter");
+        assertThat(result.getWords()).isEqualTo("word after");
+        assertThat(result.headers).contains("nested subject=inner");
+    }
+
+    @Test
+    void readsFieldsAfterAnInvalidLineAndAByteOrderMark() throws IOException {
+        Recorder result = extractMessage("\ufeffTo: a\nnot indented\nSubject: b\n\nbody");
+        assertThat(result.headers).containsExactly("to=a", "subject=b");
+        assertThat(result.getWords()).isEqualTo("not indented body");
+    }
+
+    @Test
+    void skipsTheAttachmentsThatAnEarlierExtractionLocated() throws IOException {
+        String attachment = "--a\r\nContent-Type: image/png\r\n\r\n" + "-x\r\n".repeat(Body.CHUNK_SIZE_BYTES);
+        byte[] message = (MULTIPART + attachment + attachment + "--a\r\n\r\nfooter\r\n\r\n--a--").getBytes(UTF_8);
+        List<Long> offsets = MimeExtractor.extractMessage(Body.wrap(message), new Recorder());
+        CountingBody body = new CountingBody(message);
+        assertThat(StructureParser.parseMessage(body, offsets))
+                .isEqualTo(StructureParser.parseMessage(Body.wrap(message), List.of()));
+        assertThat(body.readIndexes).containsExactly(0, 4, 8);
     }
 
     @Test
@@ -166,10 +264,10 @@ class MimeExtractorTest {
                                 + "\nword")
                         .getWords())
                 .endsWith("word");
-        byte[] message = ("To: " + "a@b.test,\r\n ".repeat(30_000) + "c\r\nSubject: s\r\n\r\nword").getBytes(UTF_8);
+        byte[] message = ("To: " + "a@b.test,\r\n ".repeat(100_000) + "c\r\nSubject: s\r\n\r\nword").getBytes(UTF_8);
         Recorder result = extractMessage(message);
         assertThat(result.headers).hasSize(2).endsWith("subject=s");
-        assertThat(result.headers.getFirst()).hasSizeLessThan(InputWindow.MAX_LOOKAHEAD_BYTES);
+        assertThat(result.headers.getFirst()).hasSizeLessThan(HeaderParser.MAX_FIELD_BYTES);
         assertThat(extractInReads(message, 1000).listEvents()).isEqualTo(result.listEvents());
     }
 
@@ -190,6 +288,8 @@ class MimeExtractorTest {
         byte[] message = (MULTIPART + fragments.repeat(1 + 80_000 / fragments.length())).getBytes(UTF_8);
         assertThat(extractInReads(message, readSizeBytes).listEvents())
                 .isEqualTo(extractMessage(message).listEvents());
+        assertThat(StructureParser.parseMessage(new CountingBody(message), List.of()))
+                .isEqualTo(StructureParser.parseMessage(Body.wrap(message), List.of()));
     }
 
     @Provide
@@ -200,6 +300,11 @@ class MimeExtractorTest {
                         "\n--a\nContent-Transfer-Encoding: base64\n\n",
                         "\n--a\nContent-Transfer-Encoding: quoted-printable\nContent-Type: text/html\n\n",
                         "\n--a\nSubject: =?",
+                        "\n--a\nContent-Type: text/calendar\n\n",
+                        "\n--a\nContent-Type: text/plain; format=flowed; delsp=yes\n\n",
+                        "\n--a\nContent-Type: message/rfc822\n\n",
+                        "\n--a\nContent-Type: message/rfc822\nContent-Transfer-Encoding: quoted-printable\n\n",
+                        "\\",
                         "x?Q?",
                         "utf-8?B?",
                         "?=",
@@ -243,13 +348,14 @@ class MimeExtractorTest {
 
     private static Recorder extractInReads(byte[] message, int readSizeBytes) throws IOException {
         Recorder recorder = new Recorder();
-        MimeExtractor.extractMessage(
+        MimeExtractor.extractStream(
                 new ByteArrayInputStream(message) {
                     @Override
                     public synchronized int read(byte[] buffer, int offset, int length) {
                         return super.read(buffer, offset, Math.min(length, readSizeBytes));
                     }
                 },
+                0,
                 recorder);
         return recorder;
     }

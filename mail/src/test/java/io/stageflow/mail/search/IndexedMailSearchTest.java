@@ -68,8 +68,8 @@ class IndexedMailSearchTest {
 
     @Test
     void findsWordsAroundAttachments() throws IOException {
-        String start =
-                "Content-Type: multipart/mixed; boundary=b\n\n--b\nContent-Type: image/png; name=diagram.png\n\npixels\n";
+        String start = "Content-Type: multipart/mixed; boundary=b\n\n--b\nContent-Type: image/png; name=diagram.png\n\n"
+                + "pixels\n".repeat(3000);
         fixture.addMessages(
                 start + "--b--\n",
                 start + "--b\n\nfooter\n--b--\n",
@@ -79,6 +79,55 @@ class IndexedMailSearchTest {
         fixture.assertMatches(new BodyText("diagram"), 1, 2, 3, 4);
         fixture.assertMatches(new BodyText("pixels"));
         fixture.assertMatches(new MessageText("footer"), 2, 3, 4);
+    }
+
+    @Test
+    void startsAWordWhereLettersChangeToDigits() throws IOException {
+        fixture.addMessages("\nBooking RES004711b2, total EUR2,400.50", "\nзаказ004711 1004711", "\n9004711 2 400 50");
+        fixture.assertMatches(new BodyText("004711"), 1, 2);
+        fixture.assertMatches(new BodyText("004711b2 total"), 1);
+        fixture.assertMatches(new BodyText("booking 004711"));
+        fixture.assertMatches(new BodyText("2,400.50"), 1);
+    }
+
+    @Test
+    void requiresThePunctuationOfTheQuery() throws IOException {
+        fixture.addMessages("\nWe use C#, and it\u2019s\nfine", "\nCome at #3, it s fine");
+        fixture.assertMatches(new BodyText("c#"), 1);
+        fixture.assertMatches(new BodyText("it's fine"), 1);
+        fixture.assertMatches(new BodyText("c and"), 1);
+    }
+
+    @Test
+    void findsWithTextWhatTheHeaderKeysFind() throws IOException {
+        fixture.addMessages("Subject: Stromrechnung\n\n", "From: abrechnung@a.test\n\n", "\nRechnung", "\nStrom");
+        fixture.assertMatches(new MessageText("rechnung"), 1, 2, 3);
+    }
+
+    @Test
+    void findsBothReadingsOfInlineMarkupInsideAWord() throws IOException {
+        fixture.addMessages("Content-Type: text/html\n\nYour <span>gate</span><a href=x><b>C</b>hanged</a>"
+                + "<i>&Eacute;</i>tage two "
+                + "<i>x</i>".repeat(2 * WordTokenizer.MAX_FRAGMENT_COUNT));
+        for (String text :
+                List.of("changed", "etage", "your gate changed etage two", "your gatechanged", "x".repeat(64))) {
+            fixture.assertMatches(new BodyText(text), 1);
+        }
+        fixture.assertMatches(new BodyText("your changed"));
+        fixture.assertMatches(new BodyText("changed two"));
+    }
+
+    @Test
+    void givesEveryMessageOneSentDay() throws IOException {
+        fixture.addMessages(
+                "Date: 2027-01-05T23:30:00Z\n\n",
+                "Date: Tue Jan  5 23:30:00 UTC 2027\n\n",
+                "Date: January 5, 2027\nDate: 1 Jan 1999\n\n",
+                "Date: soon\n\n",
+                "\n");
+        long day = LocalDate.of(2027, 1, 5).toEpochDay();
+        fixture.assertMatches(new SentDate(day, day + 1), 1, 2, 3);
+        fixture.assertMatches(new SentDate(Long.MIN_VALUE, day), 4, 5);
     }
 
     @Test
@@ -217,7 +266,8 @@ class IndexedMailSearchTest {
             for (int count = 1; count <= 600; count++) {
                 String mailbox = "user" + random.nextInt(3);
                 byte[] message = ("Subject: " + createText(random, 6) + "\r\nX-Note: " + createText(random, 4)
-                                + "\r\n\r\n" + createText(random, 40))
+                                + "\r\nContent-Type: text/html\r\n\r\n" + createText(random, 20) + "<b>"
+                                + createText(random, 2) + "</b>" + createText(random, 20))
                         .getBytes(UTF_8);
                 fixture.addMessage(mailbox, message);
                 unindexed.addMessage(mailbox, message);

@@ -1,4 +1,4 @@
-package io.stageflow.mail.imap;
+package io.stageflow.mail.mime;
 
 import java.util.List;
 import java.util.Map;
@@ -7,10 +7,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * A message or a part, with its byte offsets in the message.
  *
- * @param fields the unfolded, undecoded values of the fields that ENVELOPE and BODYSTRUCTURE use, by lower-case name
- * @param children the parts of a multipart, or the message inside a message/rfc822
+ * @param lineCount valid for text and for attached messages
+ * @param fields the raw values of the fields that ENVELOPE and BODYSTRUCTURE use, by lower-case name
+ * @param children the parts of a multipart, or an attached message
  */
-record MimeEntity(
+public record MimeEntity(
         long headerStart,
         long bodyStart,
         long bodyEnd,
@@ -18,19 +19,16 @@ record MimeEntity(
         String mediaType,
         Map<String, String> fields,
         List<MimeEntity> children) {
-    static final String MESSAGE_TYPE = "message/rfc822";
-
-    boolean isMultipart() {
+    public boolean isMultipart() {
         return mediaType.startsWith("multipart/");
     }
 
-    boolean isMessage() {
-        return mediaType.equals(MESSAGE_TYPE);
+    public boolean isMessage() {
+        return mediaType.equals(ContentFields.MESSAGE_TYPE);
     }
 
     /** Returns the part of this message that {@code path} names (RFC 3501 6.4.5), or null. */
-    @Nullable
-    MimeEntity findPart(List<Long> path) {
+    public @Nullable MimeEntity findPart(List<Long> path) {
         MimeEntity part = this;
         List<MimeEntity> numberedParts = listMessageParts();
         for (long number : path) {
@@ -38,7 +36,9 @@ record MimeEntity(
                 return null;
             }
             part = numberedParts.get((int) number - 1);
-            numberedParts = part.isMessage() ? part.children.getFirst().listMessageParts() : part.children;
+            numberedParts = part.isMessage()
+                    ? part.children.getFirst().listMessageParts()
+                    : part.isMultipart() ? part.children : List.of();
         }
         return part;
     }

@@ -1,42 +1,57 @@
-package io.stageflow.mail.imap;
+package io.stageflow.mail.mime;
 
-import static io.stageflow.mail.imap.ImapSyntax.formatString;
-
-import java.util.stream.Stream;
+import java.util.ArrayDeque;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Converts an address list of RFC 5322 to its ENVELOPE form. Unlike a library parser, it keeps encoded words and 8-bit
+ * Reads an address list of RFC 5322, one address at a time. Unlike a library parser, it keeps encoded words and 8-bit
  * bytes as they are, and it accepts any input.
  */
-final class AddressFormatter {
-    private final String text;
-    private final StringBuilder formatted = new StringBuilder();
+public final class AddressParser {
+    /** As in ENVELOPE: a group starts with an address without a domain, and ends with one without any value. */
+    public record Address(
+            @Nullable String name,
+            @Nullable String route,
+            @Nullable String localPart,
+            @Nullable String domain) {}
+
+    private static final Pattern COMMENT_OR_QUOTE = Pattern.compile("\\([^()]*+\\)|\"");
+
+    private final ValueReader reader;
+    private final ArrayDeque<Address> parsed = new ArrayDeque<>(2);
     private final StringBuilder phrase = new StringBuilder();
-    private int position;
     private @Nullable String angleAddress;
     private @Nullable String comment;
     private boolean isInGroup;
 
-    private AddressFormatter(String text) {
-        this.text = text;
+    public AddressParser(String text) {
+        reader = new ValueReader(text);
     }
 
-    static String formatAddresses(String text) {
-        AddressFormatter formatter = new AddressFormatter(text);
-        while (formatter.position < text.length()) {
-            formatter.readElement();
+    /** Returns null at the end of the list. */
+    public @Nullable Address readAddress() {
+        while (parsed.isEmpty() && reader.hasRemaining()) {
+            readElement();
         }
-        formatter.endGroup();
-        return formatter.formatted.isEmpty() ? "NIL" : "(" + formatter.formatted + ")";
+        if (parsed.isEmpty()) {
+            endGroup();
+        }
+        return parsed.poll();
     }
 
     private void readElement() {
-        char character = text.charAt(position++);
+        char character = reader.readCharacter();
         switch (character) {
-            case '"' -> phrase.append(readEnclosed('"', '"'));
-            case '(' -> comment = readEnclosed('(', ')');
-            case '<' -> angleAddress = readEnclosed('<', '>').replaceAll("\\([^()]*+\\)|\"", "");
+            case '"' -> phrase.append(reader.readEnclosed('"', '"'));
+            case '(' -> comment = reader.readEnclosed('(', ')');
+            case '<' ->
+                angleAddress =
+                        COMMENT_OR_QUOTE.matcher(reader.readEnclosed('<', '>')).replaceAll("");
+            case '[' -> {
+                boolean isDomainLiteral = !phrase.isEmpty() && phrase.charAt(phrase.length() - 1) == '@';
+                phrase.append(character).append(isDomainLiteral ? reader.readEnclosed('[', ']') + ']' : "");
+            }
             case ',' -> endAddress();
             case ';' -> endGroup();
             case ':' -> {
@@ -48,19 +63,6 @@ final class AddressFormatter {
             case ' ', '\t' -> phrase.append(phrase.isEmpty() || phrase.charAt(phrase.length() - 1) == ' ' ? "" : " ");
             default -> phrase.append(character);
         }
-    }
-
-    private String readEnclosed(char opening, char closing) {
-        StringBuilder content = new StringBuilder();
-        for (int depth = 1; position < text.length(); ) {
-            char character = text.charAt(position++);
-            depth += character == closing ? -1 : character == opening ? 1 : 0;
-            if (depth == 0) {
-                break;
-            }
-            content.append(character == '\\' && position < text.length() ? text.charAt(position++) : character);
-        }
-        return content.toString();
     }
 
     private void endAddress() {
@@ -88,8 +90,7 @@ final class AddressFormatter {
 
     private void appendAddress(
             @Nullable String name, @Nullable String route, @Nullable String localPart, @Nullable String domain) {
-        formatted.append(ImapSyntax.formatList(
-                Stream.of(formatString(name), formatString(route), formatString(localPart), formatString(domain))));
+        parsed.add(new Address(name, route, localPart, domain));
         phrase.setLength(0);
         angleAddress = null;
         comment = null;

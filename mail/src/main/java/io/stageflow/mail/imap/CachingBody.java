@@ -1,0 +1,50 @@
+package io.stageflow.mail.imap;
+
+import io.stageflow.core.graph.Body;
+import io.stageflow.mail.net.TimeSlice;
+import java.util.LinkedHashMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the most recently used chunks of a body, so that the items of a FETCH share their reads. One thread owns it.
+ */
+final class CachingBody implements Body {
+    static final int CHUNK_COUNT = 2;
+
+    private final Body body;
+    private final LinkedHashMap<Integer, CompletableFuture<Body>> chunks = new LinkedHashMap<>(4, 1, true);
+
+    CachingBody(Body body) {
+        this.body = body;
+    }
+
+    @Override
+    public long getSizeBytes() {
+        return body.getSizeBytes();
+    }
+
+    @Override
+    public byte @Nullable [] getBytesIfInMemory() {
+        return body.getBytesIfInMemory();
+    }
+
+    @Override
+    public CompletableFuture<byte[]> readRange(long offset, int length) {
+        return body.readRange(offset, length);
+    }
+
+    @Override
+    public CompletableFuture<Body> readChunk(int index) {
+        TimeSlice.yieldIfExpired();
+        // An open body already holds its last chunk.
+        if ((index + 1L) * CHUNK_SIZE_BYTES > getSizeBytes()) {
+            return body.readChunk(index);
+        }
+        CompletableFuture<Body> chunk = chunks.computeIfAbsent(index, body::readChunk);
+        if (chunks.size() > CHUNK_COUNT) {
+            chunks.pollFirstEntry();
+        }
+        return chunk;
+    }
+}

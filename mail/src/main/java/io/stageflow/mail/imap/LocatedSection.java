@@ -1,0 +1,72 @@
+package io.stageflow.mail.imap;
+
+import io.stageflow.core.util.SequenceSet.Range;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A section of one message, as offsets. It holds no content, so its size does not depend on the message. */
+final class LocatedSection {
+    /** Selected header fields are located and written in pages of this many ranges. */
+    private static final int PAGE_RANGE_COUNT = 256;
+
+    private final BodySection section;
+    private final MessageContent content;
+    private final Range extent;
+    /** The length of the section before the partial range is applied. */
+    private long length;
+    /** The offset in the message up to which fields have been located. */
+    private long locatedEnd;
+
+    /** Does the reads that may fail before any of the response is written. */
+    LocatedSection(BodySection section, MessageContent content) throws IOException {
+        this.section = section;
+        this.content = content;
+        this.extent = section.findExtent(content);
+        this.locatedEnd = extent.start();
+        if (section.filtersFields()) {
+            content.locateFields(extent.start(), extent.end(), (name, start, end) -> {
+                length += section.selectsField(name) ? end - start : 0;
+                return true;
+            });
+        } else {
+            length = extent.end() - extent.start();
+            Range partial = section.applyPartial(length);
+            content.awaitRange(extent.start() + partial.start(), extent.start() + partial.end());
+        }
+    }
+
+    void writeTo(ImapConnection connection) throws IOException {
+        Range partial = section.applyPartial(length);
+        connection.writeText(section.label() + " {" + (partial.end() - partial.start()) + "}\r\n");
+        for (long offset = 0; offset < partial.end() && locatedEnd < extent.end(); ) {
+            for (Range range : locateNextRanges()) {
+                connection.writeRange(
+                        range.start() + Math.max(0, partial.start() - offset),
+                        Math.min(range.end(), range.start() + partial.end() - offset),
+                        content::readRange);
+                offset += range.end() - range.start();
+            }
+        }
+    }
+
+    private List<Range> locateNextRanges() throws IOException {
+        long pageStart = locatedEnd;
+        locatedEnd = extent.end();
+        if (!section.filtersFields()) {
+            return List.of(extent);
+        }
+        List<Range> ranges = new ArrayList<>();
+        content.locateFields(pageStart, extent.end(), (name, start, end) -> {
+            if (section.selectsField(name)) {
+                boolean isAdjacent = !ranges.isEmpty() && ranges.getLast().end() == start;
+                ranges.add(new Range(isAdjacent ? ranges.removeLast().start() : start, end));
+            }
+            if (ranges.size() == PAGE_RANGE_COUNT) {
+                locatedEnd = end;
+            }
+            return ranges.size() < PAGE_RANGE_COUNT;
+        });
+        return ranges;
+    }
+}
