@@ -30,7 +30,8 @@ class MailboxModel:
         self.messages: set[Message] = set()
         self.uid_validities = dict.fromkeys(FOLDERS, ANY_UID_VALIDITY)
         self.last_uids: dict[str, int] = {}
-        self.deleted_folders: set[tuple[str, int]] = set()
+        # A new folder of such a name needs a greater value.
+        self.retired_uid_validities: dict[str, int] = {}
         self.quota_bytes = 0
         # The last command, and the state before it.
         self.command = Command("import", "")
@@ -80,14 +81,15 @@ class MailboxModel:
                 self.uid_validities |= SAMPLE_UID_VALIDITIES
             case "restore" if exported is not None:
                 self.add_messages(exported.messages)
-                self.uid_validities |= exported.uid_validities
+                self.uid_validities |= dict.fromkeys(exported.uid_validities, ANY_UID_VALIDITY)
+                self.retired_uid_validities |= exported.uid_validities
             case "create":
                 self.uid_validities[command.target] = ANY_UID_VALIDITY
             case "rename":
                 self.rename_folder(command.source, command.target)
             case "delete":
                 self.messages.difference_update(in_source)
-                self.deleted_folders.add((command.source, self.uid_validities.pop(command.source)))
+                self.retired_uid_validities[command.source] = self.uid_validities.pop(command.source)
                 self.last_uids.pop(command.source, None)
             case "copy" | "move":
                 yield from self.transfer_messages(command, selected)
@@ -124,7 +126,7 @@ class MailboxModel:
         for name, uid_validity in snapshot.uid_validities.items():
             allowed = {self.uid_validities.get(name), None if is_confirmed else self.previous_uid_validities.get(name)}
             is_changed = name not in wrong_names and allowed.isdisjoint((uid_validity, ANY_UID_VALIDITY))
-            is_reused = uid_validity not in allowed and (name, uid_validity) in self.deleted_folders
+            is_reused = uid_validity not in allowed and uid_validity <= self.retired_uid_validities.get(name, 0)
             if is_changed or is_reused:
                 yield "changed_uid_validity", f"{context}: {name} has uid_validity={uid_validity}, expected {allowed}"
         self.messages, self.uid_validities = set(snapshot.messages), dict(snapshot.uid_validities)

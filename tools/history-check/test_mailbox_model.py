@@ -81,8 +81,10 @@ class MailboxModelTest(unittest.TestCase):
     def test_detects_incomplete_export(self) -> None:
         self.events = [Command("restore", "other", "user", reply="OK"), create_snapshot([], "other")]
         self.sequences["other"] = self.events
-        self.assert_result(self.copied.messages, A=7)
-        self.assert_result(self.copied.messages[1:], "wrong_state", A=7)
+        new_values = {name: value + 1 for name, value in self.copied.uid_validities.items()}
+        self.assert_result(self.copied.messages, **new_values)
+        self.assert_result(self.copied.messages[1:], "wrong_state", **new_values)
+        self.assert_result(self.copied.messages, "changed_uid_validity", A=7)
 
     def test_detects_wrong_quota_decision_for_copy(self) -> None:
         self.created.quota_kib = self.created.used_kib

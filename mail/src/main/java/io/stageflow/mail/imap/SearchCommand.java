@@ -4,9 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
-import io.stageflow.mail.mailbox.FlagIndex;
 import io.stageflow.mail.mailbox.FolderSearch;
-import io.stageflow.mail.mailbox.Keywords;
 import io.stageflow.mail.mailbox.SystemFlag;
 import io.stageflow.mail.search.MailSearch;
 import io.stageflow.mail.search.TextCondition;
@@ -59,9 +57,9 @@ final class SearchCommand {
         }
         Key key = readConjunction('\n');
         SequenceSet matches = key.filter().apply(folder.view.copyUids());
-        if (key.cost() != Cost.NOTHING && !folder.unreportedExpunges.isEmpty()) {
-            // Of an expunged message, only its numbers are still known.
-            matches = SequenceSets.computeDifference(matches, folder.unreportedExpunges);
+        if (key.cost() != Cost.NOTHING && !matches.isEmpty()) {
+            // A key gives an arbitrary result for a message that was expunged before or during its reads.
+            matches = SequenceSets.computeDifference(matches, folder.readUnreportedExpunges());
         }
         if (!sequencesWithoutBody.isEmpty()) {
             connection.writeLine("* NO Messages whose content no longer exists were searched as empty: "
@@ -108,14 +106,12 @@ final class SearchCommand {
             case "OLD" -> negateKey(readArguments("RECENT"));
             case "NEW" -> createConjunction(List.of(readArguments("RECENT"), readArguments("UNSEEN")));
             case "SEEN", "ANSWERED", "FLAGGED", "DELETED", "DRAFT" ->
-                matchFlag(FlagIndex.getFlagNumber(SystemFlag.valueOf(name)));
+                new Key(Cost.SUMMARIES, uids -> filters.filterByFlag(uids, SystemFlag.valueOf(name)));
             case "UNSEEN", "UNANSWERED", "UNFLAGGED", "UNDELETED", "UNDRAFT", "UNKEYWORD" ->
                 negateKey(readArguments(name.substring(2)));
             case "KEYWORD" -> {
-                long mask = Keywords.findMask(folder.state, reader.readString());
-                yield mask == 0
-                        ? new Key(Cost.SUMMARIES, _ -> new SequenceSet())
-                        : matchFlag(Long.numberOfTrailingZeros(mask));
+                String keyword = reader.readString();
+                yield new Key(Cost.SUMMARIES, uids -> filters.filterByKeyword(uids, keyword));
             }
             case "LARGER", "SMALLER" -> {
                 long sizeBytes = reader.readNumber();
@@ -171,10 +167,6 @@ final class SearchCommand {
 
     private static Key matchUids(SequenceSet expectedUids) {
         return new Key(Cost.NOTHING, uids -> SequenceSets.computeIntersection(uids, expectedUids));
-    }
-
-    private Key matchFlag(int flagNumber) {
-        return new Key(Cost.SUMMARIES, uids -> filters.filterByFlag(uids, flagNumber));
     }
 
     private Key matchText(TextCondition condition) {

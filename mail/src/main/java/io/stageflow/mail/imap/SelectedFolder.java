@@ -15,7 +15,9 @@ import io.stageflow.mail.proto.StoredMessage;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A session's view of its selected folder: the messages that the client has been told about. */
 final class SelectedFolder {
@@ -30,11 +32,13 @@ final class SelectedFolder {
     final SequenceSet recentUids = new SequenceSet();
     private final ImapConnection connection;
     private final SequenceSet ownChangeNumbers = new SequenceSet();
+    /** Messages whose flags another session changed, and then this one, since the last synchronization. */
+    private SequenceSet contestedUids = new SequenceSet();
     /** Read at the first text search; one to three bytes per message. */
     private final List<ByteString> sequenceBlocks = new ArrayList<>();
 
     private long lastUidWithSequence;
-    private int announcedKeywordCount = -1;
+    private @Nullable List<String> announcedKeywords;
 
     /** Selects the folder and writes the untagged responses of SELECT. */
     SelectedFolder(ImapConnection connection, MailboxClient client, int folderId, boolean isReadOnly)
@@ -79,6 +83,9 @@ final class SelectedFolder {
     /** Runs a command that changes flags. The caller reports the result, so {@link #synchronize} will not. */
     MailboxReply changeFlags(MailboxCommand.Builder command) throws IOException {
         MailboxReply reply = client.executeCommand(command);
+        reply.getMessagesList().stream()
+                .filter(this::hasForeignChange)
+                .forEach(message -> contestedUids.add(message.getUid()));
         if (reply.getUidsCount() > 0) {
             ownChangeNumbers.add(reply.getState().getChangeNumber() + 1);
         }
@@ -92,6 +99,19 @@ final class SelectedFolder {
         return reply;
     }
 
+    /** Returns the messages of the view that no longer exist now. */
+    SequenceSet readUnreportedExpunges() {
+        MailboxReply reply = client.runQuery(createQuery().setChangesAfter(state.getChangeNumber()));
+        addUnreportedExpunges(MailboxClient.collectExpungedUids(reply));
+        return unreportedExpunges;
+    }
+
+    private void addUnreportedExpunges(SequenceSet expungedUids) {
+        if (!expungedUids.isEmpty()) {
+            unreportedExpunges.addAll(SequenceSets.computeIntersection(expungedUids, view.copyUids()));
+        }
+    }
+
     /** Reports new messages, changed flags and, if {@code mayExpunge} is set, expunged messages. */
     void synchronize(boolean mayExpunge) throws IOException {
         MailboxReply reply = client.runQuery(createQuery().setChangesAfter(state.getChangeNumber()));
@@ -99,7 +119,7 @@ final class SelectedFolder {
         SequenceSet expungedUids = MailboxClient.collectExpungedUids(reply);
         if (reply.getState().getChangeNumber() > state.getChangeNumber()) {
             reportFlagChanges(reply);
-            unreportedExpunges.addAll(SequenceSets.computeIntersection(expungedUids, view.copyUids()));
+            addUnreportedExpunges(expungedUids);
         }
 
         if (mayExpunge && !unreportedExpunges.isEmpty()) {
@@ -122,6 +142,7 @@ final class SelectedFolder {
         }
         state = reply.getState();
         ownChangeNumbers.removeRange(1, state.getChangeNumber() + 1);
+        contestedUids = new SequenceSet();
     }
 
     void writeFlags(MailboxReply reply, boolean includesUid) throws IOException {
@@ -145,17 +166,37 @@ final class SelectedFolder {
     }
 
     private void reportFlagChanges(MailboxReply reply) throws IOException {
-        SequenceSet flaggedUids = reply.getIsSnapshot() ? view.copyUids() : new SequenceSet();
-        for (int index = 0; index < reply.getChangesCount(); index++) {
-            if (!ownChangeNumbers.contains(state.getChangeNumber() + index + 1)) {
-                flaggedUids.addAll(
-                        SequenceSet.fromDeltas(reply.getChanges(index).getFlaggedUidsList()));
+        if (!reply.getIsSnapshot()) {
+            SequenceSet flaggedUids = new SequenceSet();
+            for (int index = 0; index < reply.getChangesCount(); index++) {
+                if (!ownChangeNumbers.contains(state.getChangeNumber() + index + 1)) {
+                    flaggedUids.addAll(
+                            SequenceSet.fromDeltas(reply.getChanges(index).getFlaggedUidsList()));
+                }
             }
+            reportFlags(SequenceSets.computeIntersection(flaggedUids, view.copyUids()), _ -> true);
+        } else if (reply.getState().getReplayCount() != state.getReplayCount()) {
+            // Changes that the client knows may have been lost.
+            reportFlags(view.copyUids(), _ -> true);
+        } else if (ownChangeNumbers.findNextAbsent(state.getChangeNumber() + 1)
+                <= reply.getState().getLastFlagChangeNumber()) {
+            reportFlags(
+                    view.copyUids(), message -> hasForeignChange(message) || contestedUids.contains(message.getUid()));
         }
-        for (var batches = MailboxClient.splitBatches(SequenceSets.computeIntersection(flaggedUids, view.copyUids()))
-                        .iterator();
-                batches.hasNext(); ) {
-            writeFlags(readMessages(batches.next()), true);
+    }
+
+    /** Whether the last change of the flags is another session's, and later than the last synchronization. */
+    private boolean hasForeignChange(StoredMessage message) {
+        return message.getChangeNumber() > state.getChangeNumber()
+                && !ownChangeNumbers.contains(message.getChangeNumber());
+    }
+
+    private void reportFlags(SequenceSet uids, Predicate<StoredMessage> isChanged) throws IOException {
+        for (var batches = MailboxClient.splitBatches(uids).iterator(); batches.hasNext(); ) {
+            MailboxReply reply = readMessages(batches.next());
+            List<StoredMessage> changed =
+                    reply.getMessagesList().stream().filter(isChanged).toList();
+            writeFlags(reply.toBuilder().clearMessages().addAllMessages(changed).build(), true);
         }
     }
 
@@ -184,7 +225,7 @@ final class SelectedFolder {
         }
         SequenceSet seenUids = state.getSeenCount() == 0
                 ? new SequenceSet()
-                : FlagIndex.readFlaggedUids(client, folderId, FlagIndex.getFlagNumber(SystemFlag.SEEN));
+                : FlagIndex.readFlaggedUids(client, folderId, SystemFlag.SEEN);
         for (SequenceSet.Range range : view.copyUids().listRanges()) {
             long uid = seenUids.findNextAbsent(range.start());
             if (uid < range.end()) {
@@ -195,8 +236,8 @@ final class SelectedFolder {
     }
 
     private void announceKeywords(FolderState folder) throws IOException {
-        if (folder.getKeywordsCount() > announcedKeywordCount) {
-            announcedKeywordCount = folder.getKeywordsCount();
+        if (!folder.getKeywordsList().equals(announcedKeywords)) {
+            announcedKeywords = folder.getKeywordsList();
             String flags = String.join(
                     " ",
                     Stream.concat(
@@ -204,9 +245,7 @@ final class SelectedFolder {
                                     folder.getKeywordsList().stream())
                             .toList());
             connection.writeLine("* FLAGS (" + flags + ")");
-            connection.writeLine("* OK [PERMANENTFLAGS ("
-                    + (isReadOnly ? "" : flags + (announcedKeywordCount < Keywords.MAX_COUNT ? " \\*" : ""))
-                    + ")] Flags");
+            connection.writeLine("* OK [PERMANENTFLAGS (" + (isReadOnly ? "" : flags + " \\*") + ")] Flags");
         }
     }
 }

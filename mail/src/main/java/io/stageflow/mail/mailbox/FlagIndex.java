@@ -12,6 +12,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Bitmaps of the UIDs that have a flag, during one call of the stage. A message without flags costs no write. Flags are
@@ -33,18 +34,22 @@ public final class FlagIndex {
         this.folderId = folderId;
     }
 
-    public static int getFlagNumber(SystemFlag flag) {
-        return Keywords.MAX_COUNT + Integer.numberOfTrailingZeros(flag.mask);
+    /** Returns the UIDs that have {@code flag}. */
+    public static SequenceSet readFlaggedUids(MailboxClient client, int folderId, SystemFlag flag) {
+        int flagNumber = Keywords.MAX_COUNT + Integer.numberOfTrailingZeros(flag.mask);
+        return readUids(client, folderId, StateQuery.FlagRange.newBuilder().setFlagNumber(flagNumber));
     }
 
-    /** Returns the UIDs that have the flag. */
-    public static SequenceSet readFlaggedUids(MailboxClient client, int folderId, int flagNumber) {
+    static SequenceSet readKeywordUids(MailboxClient client, int folderId, String keyword) {
+        return readUids(client, folderId, StateQuery.FlagRange.newBuilder().setKeyword(keyword));
+    }
+
+    private static SequenceSet readUids(MailboxClient client, int folderId, StateQuery.FlagRange.Builder range) {
         SequenceSet uids = new SequenceSet();
         StateQuery.Builder query = StateQuery.newBuilder().setFolderId(folderId);
-        StateQuery.FlagRange.Builder range = query.getFlagBitmapsBuilder().setFlagNumber(flagNumber);
         List<UidBitmap> bitmaps;
         do {
-            bitmaps = client.runQuery(query).getFlagBitmapsList();
+            bitmaps = client.runQuery(query.setFlagBitmaps(range)).getFlagBitmapsList();
             for (UidBitmap bitmap : bitmaps) {
                 addUids(bitmap, uids);
                 range.setFirstUid(bitmap.getFirstUid() + BITMAP_UID_COUNT);
@@ -53,15 +58,26 @@ public final class FlagIndex {
         return uids;
     }
 
-    static void readBitmaps(KeyedView state, int folderId, StateQuery.FlagRange range, MailboxReply.Builder reply) {
-        long start = (long) range.getFlagNumber() << UID_BIT_COUNT;
+    static void readBitmaps(KeyedView state, int folderId, int flagNumber, long firstUid, MailboxReply.Builder reply) {
+        long start = (long) flagNumber << UID_BIT_COUNT;
         MailboxLayout.FLAG_BITMAP.scanEntries(
-                state, folderId, start + range.getFirstUid(), start + (1L << UID_BIT_COUNT), (entryKey, value) -> {
+                state, folderId, start + firstUid, start + (1L << UID_BIT_COUNT), (entryKey, value) -> {
                     reply.addFlagBitmapsBuilder()
                             .setFirstUid(MailboxLayout.getNumber(entryKey) - start)
                             .setBits(ByteString.copyFrom(value));
                     return reply.getFlagBitmapsCount() < MAX_BITMAPS_PER_REPLY;
                 });
+    }
+
+    /** Whether a message had the flag before this call of the stage. */
+    boolean wasFlagUsed(int flagNumber) {
+        long start = (long) flagNumber << UID_BIT_COUNT;
+        AtomicBoolean hasBitmap = new AtomicBoolean();
+        MailboxLayout.FLAG_BITMAP.scanEntries(state, folderId, start, start + (1L << UID_BIT_COUNT), (_, _) -> {
+            hasBitmap.set(true);
+            return false;
+        });
+        return hasBitmap.get();
     }
 
     /** Sets or clears the bit of {@code uid} for each flag of {@code message}. */

@@ -6,7 +6,9 @@ import io.stageflow.core.graph.KeyValueReader;
 import io.stageflow.core.graph.KeyedView;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
+import io.stageflow.mail.proto.FolderCatalog;
 import io.stageflow.mail.proto.FolderChange;
+import io.stageflow.mail.proto.FolderEntry;
 import io.stageflow.mail.proto.FolderState;
 import io.stageflow.mail.proto.MailboxReply;
 import io.stageflow.mail.proto.SequenceBlock;
@@ -35,6 +37,9 @@ class FolderReader {
 
     final int folderId;
     final FolderState.Builder folder;
+    /** Whether the folder had no UIDVALIDITY before this call. */
+    final boolean lacksUidValidity;
+
     private final KeyedView reader;
 
     FolderReader(KeyedView reader, int folderId, MailboxReply.Status statusIfAbsent) {
@@ -44,11 +49,23 @@ class FolderReader {
         }
         this.reader = reader;
         this.folderId = folderId;
+        this.lacksUidValidity = value == null && !isMailboxOfVersion1(reader, folderId);
         this.folder = Codec.decodeTrusted(FolderState::parseFrom, value).toBuilder();
         if (folder.getLastUid() + countNewReplays() * REPLAY_UID_GAP > MAX_SKIPPED_UID) {
             folder.setUidValidityOffset(folder.getUidValidityOffset() + countNewReplays())
                     .setReplayCount(reader.getReplayCount());
         }
+    }
+
+    /** In such a mailbox, clients may have seen the id of an unused INBOX or Junk as its UIDVALIDITY. */
+    private static boolean isMailboxOfVersion1(KeyedView reader, int unusedFolderId) {
+        FolderEntry otherFolder = unusedFolderId == Folders.INBOX.getFolderId() ? Folders.JUNK : Folders.INBOX;
+        byte[] otherValue = reader.get(MailboxLayout.FOLDER.createKey(otherFolder.getFolderId(), 0));
+        if (otherValue != null) {
+            return !Codec.decodeTrusted(FolderState::parseFrom, otherValue).getHasTimedUidValidity();
+        }
+        FolderCatalog catalog = CatalogStore.readHeader(reader);
+        return reader.getStageVersion() == 1 || (catalog.getCreatedCount() > 0 && !catalog.getHasTimedUidValidity());
     }
 
     final long countNewReplays() {
@@ -97,7 +114,11 @@ class FolderReader {
     }
 
     final void readFlagBitmaps(StateQuery.FlagRange range, MailboxReply.Builder reply) {
-        FlagIndex.readBitmaps(reader, folderId, range, reply);
+        long keywordMask = Keywords.findMask(folder, range.getKeyword());
+        if (!range.hasKeyword() || keywordMask != 0) {
+            int flagNumber = range.hasKeyword() ? Long.numberOfTrailingZeros(keywordMask) : range.getFlagNumber();
+            FlagIndex.readBitmaps(reader, folderId, flagNumber, range.getFirstUid(), reply);
+        }
     }
 
     /** Adds ascending blocks, starting with the one that contains {@code startUid}. */

@@ -27,8 +27,12 @@ public record FolderSearch(
         int folderId,
         FolderState state,
         Supplier<List<ByteString>> sequenceBlocks) {
-    public SequenceSet filterByFlag(SequenceSet uids, int flagNumber) {
-        return SequenceSets.computeIntersection(uids, FlagIndex.readFlaggedUids(client, folderId, flagNumber));
+    public SequenceSet filterByFlag(SequenceSet uids, SystemFlag flag) {
+        return SequenceSets.computeIntersection(uids, FlagIndex.readFlaggedUids(client, folderId, flag));
+    }
+
+    public SequenceSet filterByKeyword(SequenceSet uids, String keyword) {
+        return SequenceSets.computeIntersection(uids, FlagIndex.readKeywordUids(client, folderId, keyword));
     }
 
     public SequenceSet filterBySize(SequenceSet uids, long startBytes, long endBytes) {

@@ -18,29 +18,89 @@ import java.util.TreeMap;
 final class FolderWriter extends FolderReader {
     private static final int EXPUNGED_BLOCK_SIZE = 4096;
 
+    private static final long MAX_UID_VALIDITY = 0xffffffffL;
+
+    /** A greater UIDVALIDITY would leave no room for loss generations. */
+    private static final long MAX_ADOPTED_UID_VALIDITY = MAX_UID_VALIDITY - (1 << 27);
+
     private final KeyedState state;
+    private final long epochSeconds;
+    private final boolean isVersion1;
     private final FlagIndex flagIndex;
     private final SequenceSet flaggedUids = new SequenceSet();
     private final SequenceSet expungedUids = new SequenceSet();
 
-    FolderWriter(KeyedState state, int folderId, MailboxReply.Status statusIfAbsent) {
+    /** The keywords that this call has defined, or found on a message. */
+    private long usedKeywordMask;
+
+    /** {@code epochSeconds} is the time of the command or delivery. */
+    FolderWriter(KeyedState state, int folderId, MailboxReply.Status statusIfAbsent, long epochSeconds) {
         super(state, folderId, statusIfAbsent);
         this.state = state;
+        this.epochSeconds = epochSeconds;
+        isVersion1 = state.getStageVersion() == 1;
         flagIndex = new FlagIndex(state, folderId);
+        if (lacksUidValidity) {
+            folder.setHasTimedUidValidity(true);
+            assignUidValidity(0, 0);
+        }
+    }
+
+    /** Returns the writer of the folder that this call copies messages to. */
+    FolderWriter openTarget(int targetId) {
+        return targetId == folderId
+                ? this
+                : new FolderWriter(state, targetId, MailboxReply.Status.NO_SUCH_TARGET, epochSeconds);
+    }
+
+    /**
+     * Assigns a value above {@code previousValue}: {@code proposedValue} if possible, and otherwise the time, which
+     * also exceeds the values of an earlier cluster or account.
+     */
+    void assignUidValidity(long previousValue, long proposedValue) {
+        long value = canAdoptUidValidity(previousValue, proposedValue)
+                ? proposedValue
+                : Math.max(previousValue % MAX_UID_VALIDITY + 1, epochSeconds + state.getLossGeneration());
+        setUidValidity(value);
+    }
+
+    private void setUidValidity(long value) {
+        folder.setUidValidityOffset(folder.getUidValidityOffset() + value - getUidValidity());
+    }
+
+    private static boolean canAdoptUidValidity(long previousValue, long proposedValue) {
+        return proposedValue > previousValue && proposedValue <= MAX_ADOPTED_UID_VALIDITY;
     }
 
     /** Returns the mask of {@code keywords}. It writes nothing, so a command calls it before its first change. */
     long defineKeywords(List<String> keywords) {
         long mask = 0;
         for (String keyword : keywords) {
-            if (Keywords.findMask(folder, keyword) == 0) {
-                if (folder.getKeywordsCount() == Keywords.MAX_COUNT) {
-                    throw new MailboxException(MailboxReply.Status.LIMIT_EXCEEDED);
-                }
-                folder.addKeywords(keyword);
+            long keywordMask = defineKeyword(keyword);
+            if (keywordMask == 0) {
+                throw new MailboxException(MailboxReply.Status.LIMIT_EXCEEDED);
             }
-            mask |= Keywords.findMask(folder, keyword);
+            mask |= keywordMask;
         }
+        return mask;
+    }
+
+    /** Returns the bit of {@code keyword}, or 0 if all bits belong to other keywords that are in use. */
+    private long defineKeyword(String keyword) {
+        long mask = Keywords.findMask(folder, keyword);
+        if (mask == 0 && folder.getKeywordsCount() < Keywords.MAX_COUNT) {
+            mask = 1L << folder.getKeywordsCount();
+            folder.addKeywords(keyword);
+        }
+        while (mask == 0 && usedKeywordMask != -1 && !isVersion1) {
+            int index = Long.numberOfTrailingZeros(~usedKeywordMask);
+            usedKeywordMask |= 1L << index;
+            if (!flagIndex.wasFlagUsed(index)) {
+                mask = 1L << index;
+                folder.setKeywords(index, keyword);
+            }
+        }
+        usedKeywordMask |= mask;
         return mask;
     }
 
@@ -85,9 +145,14 @@ final class FolderWriter extends FolderReader {
 
     /** Stores a new message and returns its UID. */
     long appendMessage(MailboxCommand.Append append) {
-        long keywordMask = defineKeywords(append.getFlags().getKeywordsList());
+        List<String> keywords = append.getFlags().getKeywordsList();
+        // Another session can take a keyword's bit during the upload, which must not cost the message.
+        long keywordMask = isVersion1
+                ? defineKeywords(keywords)
+                : keywords.stream().mapToLong(this::defineKeyword).reduce(0, (left, right) -> left | right);
         return addMessage(append.getMessage().toBuilder()
                 .clearUid()
+                .setSourceUid(isVersion1 ? 0 : append.getMessage().getUid())
                 .setSequence(state.emitOutput(
                         IndexOutputs.encodeStored(Delivery.getDefaultInstance()),
                         MailboxStage.getBodyReference(append.getMessage())))
@@ -107,10 +172,13 @@ final class FolderWriter extends FolderReader {
         }
         batch.getMessagesList()
                 .forEach(append -> defineKeywords(append.getFlags().getKeywordsList()));
+        selectImportedUidValidity(batch);
         folder.setSourceUidValidity(sourceValidity);
+        if (folder.getSourceId().isEmpty()) {
+            folder.setSourceId(batch.getSourceId());
+        }
         if (folder.getLastUid() == 0) {
-            folder.setUidValidityOffset(folder.getUidValidityOffset() + sourceValidity - getUidValidity())
-                    .setReplayCount(state.getReplayCount());
+            folder.setReplayCount(state.getReplayCount());
         }
         skipReplayGap();
         // A replay has no order between writers. A message that follows its successors gets the next free UID.
@@ -138,6 +206,18 @@ final class FolderWriter extends FolderReader {
         }
     }
 
+    private void selectImportedUidValidity(MailboxCommand.Import batch) {
+        long sourceValue = batch.getSourceUidValidity();
+        long previousValue = lacksUidValidity ? 0 : getUidValidity();
+        if (batch.getRenewsUidValidity()) {
+            if (folder.getSourceUidValidity() == 0 && getUidValidity() <= sourceValue) {
+                assignUidValidity(sourceValue, 0);
+            }
+        } else if (folder.getLastUid() == 0 && (isVersion1 || canAdoptUidValidity(previousValue, sourceValue))) {
+            setUidValidity(sourceValue);
+        }
+    }
+
     private void advanceSourceUid(long sourceUid) {
         if (folder.getLastUid() > folder.getLastSourceUid()) {
             replaceSourceUidValidity();
@@ -147,18 +227,27 @@ final class FolderWriter extends FolderReader {
 
     private void replaceSourceUidValidity() {
         if (getUidValidity() == folder.getSourceUidValidity()) {
-            folder.setUidValidityOffset(folder.getUidValidityOffset() + 1);
+            if (isVersion1) {
+                setUidValidity(getUidValidity() + 1);
+            } else {
+                assignUidValidity(getUidValidity(), 0);
+            }
         }
     }
 
-    StoredMessage setFlags(StoredMessage message, int flagMask, long keywordMask) {
+    StoredMessage setFlags(StoredMessage message, int flagMask, long keywordMask, boolean isFromImport) {
         StoredMessage changed = message.toBuilder()
                 .setFlagMask(flagMask)
                 .setKeywordMask(keywordMask)
                 .build();
         if (flagMask != message.getFlagMask() || keywordMask != message.getKeywordMask()) {
             subtractMessage(message);
-            putMessage(message.getUid(), changed.toBuilder().clearUid().build());
+            StoredMessage.Builder stored = changed.toBuilder().clearUid();
+            if (!isVersion1) {
+                folder.setLastFlagChangeNumber(folder.getChangeNumber() + 1);
+                stored.setChangeNumber(folder.getLastFlagChangeNumber());
+            }
+            putMessage(message.getUid(), (isFromImport ? stored : stored.clearSourceUid()).build());
             flaggedUids.add(message.getUid());
         }
         return changed;

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** The names and subscriptions in a FolderCatalog. The functions that change it throw {@link MailboxException}. */
@@ -18,7 +19,25 @@ public final class Folders {
     public static final int MAX_FOLDER_COUNT = 4000;
     public static final int MAX_NAME_LENGTH = 500;
 
+    /** Printable ASCII in modified UTF-7. */
+    private static final Pattern VALID_NAME = Pattern.compile("(?:[ -~&&[^&]]|&[A-Za-z0-9+,]*+-)++");
+
     private Folders() {}
+
+    /** Whether {@code name} is short enough, in modified UTF-7 and without an empty level. */
+    public static boolean isValidName(String name) {
+        return name.length() <= MAX_NAME_LENGTH
+                && VALID_NAME.matcher(name).matches()
+                && !("/" + name + "/").contains("//");
+    }
+
+    /** Returns {@code name} with a first level of INBOX, whose letter case has no meaning, in upper case. */
+    public static String normalizeInbox(String name) {
+        String inbox = INBOX.getName();
+        return (name + "/").regionMatches(true, 0, inbox + "/", 0, inbox.length() + 1)
+                ? inbox + name.substring(inbox.length())
+                : name;
+    }
 
     public static List<FolderEntry> listFolders(FolderCatalog catalog) {
         return Stream.concat(Stream.of(INBOX, JUNK), catalog.getFoldersList().stream())
@@ -39,7 +58,7 @@ public final class Folders {
                 .toList();
     }
 
-    private static int getLastFolderId(FolderCatalog catalog) {
+    static int getLastFolderId(FolderCatalog catalog) {
         return JUNK.getFolderId() + catalog.getCreatedCount();
     }
 
@@ -105,7 +124,8 @@ public final class Folders {
         if (new HashSet<>(names).size() < names.size()) {
             throw new MailboxException(MailboxReply.Status.FOLDER_EXISTS);
         }
-        if (Math.max(names.size(), catalog.getToggledSubscriptionsCount()) > MAX_FOLDER_COUNT
+        if (names.size() + catalog.getOmittedFolderCount() > MAX_FOLDER_COUNT
+                || catalog.getToggledSubscriptionsCount() + catalog.getOmittedSubscriptionCount() > MAX_FOLDER_COUNT
                 || names.stream().anyMatch(name -> name.length() > MAX_NAME_LENGTH)) {
             throw new MailboxException(MailboxReply.Status.LIMIT_EXCEEDED);
         }

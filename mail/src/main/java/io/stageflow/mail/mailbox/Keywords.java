@@ -10,7 +10,7 @@ public final class Keywords {
 
     private Keywords() {}
 
-    /** Returns the bit of {@code keyword}, or 0 if the folder has never used it. */
+    /** Returns the bit of {@code keyword}, or 0 if it has none. */
     public static long findMask(FolderStateOrBuilder folder, String keyword) {
         for (int index = 0; index < folder.getKeywordsCount(); index++) {
             if (folder.getKeywords(index).equalsIgnoreCase(keyword)) {

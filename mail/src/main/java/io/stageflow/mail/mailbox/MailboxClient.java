@@ -7,14 +7,17 @@ import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
 import io.stageflow.mail.proto.FolderCatalog;
+import io.stageflow.mail.proto.FolderEntry;
 import io.stageflow.mail.proto.FolderState;
 import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.mail.proto.MailboxReply;
 import io.stageflow.mail.proto.SequenceBlock;
 import io.stageflow.mail.proto.StateQuery;
 import io.stageflow.mail.proto.UidRanges;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import java.util.stream.Gatherers;
@@ -37,17 +40,25 @@ public record MailboxClient(KeyedClient keyedClient, String mailbox, long uidVal
     }
 
     public MailboxReply executeCommand(MailboxCommand.Builder command) {
+        command.setUidValidity(uidValidity).setEpochSeconds(Instant.now().getEpochSecond());
         return decodeReply(keyedClient
-                .executeCommand(
-                        mailbox, command.setUidValidity(uidValidity).build().toByteArray())
+                .executeCommand(mailbox, command.build().toByteArray())
                 .join());
     }
 
+    /** The first query of an unused INBOX or Junk assigns its UIDVALIDITY. */
     public MailboxReply runQuery(StateQuery.Builder query) {
-        return decodeReply(
-                keyedClient.runQuery(mailbox, query.build().toByteArray()).join());
+        MailboxReply reply = sendQuery(query);
+        if (!reply.getLacksUidValidity()) {
+            return reply;
+        }
+        // This command changes nothing else.
+        executeCommand(
+                MailboxCommand.newBuilder().setFolderId(query.getFolderId()).setClaimRecentUpToUid(0));
+        return runQuery(query);
     }
 
+    /** Returns all names, which can take megabytes. */
     public FolderCatalog readCatalog() {
         return runQuery(StateQuery.newBuilder().setCatalog(true)).getCatalog();
     }
@@ -56,10 +67,37 @@ public record MailboxClient(KeyedClient keyedClient, String mailbox, long uidVal
         return runQuery(StateQuery.newBuilder().setFolderId(folderId).setState(true));
     }
 
+    /** Like {@link #readState}, but assigns no UIDVALIDITY. */
+    public MailboxReply peekState(int folderId) {
+        return sendQuery(StateQuery.newBuilder().setFolderId(folderId).setState(true));
+    }
+
+    private MailboxReply sendQuery(StateQuery.Builder query) {
+        return decodeReply(
+                keyedClient.runQuery(mailbox, query.build().toByteArray()).join());
+    }
+
+    public Optional<FolderEntry> findFolder(String name) {
+        return Folders.findFolder(readExcerpt(name), name);
+    }
+
     public int findFolderId(String name, MailboxReply.Status statusIfAbsent) {
-        return Folders.findFolder(Folders.isPermanent(name) ? FolderCatalog.getDefaultInstance() : readCatalog(), name)
+        return findFolder(name)
                 .orElseThrow(() -> new MailboxException(statusIfAbsent))
                 .getFolderId();
+    }
+
+    /** Returns the number of names that {@link #readCatalog} would return. */
+    public int countNames() {
+        FolderCatalog excerpt =
+                runQuery(StateQuery.newBuilder().setFolderName("")).getCatalog();
+        return excerpt.getOmittedFolderCount() + excerpt.getOmittedSubscriptionCount();
+    }
+
+    private FolderCatalog readExcerpt(String name) {
+        return Folders.isPermanent(name)
+                ? FolderCatalog.getDefaultInstance()
+                : runQuery(StateQuery.newBuilder().setFolderName(name)).getCatalog();
     }
 
     /** Like {@link #readUsage}, but the result may lack recent changes. */
@@ -82,7 +120,7 @@ public record MailboxClient(KeyedClient keyedClient, String mailbox, long uidVal
                 mailbox,
                 StateQuery.newBuilder()
                         .setFolderId(folderId)
-                        .setState(true)
+                        .setWatchedState(true)
                         .build()
                         .toByteArray(),
                 MailboxReply.newBuilder()
@@ -96,14 +134,13 @@ public record MailboxClient(KeyedClient keyedClient, String mailbox, long uidVal
     public void expungeDeleted(int folderId, SequenceSet uids) {
         expungeMessages(
                 folderId,
-                SequenceSets.computeIntersection(
-                        uids, FlagIndex.readFlaggedUids(this, folderId, FlagIndex.getFlagNumber(SystemFlag.DELETED))),
+                SequenceSets.computeIntersection(uids, FlagIndex.readFlaggedUids(this, folderId, SystemFlag.DELETED)),
                 true);
     }
 
     /** Expunges the folder's messages in batches, and then deletes it. */
     public void deleteFolder(String name) {
-        int folderId = Folders.requireDeletable(readCatalog(), name).getFolderId();
+        int folderId = Folders.requireDeletable(readExcerpt(name), name).getFolderId();
         expungeMessages(folderId, readUids(folderId), false);
         executeCommand(MailboxCommand.newBuilder().setDeleteFolder(name));
     }

@@ -1,12 +1,21 @@
 package io.stageflow.mail.mailbox;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.stageflow.core.graph.KeyValueReader;
 import java.nio.ByteBuffer;
+import java.util.function.BiConsumer;
 
 /** The kinds of entries of a mailbox. */
 enum MailboxLayout {
-    /** The FolderCatalog. */
+    /** The header of the FolderCatalog: see {@link CatalogStore}. */
     CATALOG('N'),
+    /** A folder id (4 bytes), by name. */
+    FOLDER_NAME('D'),
+    /** An empty value for each name whose subscription is toggled. */
+    SUBSCRIPTION('U'),
+    /** The greatest UIDVALIDITY (8 bytes) of the folders that have left a name, by a hash of the name. */
+    RETIRED_UID_VALIDITY('V'),
     /** A FolderState. INBOX and Junk have none until they are used. */
     FOLDER('F'),
     /** A StoredMessage, by UID. */
@@ -43,6 +52,18 @@ enum MailboxLayout {
     /** Visits the entries of a folder whose numbers are in {@code [start, end)}. */
     void scanEntries(KeyValueReader state, int folderId, long start, long end, KeyValueReader.EntryVisitor visitor) {
         state.scan(createKey(folderId, start), createKey(folderId, end), visitor);
+    }
+
+    byte[] createNameKey(String name) {
+        return ((char) kind + name).getBytes(UTF_8);
+    }
+
+    /** Visits the entries whose names are in {@code [start, end)}. */
+    void scanNames(KeyValueReader state, String start, String end, BiConsumer<String, byte[]> visitor) {
+        state.scan(createNameKey(start), createNameKey(end), (entryKey, value) -> {
+            visitor.accept(new String(entryKey, 1, entryKey.length - 1, UTF_8), value);
+            return true;
+        });
     }
 
     static long getNumber(byte[] entryKey) {

@@ -9,10 +9,9 @@ import io.stageflow.core.graph.KeyedStage;
 import io.stageflow.core.graph.KeyedState;
 import io.stageflow.core.graph.KeyedView;
 import io.stageflow.core.util.SequenceSet;
+import io.stageflow.mail.mailbox.CatalogStore.NameRange;
 import io.stageflow.mail.proto.Delivery;
 import io.stageflow.mail.proto.FlagSet;
-import io.stageflow.mail.proto.FolderCatalog;
-import io.stageflow.mail.proto.FolderEntry;
 import io.stageflow.mail.proto.FolderState;
 import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.mail.proto.MailboxReply;
@@ -31,7 +30,16 @@ public final class MailboxStage implements KeyedStage<Delivery> {
     /** The most messages that one command or query names. It is also the stored length of a SequenceBlock. */
     public static final int BATCH_SIZE = 256;
 
-    private static final byte[] CATALOG_KEY = MailboxLayout.CATALOG.createKey(0, 0);
+    /** The package documentation lists what version 2 changes. */
+    @Override
+    public int getVersion() {
+        return 2;
+    }
+
+    @Override
+    public int getOldestVersion() {
+        return 1;
+    }
 
     @Override
     public void applyItem(KeyedState state, Delivery delivery, BodyReference body) {
@@ -56,9 +64,10 @@ public final class MailboxStage implements KeyedStage<Delivery> {
     public byte[] applyCommand(KeyedState state, byte[] encodedCommand) {
         MailboxCommand command = Codec.decodeTrusted(MailboxCommand::parseFrom, encodedCommand);
         PendingDeliveries.applyDeliveries(state);
+        CatalogStore.migrateHeader(state);
         return buildReply(reply -> {
             if (command.getFolderId() == 0) {
-                state.put(CATALOG_KEY, changeCatalog(state, command).toByteArray());
+                new CatalogWriter(state, command.getEpochSeconds()).applyCommand(command);
             } else {
                 changeFolder(state, command, reply);
             }
@@ -71,7 +80,8 @@ public final class MailboxStage implements KeyedStage<Delivery> {
         StateQuery query = Codec.decodeTrusted(StateQuery::parseFrom, encodedQuery);
         return buildReply(reply -> {
             switch (query.getSubjectCase()) {
-                case CATALOG -> reply.setCatalog(readCatalog(state));
+                case CATALOG -> reply.setCatalog(CatalogStore.readExcerpt(state, NameRange.ALL));
+                case FOLDER_NAME -> reply.setCatalog(CatalogStore.readFolder(state, query.getFolderName()));
                 case USAGE -> reply.setState(sumFolders(state));
                 default -> readFolder(new FolderReader(state, query.getFolderId(), NO_SUCH_FOLDER), query, reply);
             }
@@ -82,9 +92,11 @@ public final class MailboxStage implements KeyedStage<Delivery> {
         return new BodyReference(message.getBodyReference().toByteArray());
     }
 
+    /** Returns the day in the message's own time zone, as INTERNALDATE shows it. */
     public static long getReceivedEpochDay(StoredMessage message) {
         return Math.floorDiv(
-                message.getReceivedEpochSeconds(), Duration.ofDays(1).toSeconds());
+                message.getReceivedEpochSeconds() + message.getUtcOffsetSeconds(),
+                Duration.ofDays(1).toSeconds());
     }
 
     public static MailSearch.Candidate createSearchCandidate(StoredMessage message) {
@@ -104,10 +116,6 @@ public final class MailboxStage implements KeyedStage<Delivery> {
         return reply.build().toByteArray();
     }
 
-    private static FolderCatalog readCatalog(KeyedView state) {
-        return Codec.decodeTrusted(FolderCatalog::parseFrom, state.get(CATALOG_KEY));
-    }
-
     private static FolderState.Builder sumFolders(KeyedView state) {
         FolderState.Builder total = FolderState.newBuilder();
         state.scan(MailboxLayout.FOLDER.createKey(0, 0), MailboxLayout.FOLDER.createKey(-1, 1), (_, value) -> {
@@ -120,9 +128,10 @@ public final class MailboxStage implements KeyedStage<Delivery> {
     }
 
     private static void readFolder(FolderReader reader, StateQuery query, MailboxReply.Builder reply) {
-        reader.describeFolder(reply);
+        reader.describeFolder(reply.setLacksUidValidity(reader.lacksUidValidity));
         switch (query.getSubjectCase()) {
             case STATE -> {}
+            case WATCHED_STATE -> reply.clearReplayCount();
             case SNAPSHOT -> reader.readSnapshot(reply);
             case CHANGES_AFTER -> reader.readChanges(query.getChangesAfter(), reply);
             case MESSAGES ->
@@ -137,62 +146,38 @@ public final class MailboxStage implements KeyedStage<Delivery> {
         }
     }
 
-    private static FolderCatalog changeCatalog(KeyedState state, MailboxCommand command) {
-        FolderCatalog catalog = readCatalog(state);
-        return switch (command.getActionCase()) {
-            case CREATE_FOLDER -> {
-                FolderCatalog extended = Folders.addFolder(catalog, command.getCreateFolder());
-                state.put(
-                        MailboxLayout.FOLDER.createKey(
-                                extended.getFoldersList().getLast().getFolderId(), 0),
-                        new byte[0]);
-                yield extended;
-            }
-            case DELETE_FOLDER -> {
-                FolderEntry folder = Folders.requireDeletable(catalog, command.getDeleteFolder());
-                new FolderWriter(state, folder.getFolderId(), NO_SUCH_FOLDER).deleteFolder();
-                yield Folders.removeFolder(catalog, folder);
-            }
-            case RENAME_FOLDER ->
-                Folders.renameFolder(
-                        catalog,
-                        command.getRenameFolder().getName(),
-                        command.getRenameFolder().getNewName());
-            case SUBSCRIBE -> Folders.setSubscription(catalog, command.getSubscribe(), true);
-            case UNSUBSCRIBE -> Folders.setSubscription(catalog, command.getUnsubscribe(), false);
-            default -> throw new MailboxException(MailboxReply.Status.UNSUPPORTED);
-        };
-    }
-
     private static void changeFolder(KeyedState state, MailboxCommand command, MailboxReply.Builder reply) {
         if (command.hasAppend() || command.hasImportMessages()) {
             addMessages(state, command, /* isReplayed= */ false, reply);
             return;
         }
-        FolderWriter writer = new FolderWriter(state, command.getFolderId(), NO_SUCH_FOLDER);
+        FolderWriter writer = new FolderWriter(state, command.getFolderId(), NO_SUCH_FOLDER, command.getEpochSeconds());
         writer.describeFolder(reply);
         if (command.getUidValidity() != 0 && command.getUidValidity() != reply.getUidValidity()) {
             throw new MailboxException(MailboxReply.Status.UID_VALIDITY_CHANGED);
         }
         SequenceSet uids = new SequenceSet();
         command.getUidsList().forEach(uids::add);
-        List<StoredMessage> messages = writer.readMessages(uids);
+        List<StoredMessage> messages = writer.readMessages(uids).stream()
+                .filter(message -> !command.getIsFromImport() || message.getSourceUid() != 0)
+                .toList();
+        FlagChange flagChange = new FlagChange(writer, messages, command.getIsFromImport(), reply);
         switch (command.getActionCase()) {
-            case ADD_FLAGS -> changeFlags(writer, messages, command.getAddFlags(), (old, given) -> old | given, reply);
-            case REPLACE_FLAGS -> changeFlags(writer, messages, command.getReplaceFlags(), (_, given) -> given, reply);
+            case ADD_FLAGS -> flagChange.applyFlags(command.getAddFlags(), (old, given) -> old | given);
+            case REPLACE_FLAGS -> flagChange.applyFlags(command.getReplaceFlags(), (_, given) -> given);
             case REMOVE_FLAGS -> {
                 FlagSet.Builder flags = command.getRemoveFlags().toBuilder().clearKeywords();
                 command.getRemoveFlags().getKeywordsList().stream()
                         .filter(keyword -> Keywords.findMask(writer.folder, keyword) != 0)
                         .forEach(flags::addKeywords);
-                changeFlags(writer, messages, flags.build(), (old, given) -> old & ~given, reply);
+                flagChange.applyFlags(flags.build(), (old, given) -> old & ~given);
             }
             case COPY_TO_FOLDER_ID -> {
-                copyMessages(state, writer, messages, command.getCopyToFolderId(), reply);
+                copyMessages(writer, messages, command.getCopyToFolderId(), reply);
                 messages.forEach(message -> changeCopyCount(state, message, 1));
             }
             case MOVE_TO_FOLDER_ID -> {
-                copyMessages(state, writer, messages, command.getMoveToFolderId(), reply);
+                copyMessages(writer, messages, command.getMoveToFolderId(), reply);
                 messages.forEach(writer::removeMessage);
             }
             case EXPUNGE_IF_DELETED -> {
@@ -217,22 +202,19 @@ public final class MailboxStage implements KeyedStage<Delivery> {
         boolean isReplayed = command.getReplayCount() != state.getReplayCount();
         if (isReplayed) {
             // A replay restores the message, but its folder and the import's previous message may be lost.
-            command.setFolderId(findOrCreateFolder(state, command.getFolderName()));
+            command.setFolderId(findOrCreateFolder(state, command.build()));
         }
         buildReply(reply -> addMessages(state, command.build(), isReplayed, reply));
     }
 
     /** Returns the id of INBOX if the catalog has no room for the folder. */
-    private static int findOrCreateFolder(KeyedState state, String name) {
-        buildReply(_ -> state.put(
-                CATALOG_KEY,
-                changeCatalog(
-                                state,
-                                MailboxCommand.newBuilder()
-                                        .setCreateFolder(name)
-                                        .build())
-                        .toByteArray()));
-        return Folders.findFolder(readCatalog(state), name)
+    private static int findOrCreateFolder(KeyedState state, MailboxCommand upload) {
+        MailboxCommand.Import batch = upload.getImportMessages();
+        long proposedUidValidity = batch.getRenewsUidValidity() ? 0 : batch.getSourceUidValidity();
+        CatalogStore.migrateHeader(state);
+        buildReply(_ -> new CatalogWriter(state, upload.getEpochSeconds())
+                .createFolder(upload.getFolderName(), proposedUidValidity));
+        return Folders.findFolder(CatalogStore.readFolder(state, upload.getFolderName()), upload.getFolderName())
                 .orElse(Folders.INBOX)
                 .getFolderId();
     }
@@ -240,7 +222,8 @@ public final class MailboxStage implements KeyedStage<Delivery> {
     private static void addMessages(
             KeyedState state, MailboxCommand command, boolean isReplayed, MailboxReply.Builder reply) {
         try {
-            FolderWriter writer = new FolderWriter(state, command.getFolderId(), MailboxReply.Status.NO_SUCH_TARGET);
+            FolderWriter writer = new FolderWriter(
+                    state, command.getFolderId(), MailboxReply.Status.NO_SUCH_TARGET, command.getEpochSeconds());
             if (command.hasAppend()) {
                 reply.addNewUids(writer.appendMessage(command.getAppend()));
             } else if (!isReplayed
@@ -261,37 +244,33 @@ public final class MailboxStage implements KeyedStage<Delivery> {
         }
     }
 
-    private static void changeFlags(
-            FolderWriter writer,
-            List<StoredMessage> messages,
-            FlagSet flags,
-            LongBinaryOperator operator,
-            MailboxReply.Builder reply) {
-        long keywordMask = writer.defineKeywords(flags.getKeywordsList());
-        for (StoredMessage message : messages) {
-            reply.addMessages(writer.setFlags(
-                    message,
-                    (int) operator.applyAsLong(message.getFlagMask(), flags.getFlagMask()),
-                    operator.applyAsLong(message.getKeywordMask(), keywordMask)));
-            if (!reply.getMessages(reply.getMessagesCount() - 1).equals(message)) {
-                reply.addUids(message.getUid());
+    private record FlagChange(
+            FolderWriter writer, List<StoredMessage> messages, boolean isFromImport, MailboxReply.Builder reply) {
+        void applyFlags(FlagSet flags, LongBinaryOperator operator) {
+            long keywordMask = writer.defineKeywords(flags.getKeywordsList());
+            for (StoredMessage message : messages) {
+                StoredMessage changed = writer.setFlags(
+                        message,
+                        (int) operator.applyAsLong(message.getFlagMask(), flags.getFlagMask()),
+                        operator.applyAsLong(message.getKeywordMask(), keywordMask),
+                        isFromImport);
+                reply.addMessages(changed);
+                if (!changed.equals(message)) {
+                    reply.addUids(message.getUid());
+                }
             }
         }
     }
 
     private static void copyMessages(
-            KeyedState state,
-            FolderWriter source,
-            List<StoredMessage> messages,
-            int targetId,
-            MailboxReply.Builder reply) {
-        FolderWriter target = targetId == source.folderId
-                ? source
-                : new FolderWriter(state, targetId, MailboxReply.Status.NO_SUCH_TARGET);
+            FolderWriter source, List<StoredMessage> messages, int targetId, MailboxReply.Builder reply) {
+        FolderWriter target = source.openTarget(targetId);
         List<StoredMessage> copies = messages.stream()
                 .map(message -> message.toBuilder()
                         .clearUid()
                         .clearAppendId()
+                        .clearChangeNumber()
+                        .clearSourceUid()
                         .setKeywordMask(
                                 target.defineKeywords(Keywords.listKeywords(source.folder, message.getKeywordMask())))
                         .build())

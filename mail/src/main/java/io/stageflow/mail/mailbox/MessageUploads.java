@@ -7,6 +7,7 @@ import io.stageflow.mail.proto.MailboxReply;
 import io.stageflow.mail.proto.StoredMessage;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -26,6 +27,7 @@ public final class MessageUploads {
         return MailboxCommand.newBuilder()
                 .setFolderId(folderId)
                 .setFolderName(folderName)
+                .setEpochSeconds(Instant.now().getEpochSecond())
                 .setReplayCount(target.getReplayCount());
     }
 

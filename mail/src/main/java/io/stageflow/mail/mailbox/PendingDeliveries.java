@@ -36,6 +36,7 @@ final class PendingDeliveries {
                 .setFolderId(folder.getFolderId())
                 .setMessage(message)
                 .setReplayCount(state.getReplayCount())
+                .setStageVersionOffset(state.getStageVersion() - 1)
                 .build();
         state.put(MailboxLayout.PENDING.createKey(0, message.getSequence()), delivery.toByteArray());
         if (HashCommon.murmurHash3(message.getSequence()) % MEAN_PENDING_COUNT == 0) {
@@ -57,7 +58,7 @@ final class PendingDeliveries {
     static KeyedView createAppliedView(KeyedView state) {
         OverlayTransaction overlay = new OverlayTransaction(state);
         readDeliveries(state).forEach(delivery -> applyDelivery(state, overlay, delivery));
-        return new DeliveryState(state, overlay, state.getReplayCount());
+        return new DeliveryState(state, overlay, state.getReplayCount(), state.getStageVersion());
     }
 
     /** Starts at the cursor, because a scan would step over the tombstones before it. */
@@ -75,15 +76,16 @@ final class PendingDeliveries {
 
     private static void applyDelivery(KeyedView mailbox, KeyValueTransaction entries, PendingDelivery delivery) {
         FolderWriter writer = new FolderWriter(
-                new DeliveryState(mailbox, entries, delivery.getReplayCount()),
+                new DeliveryState(mailbox, entries, delivery.getReplayCount(), delivery.getStageVersionOffset() + 1),
                 delivery.getFolderId(),
-                MailboxReply.Status.NO_SUCH_FOLDER);
+                MailboxReply.Status.NO_SUCH_FOLDER,
+                delivery.getMessage().getReceivedEpochSeconds());
         writer.addMessage(delivery.getMessage());
         writer.saveFolder();
     }
 
-    /** A mailbox with other entries and another replay count. A delivery has emitted its output already. */
-    private record DeliveryState(KeyedView mailbox, KeyValueTransaction entries, long replayCount)
+    /** A mailbox with other entries, replay count and version. A delivery has emitted its output already. */
+    private record DeliveryState(KeyedView mailbox, KeyValueTransaction entries, long replayCount, int stageVersion)
             implements KeyedState {
         @Override
         public String getKey() {
@@ -98,6 +100,11 @@ final class PendingDeliveries {
         @Override
         public long getReplayCount() {
             return replayCount;
+        }
+
+        @Override
+        public int getStageVersion() {
+            return stageVersion;
         }
 
         @Override

@@ -4,7 +4,12 @@
  * <p>Invariants: UIDs and folder ids are never reused, and a UID's output sequence never changes. A body is released
  * exactly when its last copy in any folder is expunged (I5). Each command and query handles a bounded batch.
  *
- * <p>Format: an entry key is a kind byte, a folder id (4 bytes) and a number (8 bytes). {@code MailboxLayout} lists the
- * kinds, and {@code mailbox.proto} defines the values. An incompatible value needs a new kind.
+ * <p>Format: an entry key is a kind byte, followed by a name or by a folder id (4 bytes) and a number (8 bytes).
+ * {@code MailboxLayout} lists the kinds, and {@code mailbox.proto} defines the values. An incompatible value needs a
+ * new kind.
+ *
+ * <p>Version 2 of the stage assigns UIDVALIDITY from the time, stores each folder name in an entry of its own, reuses
+ * the bits of keywords, and adds the change number and the source UID to messages. An operation of version 1 writes the
+ * bytes that it always has (I14).
  */
 package io.stageflow.mail.mailbox;

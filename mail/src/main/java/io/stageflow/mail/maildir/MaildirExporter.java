@@ -10,16 +10,15 @@ import io.stageflow.core.scheduler.Priority;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.mail.mailbox.Folders;
 import io.stageflow.mail.mailbox.MailboxClient;
+import io.stageflow.mail.mailbox.MailboxException;
 import io.stageflow.mail.mailbox.MailboxStage;
 import io.stageflow.mail.proto.Envelope;
-import io.stageflow.mail.proto.FolderCatalog;
 import io.stageflow.mail.proto.FolderEntry;
 import io.stageflow.mail.proto.MailboxReply;
 import io.stageflow.mail.proto.StoredMessage;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
-import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -29,63 +28,121 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
 
 /** One call of an export. Only the owner of the node's process can read the directories that it creates. */
 public final class MaildirExporter {
     private static final int READ_AHEAD_COUNT = 16;
-    private static final String BASE_NAME_SUFFIX = ".stageflow";
+    private static final int MAX_PASS_COUNT = 10;
 
     private final BodyReader bodyReader;
     private final MailboxClient client;
+    private final boolean deletesObsoleteFiles;
     private final BooleanSupplier mayContinue;
+    private final Set<String> warnings = new LinkedHashSet<>();
+    private final Map<FolderEntry, List<String>> errorsByFolder = new LinkedHashMap<>();
     private long messageCount;
-    private long lostCount;
 
-    /** Creates an exporter that stops between batches once {@code mayContinue} returns false. */
-    public MaildirExporter(GraphRuntime<Envelope> runtime, String mailbox, BooleanSupplier mayContinue) {
+    /**
+     * Creates an exporter that stops between batches once {@code mayContinue} returns false.
+     *
+     * @param deletesObsoleteFiles whether to delete the messages and folders of earlier runs that the mailbox has lost
+     */
+    public MaildirExporter(
+            GraphRuntime<Envelope> runtime, String mailbox, boolean deletesObsoleteFiles, BooleanSupplier mayContinue) {
         this.bodyReader = runtime.getBodyReader();
         this.client = new MailboxClient(runtime.getKeyedClient(), mailbox);
+        this.deletesObsoleteFiles = deletesObsoleteFiles;
         this.mayContinue = mayContinue;
     }
 
-    /** Writes the messages that {@code root} lacks, updates the flags of the others, and deletes the expunged ones. */
+    /**
+     * Writes the messages that {@code root} lacks, and updates the flags of the others. A pass can miss a message that
+     * moves between folders, so passes repeat until no message has left a folder during one.
+     */
     public TransferProgress exportMailbox(Path root) throws IOException {
-        claimDirectory(root);
-        FolderCatalog catalog = client.readCatalog();
-        Set<Path> exportedDirectories = new HashSet<>();
-        for (FolderEntry entry : Folders.listFolders(catalog)) {
-            MaildirFolder folder = MaildirFolder.resolveFolder(root, entry.getName());
-            exportedDirectories.add(folder.directory());
-            if (!exportFolder(entry.getFolderId(), folder)) {
-                return new TransferProgress(messageCount, false);
+        MaildirTree tree = new MaildirTree(root);
+        claimDirectory(tree);
+        Map<FolderEntry, MailboxReply> previousStates = Map.of();
+        Map<FolderEntry, MailboxReply> states = readStates();
+        for (int passCount = 0; !countRemovals(states).equals(countRemovals(previousStates)); passCount++) {
+            if (passCount == MAX_PASS_COUNT) {
+                throw new IOException("Clients moved or expunged messages during each of passCount=" + passCount
+                        + " passes, so some may be missing. Run the export again.");
+            }
+            for (Map.Entry<FolderEntry, MailboxReply> entry : states.entrySet()) {
+                if (!entry.getValue().equals(previousStates.get(entry.getKey()))
+                        && !exportFolder(tree, entry.getKey(), entry.getValue())) {
+                    return new TransferProgress(messageCount, false, List.copyOf(warnings), List.of());
+                }
+            }
+            previousStates = states;
+            states = readStates();
+        }
+        if (deletesObsoleteFiles) {
+            deleteOtherFolders(tree, states.keySet());
+        }
+        tree.writeSubscriptions(Folders.listSubscriptions(client.readCatalog()));
+        syncFileSystem(root);
+        Files.deleteIfExists(tree.getUnfinishedMarker());
+        IOUtils.fsync(root, true);
+        errorsByFolder.keySet().retainAll(states.keySet());
+        List<String> errors =
+                errorsByFolder.values().stream().flatMap(List::stream).toList();
+        if (!errors.isEmpty()) {
+            throw new IOException(String.join("\n", errors) + "\nEverything else is in directory=" + root);
+        }
+        return new TransferProgress(messageCount, true, List.copyOf(warnings), List.of());
+    }
+
+    private Map<FolderEntry, MailboxReply> readStates() {
+        Map<FolderEntry, MailboxReply> states = new LinkedHashMap<>();
+        for (FolderEntry folder : Folders.listFolders(client.readCatalog())) {
+            try {
+                states.put(folder, client.readState(folder.getFolderId()));
+            } catch (MailboxException rejection) {
+                if (rejection.getStatus() != MailboxReply.Status.NO_SUCH_FOLDER) {
+                    throw rejection;
+                }
+                // A client has deleted the folder, possibly after it moved the messages to a new one.
+                return readStates();
             }
         }
-        for (MaildirFolder folder : MaildirFolder.listFolders(root)) {
-            if (!exportedDirectories.contains(folder.directory())
-                    && deleteUnlistedFiles(new MessageFileIndex(folder.directory()))) {
+        return states;
+    }
+
+    /** Returns the UIDVALIDITY of each folder, and the number of UIDs that have left it. */
+    private static Map<FolderEntry, List<Long>> countRemovals(Map<FolderEntry, MailboxReply> states) {
+        Map<FolderEntry, List<Long>> counts = new HashMap<>();
+        states.forEach((folder, reply) -> counts.put(
+                folder,
+                List.of(
+                        reply.getUidValidity(),
+                        reply.getState().getLastUid() - reply.getState().getMessageCount())));
+        return counts;
+    }
+
+    private static void deleteOtherFolders(MaildirTree tree, Set<FolderEntry> folders) throws IOException {
+        Set<String> names = folders.stream()
+                .map(FolderEntry::getName)
+                .map(Folders::normalizeInbox)
+                .collect(Collectors.toSet());
+        for (MaildirFolder folder : tree.listFolders(_ -> {})) {
+            if (!names.contains(folder.name()) && new ExportedFolder(folder, 0).deleteObsoleteFiles()) {
                 IOUtils.rm(folder.directory());
             }
         }
-        Files.write(
-                root.resolve(MaildirFolder.SUBSCRIPTIONS_FILE),
-                MaildirFolder.formatSubscriptions(Folders.listSubscriptions(catalog)));
-        syncFileSystem(root);
-        if (lostCount > 0) {
-            throw new IOException(lostCount
-                    + " messages are permanently lost, or were expunged during the export. All others are in directory="
-                    + root);
-        }
-        return new TransferProgress(messageCount, true);
     }
 
     /** One syncfs(2) costs far less than an fsync per message. */
@@ -97,27 +154,17 @@ public final class MaildirExporter {
         }
     }
 
-    /** Deletes the unlisted files that an earlier export wrote. Returns false if files of another program remain. */
-    private static boolean deleteUnlistedFiles(MessageFileIndex files) throws IOException {
-        AtomicBoolean hasForeignFiles = new AtomicBoolean();
-        files.visitUnlistedFiles((baseName, file) -> {
-            if (!baseName.endsWith(BASE_NAME_SUFFIX)) {
-                hasForeignFiles.set(true);
-            } else if (files.wasScanned(baseName)) {
-                Files.delete(file);
-            }
-        });
-        return !hasForeignFiles.get();
-    }
-
-    private void claimDirectory(Path root) throws IOException {
-        Path marker = root.resolve("stageflow-export");
+    private void claimDirectory(MaildirTree tree) throws IOException {
+        Path root = tree.root();
+        Path marker = tree.getExportMarker();
         Set<PosixFilePermission> ownerOnly = PosixFilePermissions.fromString("rwx------");
         Files.createDirectories(root, PosixFilePermissions.asFileAttribute(ownerOnly));
         try (Stream<Path> children = Files.list(root)) {
             // A crash may have left an empty directory or an empty marker.
-            if (children.allMatch(marker::equals) && marker.toFile().length() == 0) {
+            if (children.allMatch(Set.of(marker, tree.getUnfinishedMarker())::contains)
+                    && marker.toFile().length() == 0) {
                 Files.setPosixFilePermissions(root, ownerOnly);
+                Files.write(tree.getUnfinishedMarker(), new byte[0]);
                 IOUtils.fsync(Files.writeString(marker, client.mailbox()), false);
                 IOUtils.fsync(root, true);
             }
@@ -127,66 +174,57 @@ public final class MaildirExporter {
         }
     }
 
-    private boolean exportFolder(int folderId, MaildirFolder folder) throws IOException {
-        for (String name : List.of("cur", "new", "tmp")) {
-            Files.createDirectories(folder.directory().resolve(name));
-        }
-        SequenceSet uids = client.readUids(folderId);
-        MailboxReply reply = client.readState(folderId);
-        Path temporaryFile = folder.directory().resolve("tmp", UidList.FILE_NAME);
-        try (Writer uidList = Files.newBufferedWriter(temporaryFile)) {
-            uidList.write(
-                    "3 V" + reply.getUidValidity() + " N" + (reply.getState().getLastUid() + 1) + "\n");
-            if (!exportMessages(folderId, folder, uids, uidList)) {
-                return false;
+    /** Returns false if the call must end. */
+    private boolean exportFolder(MaildirTree tree, FolderEntry entry, MailboxReply state) throws IOException {
+        MaildirFolder folder = tree.createFolder(entry.getName(), warnings::add);
+        ExportedFolder files = new ExportedFolder(folder, state.getUidValidity());
+        MailboxClient folderClient = new MailboxClient(client.keyedClient(), client.mailbox(), state.getUidValidity());
+        long lostCount = 0;
+        try {
+            SequenceSet uids = folderClient.readUids(entry.getFolderId());
+            for (var batches = MailboxClient.splitBatches(uids).iterator(); batches.hasNext(); ) {
+                if (messageCount > 0 && !mayContinue.getAsBoolean()) {
+                    return false;
+                }
+                MailboxReply reply = folderClient.readMessages(entry.getFolderId(), batches.next());
+                lostCount += writeFiles(
+                        listMissingFiles(files, reply), folder.directory().resolve("tmp", "message"));
             }
+            if (deletesObsoleteFiles) {
+                files.deleteObsoleteFiles();
+            }
+            files.writeUidList(state.getState().getLastUid(), tree, warnings::add);
+        } catch (MailboxException _) {
+            // The folder was deleted or has another UIDVALIDITY, so another pass follows.
         }
-        Files.move(temporaryFile, folder.directory().resolve(UidList.FILE_NAME), StandardCopyOption.REPLACE_EXISTING);
-        List<String> keywords = client.readState(folderId).getState().getKeywordsList();
-        Files.write(
-                folder.directory().resolve(MaildirFolder.KEYWORDS_FILE),
-                keywords.stream()
-                        .limit(MaildirFolder.MAX_KEYWORD_COUNT)
-                        .map(keyword -> keywords.indexOf(keyword) + " " + keyword)
-                        .toList());
+        List<String> errors = new ArrayList<>();
+        if (lostCount > 0) {
+            errors.add("folder=%s: %d messages are permanently lost.".formatted(folder.name(), lostCount));
+        }
+        if (files.hasOmittedKeywords()) {
+            errors.add("folder=%s: its files lack the keywords beyond the %d that a Maildir can hold."
+                    .formatted(folder.name(), MaildirFolder.MAX_KEYWORD_COUNT));
+        }
+        errorsByFolder.put(entry, errors);
         return true;
     }
 
-    private boolean exportMessages(int folderId, MaildirFolder folder, SequenceSet uids, Writer uidList)
+    private static List<Map.Entry<Path, StoredMessage>> listMissingFiles(ExportedFolder files, MailboxReply reply)
             throws IOException {
-        MessageFileIndex existingFiles = new MessageFileIndex(folder.directory());
-        for (var batches = MailboxClient.splitBatches(uids).iterator(); batches.hasNext(); ) {
-            if (messageCount > 0 && !mayContinue.getAsBoolean()) {
-                return false;
+        List<Map.Entry<Path, StoredMessage>> missingFiles = new ArrayList<>();
+        for (StoredMessage message : reply.getMessagesList()) {
+            Path file = files.prepareFile(reply.getState(), message);
+            // A power loss may have truncated a file of an earlier run.
+            if (!Files.exists(file) || Files.size(file) != message.getSizeBytes()) {
+                missingFiles.add(Map.entry(file, message));
             }
-            MailboxReply reply = client.readMessages(folderId, batches.next());
-            List<Map.Entry<Path, StoredMessage>> missingFiles = new ArrayList<>();
-            for (StoredMessage message : reply.getMessagesList()) {
-                if (message.getKeywordMask() >>> MaildirFolder.MAX_KEYWORD_COUNT != 0) {
-                    throw new IOException("folder=" + folder.name() + " uses more than the "
-                            + MaildirFolder.MAX_KEYWORD_COUNT + " keywords that a Maildir can hold");
-                }
-                String baseName = message.getReceivedEpochSeconds() + ".V" + reply.getUidValidity() + "U"
-                        + message.getUid() + BASE_NAME_SUFFIX;
-                existingFiles.markListed(baseName);
-                Path file = folder.directory().resolve("cur", baseName + MaildirFolder.formatFlags(message));
-                uidList.write(message.getUid() + " :" + baseName + "\n");
-                Path existingFile = existingFiles.findFile(baseName);
-                if (existingFile != null && !existingFile.equals(file)) {
-                    Files.move(existingFile, file);
-                }
-                // A power loss may have truncated a file of an earlier run.
-                if (existingFile == null || Files.size(file) != message.getSizeBytes()) {
-                    missingFiles.add(Map.entry(file, message));
-                }
-            }
-            writeFiles(missingFiles, folder.directory().resolve("tmp", "message"));
         }
-        deleteUnlistedFiles(existingFiles);
-        return true;
+        return missingFiles;
     }
 
-    private void writeFiles(List<Map.Entry<Path, StoredMessage>> files, Path temporaryFile) throws IOException {
+    /** Returns the number of messages whose body no longer exists. */
+    private int writeFiles(List<Map.Entry<Path, StoredMessage>> files, Path temporaryFile) throws IOException {
+        int lostCount = 0;
         ArrayDeque<CompletableFuture<Body>> bodies = new ArrayDeque<>();
         var unopenedFiles = files.iterator();
         for (Map.Entry<Path, StoredMessage> file : files) {
@@ -211,5 +249,6 @@ public final class MaildirExporter {
             Files.move(temporaryFile, file.getKey(), StandardCopyOption.REPLACE_EXISTING);
             messageCount++;
         }
+        return lostCount;
     }
 }

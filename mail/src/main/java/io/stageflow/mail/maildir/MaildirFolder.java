@@ -1,9 +1,8 @@
 package io.stageflow.mail.maildir;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
-import io.stageflow.mail.mailbox.Folders;
 import io.stageflow.mail.mailbox.SystemFlag;
 import io.stageflow.mail.proto.FlagSet;
 import io.stageflow.mail.proto.StoredMessage;
@@ -11,75 +10,24 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/**
- * One directory of a Maildir++ tree, with Dovecot's files {@code dovecot-uidlist} (version 3) and
- * {@code dovecot-keywords}. Symbolic links are ignored, so a user's Maildir cannot name another user's mail.
- */
+/** One directory of a {@link MaildirTree}, and the flags in the names of its files. */
 record MaildirFolder(String name, Path directory) {
-    static final String KEYWORDS_FILE = "dovecot-keywords";
-    static final String SUBSCRIPTIONS_FILE = "subscriptions";
     static final int MAX_KEYWORD_COUNT = 26;
-    /**
-     * A period separates levels in directory names, so one inside a name is escaped as by Dovecot's listescape plugin.
-     */
-    private static final String ESCAPED_PERIOD = "\\2e";
+    private static final String KEYWORDS_FILE = "dovecot-keywords";
 
-    static MaildirFolder resolveFolder(Path root, String name) {
-        return new MaildirFolder(
-                name,
-                name.equals(Folders.INBOX.getName())
-                        ? root
-                        : root.resolve("." + escapeName(name).replace('/', '.')));
-    }
-
-    static List<MaildirFolder> listFolders(Path root) throws IOException {
-        if (!isMaildir(root)) {
-            throw new IOException("directory=" + root + " is not a Maildir: it has no cur directory");
-        }
-        try (Stream<Path> children = Files.list(root)) {
-            return Stream.concat(
-                            Stream.of(resolveFolder(root, Folders.INBOX.getName())),
-                            children.sorted()
-                                    .filter(child ->
-                                            child.getFileName().toString().startsWith(".") && isMaildir(child))
-                                    .map(child -> new MaildirFolder(
-                                            decodeName(child.getFileName()
-                                                    .toString()
-                                                    .substring(1)),
-                                            child)))
-                    .toList();
-        }
-    }
-
-    static List<String> readSubscriptions(Path root) throws IOException {
-        List<String> lines = readLines(root.resolve(SUBSCRIPTIONS_FILE));
-        return lines.stream()
-                .skip(lines.indexOf("V\t2") == 0 ? 1 : 0)
-                .map(line -> decodeName(line.replace('\t', '.')))
-                .toList();
-    }
-
-    static List<String> formatSubscriptions(List<String> names) {
-        return Stream.concat(
-                        Stream.of("V\t2", ""),
-                        names.stream().map(name -> escapeName(name).replace('/', '\t')))
-                .toList();
-    }
-
-    static String formatFlags(StoredMessage message) {
+    static String formatFlags(StoredMessage message, BitSet keywordNumbers) {
         StringBuilder letters = new StringBuilder(":2,");
         Stream.of(SystemFlag.values())
                 .filter(flag -> flag.isSetOn(message))
                 .map(MaildirFolder::getLetter)
                 .sorted()
                 .forEach(letters::append);
-        BitSet.valueOf(new long[] {message.getKeywordMask()}).stream()
-                .forEach(index -> letters.append((char) ('a' + index)));
+        keywordNumbers.stream().forEach(index -> letters.append((char) ('a' + index)));
         return letters.toString();
     }
 
@@ -99,7 +47,7 @@ record MaildirFolder(String name, Path directory) {
     }
 
     Map<Integer, String> readKeywords() throws IOException {
-        Map<Integer, String> keywords = new HashMap<>();
+        Map<Integer, String> keywords = new TreeMap<>();
         for (String line : readLines(directory.resolve(KEYWORDS_FILE))) {
             if (!line.matches("[0-9]{1,2} [!-~&&[^(){%*\"\\\\\\]]]{1,100}")) {
                 throw new IOException(
@@ -108,6 +56,14 @@ record MaildirFolder(String name, Path directory) {
             keywords.put(Integer.valueOf(line.split(" ", 2)[0]), line.split(" ", 2)[1]);
         }
         return keywords;
+    }
+
+    void writeKeywords(Map<Integer, String> keywords) throws IOException {
+        Files.write(
+                directory.resolve(KEYWORDS_FILE),
+                keywords.entrySet().stream()
+                        .map(entry -> entry.getKey() + " " + entry.getValue())
+                        .toList());
     }
 
     private static char getLetter(SystemFlag flag) {
@@ -120,21 +76,10 @@ record MaildirFolder(String name, Path directory) {
         };
     }
 
-    private static String escapeName(String name) {
-        return name.replace("\\", "\\5c").replace(".", ESCAPED_PERIOD);
-    }
-
-    private static String decodeName(String directoryName) {
-        return directoryName.replace('.', '/').replace(ESCAPED_PERIOD, ".").replace("\\5c", "\\");
-    }
-
-    private static boolean isMaildir(Path path) {
-        return Files.isDirectory(path, NOFOLLOW_LINKS) && Files.isDirectory(path.resolve("cur"), NOFOLLOW_LINKS);
-    }
-
-    private static List<String> readLines(Path file) throws IOException {
+    static List<String> readLines(Path file) throws IOException {
         return Files.isRegularFile(file, NOFOLLOW_LINKS)
-                ? Files.readAllLines(file, ISO_8859_1).stream()
+                ? new String(Files.readAllBytes(file), UTF_8)
+                        .lines()
                         .filter(line -> !line.isBlank())
                         .toList()
                 : List.of();

@@ -11,6 +11,8 @@ import io.stageflow.mail.mailbox.MailboxClient;
 import io.stageflow.mail.mailbox.MailboxException;
 import io.stageflow.mail.mailbox.MessageUploads;
 import io.stageflow.mail.proto.Envelope;
+import io.stageflow.mail.proto.FlagSet;
+import io.stageflow.mail.proto.FolderEntry;
 import io.stageflow.mail.proto.FolderState;
 import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.mail.proto.MailboxReply;
@@ -18,20 +20,23 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
-import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.commons.codec.digest.DigestUtils;
 import org.jspecify.annotations.Nullable;
 
 /** One call of an import. It uses only the lower half of the node's admission window, so inbound mail comes first. */
@@ -42,46 +47,77 @@ public final class MaildirImporter {
 
     private final SourceSession<Envelope> session;
     private final MailboxClient client;
+    private final ImportOptions options;
     private final BooleanSupplier mayContinue;
     private final List<String> warnings = new ArrayList<>();
-    private final Map<String, Integer> unlistedFileCounts = new TreeMap<>();
+    private final List<String> errors = new ArrayList<>();
+    /** The ids of the folders that have messages from an earlier call. */
+    private final Map<MaildirFolder, Integer> resumedFolderIds = new LinkedHashMap<>();
+
     private final ArrayDeque<CompletableFuture<String>> pendingCommits = new ArrayDeque<>();
+    /** The mailbox of which the Maildir is an export, or an empty string. */
+    private String exportedMailbox = "";
+
+    private boolean hasSourceFiles;
     private long messageCount;
     private @Nullable String firstQueueId;
     private String lastQueueId = "";
 
     /** Creates an importer that stops between messages once {@code mayContinue} returns false. */
-    public MaildirImporter(GraphRuntime<Envelope> runtime, String mailbox, BooleanSupplier mayContinue) {
+    public MaildirImporter(
+            GraphRuntime<Envelope> runtime, String mailbox, ImportOptions options, BooleanSupplier mayContinue) {
+        this.options = options;
         this.session = runtime.getSource().openSession();
         this.client = new MailboxClient(runtime.getKeyedClient(), mailbox);
         this.mayContinue = mayContinue;
     }
 
+    /** A folder that fails stops no other. The last call then throws, with a description of each omission. */
     public TransferProgress importMailbox(Path root) throws IOException, InterruptedException {
-        for (MaildirFolder folder : MaildirFolder.listFolders(root)) {
+        MaildirTree tree = new MaildirTree(root);
+        List<MaildirFolder> folders = tree.listFolders(errors::add);
+        if (Files.exists(tree.getUnfinishedMarker())) {
+            throw new IOException(
+                    "directory=%s is an unfinished export. Run the export again, or delete file=%s to import what it has."
+                            .formatted(root, tree.getUnfinishedMarker()));
+        }
+        exportedMailbox = String.join("", MaildirFolder.readLines(tree.getExportMarker()));
+        for (MaildirFolder folder : folders) {
             try {
                 if (!importFolder(folder)) {
                     return createProgress(/* isComplete= */ false);
                 }
-            } catch (MailboxException rejection) {
-                throw new IOException(
-                        "directory=" + folder.directory() + " was rejected with " + rejection.getMessage()
-                                + (rejection.getStatus() == MailboxReply.Status.PREVIOUS_MESSAGE_MISSING
-                                        ? "; a folder has at most " + Keywords.MAX_COUNT + " keywords"
-                                        : ""),
-                        rejection);
+            } catch (IOException | InvalidPathException | MailboxException failure) {
+                errors.add("directory=" + folder.directory() + ": " + describeFailure(failure));
+                awaitCommits(0);
             }
         }
-        MaildirFolder.readSubscriptions(root)
+        for (Map.Entry<MaildirFolder, Integer> entry : resumedFolderIds.entrySet()) {
+            if (messageCount > 0 && !mayContinue.getAsBoolean()) {
+                return createProgress(/* isComplete= */ false);
+            }
+            copyChanges(entry.getKey(), entry.getValue());
+        }
+        tree.readSubscriptions()
                 .forEach(name ->
                         client.executeCommand(MailboxCommand.newBuilder().setSubscribe(name)));
-        if (!unlistedFileCounts.isEmpty()) {
-            warnings.addFirst(
-                    "The import is incomplete: dovecot-uidlist has no UID for some files, fileCountByFolder=%s. Run \"doveadm mailbox status -u %s uidnext '*'\" and import again."
-                            .formatted(unlistedFileCounts, client.mailbox()));
-            throw new IOException(String.join("\n", warnings));
+        reportRemovedFolders(folders);
+        TransferProgress progress = createProgress(/* isComplete= */ true);
+        if (!errors.isEmpty()) {
+            errors.addAll(warnings);
+            progress.queueIdRanges()
+                    .forEach(range -> errors.add(messageCount + " other messages are queued as " + range));
+            throw new IOException("The import is incomplete.\n" + String.join("\n", errors));
         }
-        return createProgress(/* isComplete= */ true);
+        return progress;
+    }
+
+    private static String describeFailure(Exception failure) {
+        if (failure instanceof MailboxException rejection) {
+            return "rejected with %s. The limits are %d folders, and %d keywords per folder."
+                    .formatted(rejection.getMessage(), Folders.MAX_FOLDER_COUNT, Keywords.MAX_COUNT);
+        }
+        return failure.getClass() == IOException.class ? String.valueOf(failure.getMessage()) : failure.toString();
     }
 
     private TransferProgress createProgress(boolean isComplete) {
@@ -92,78 +128,106 @@ public final class MaildirImporter {
                 firstQueueId == null ? List.of() : List.of(firstQueueId + " to " + lastQueueId));
     }
 
+    /** Returns whether no message remains. */
     private boolean importFolder(MaildirFolder folder) throws IOException, InterruptedException {
-        UidList uidList = new UidList(folder.directory());
-        if (Folders.findFolder(client.readCatalog(), folder.name()).isEmpty()) {
-            client.executeCommand(MailboxCommand.newBuilder().setCreateFolder(folder.name()));
+        SourceFolder source = new SourceFolder(folder, options.assumesExpunges());
+        hasSourceFiles |= source.hasFiles();
+        MailboxCommand.Builder command = prepareTarget(folder.name(), source.uidList);
+        if (source.uidList.isBlank()) {
+            source.requireAllListed();
+            return true;
         }
-        int folderId = client.findFolderId(folder.name(), MailboxReply.Status.NO_SUCH_TARGET);
-        MailboxReply target = client.readState(folderId);
-        FolderState state = target.getState();
-        if (state.getSourceUidValidity() != 0 && state.getSourceUidValidity() != uidList.getUidValidity()) {
-            throw new IOException(
-                    "The import of directory=%s cannot resume: its uidValidity=%d differs from the imported uidValidity=%d. It is another Maildir, or it had no dovecot-uidlist and has changed. Move its files to a folder with a new name to import them all."
-                            .formatted(folder.directory(), uidList.getUidValidity(), state.getSourceUidValidity()));
-        }
-        MailboxCommand.Builder command = MessageUploads.createCommand(folderId, folder.name(), target);
-        command.getImportMessagesBuilder()
-                .setSourceUidValidity(uidList.getUidValidity())
-                .setPreviousSourceUid(state.getLastSourceUid());
-        boolean isComplete = uploadFiles(folder, uidList, command);
+        MailboxCommand.Import.Builder action = command.getImportMessagesBuilder();
+        boolean isResumed = action.getPreviousSourceUid() > 0;
+        boolean isComplete = source.visitMessages(action.getPreviousSourceUid(), (uid, file) -> {
+            if (file == null) {
+                // The later messages must wait, because UIDs ascend.
+                throw new IOException(
+                        "the file of uid=%d is missing, and Dovecot's index records no expunge. Finish the copy and import again, or pass --assume-expunged."
+                                .formatted(uid));
+            }
+            return commitFile(command, uid, file, source.parseFlags(file));
+        });
         awaitCommits(0);
-        command.getImportMessagesBuilder().setLastSourceUid(isComplete ? uidList.getLastUid() : 0);
-        MailboxReply reply = client.executeCommand(command);
-        if (reply.getNewUidValidity() != uidList.getUidValidity()) {
+        if (isComplete) {
+            source.requireAllListed();
+            action.setLastSourceUid(source.uidList.getLastUid());
+        }
+        long uidValidity = client.executeCommand(command).getNewUidValidity();
+        if (!action.getRenewsUidValidity() && uidValidity != action.getSourceUidValidity()) {
             warnings.add("folder=%s could not keep UIDVALIDITY %d and has %d. Clients will download it again."
-                    .formatted(folder.name(), uidList.getUidValidity(), reply.getNewUidValidity()));
+                    .formatted(folder.name(), action.getSourceUidValidity(), uidValidity));
+        }
+        if (isResumed) {
+            resumedFolderIds.put(folder, command.getFolderId());
         }
         return isComplete;
     }
 
-    /** Uploads the files after the previous UID of {@code command}, and advances it. Returns whether none remains. */
-    private boolean uploadFiles(MaildirFolder folder, UidList uidList, MailboxCommand.Builder command)
-            throws IOException, InterruptedException {
-        Map<Integer, String> keywords = folder.readKeywords();
-        // The list was read first, so a concurrent delivery is an unlisted file and not an expunged UID.
-        MessageFileIndex files = new MessageFileIndex(folder.directory());
-        MessageFileIndex rescannedFiles = null;
-        MailboxCommand.Import.Builder action = command.getImportMessagesBuilder();
-        long lastAbsentUid = 0;
-        try (Stream<UidList.Entry> stream = uidList.streamEntries()) {
-            Iterator<UidList.Entry> entries = stream.iterator();
-            while (entries.hasNext()) {
-                UidList.Entry entry = entries.next();
-                files.markListed(entry.baseName());
-                if (entry.uid() <= action.getPreviousSourceUid()) {
-                    continue;
-                }
-                Path file = files.findFile(entry.baseName());
-                if (file == null) {
-                    // A flag change renames a file, and one scan can miss it.
-                    if (rescannedFiles == null || rescannedFiles.isRenamed(entry.baseName())) {
-                        rescannedFiles = new MessageFileIndex(folder.directory());
-                    }
-                    file = rescannedFiles.findFile(entry.baseName());
-                }
-                if (file == null) {
-                    lastAbsentUid = entry.uid();
-                } else if (!commitFile(command, entry.uid(), file, keywords)) {
-                    return false;
-                }
+    /** Creates the folder if needed, and returns the command that continues its import. */
+    private MailboxCommand.Builder prepareTarget(String name, UidList uidList) throws IOException {
+        boolean keepsUidValidity = uidList.hasFile()
+                && switch (options.uidValidity()) {
+                    case AUTO -> exportedMailbox.isEmpty();
+                    case KEEP -> true;
+                    case NEW -> false;
+                };
+        MailboxCommand.Import.Builder action = MailboxCommand.Import.newBuilder()
+                .setSourceUidValidity(uidList.getUidValidity())
+                .setSourceId(
+                        exportedMailbox.isEmpty()
+                                ? uidList.getGuid()
+                                : DigestUtils.sha256Hex(exportedMailbox).substring(0, 32))
+                .setRenewsUidValidity(!keepsUidValidity);
+        if (client.findFolder(name).isEmpty()) {
+            client.executeCommand(MailboxCommand.newBuilder()
+                    .setCreateFolder(name)
+                    .setProposedUidValidity(keepsUidValidity ? uidList.getUidValidity() : 0));
+        }
+        int folderId = client.findFolderId(name, MailboxReply.Status.NO_SUCH_TARGET);
+        MailboxReply target = client.peekState(folderId);
+        FolderState state = target.getState();
+        boolean hasOtherSource = (state.getSourceUidValidity() != 0
+                        && state.getSourceUidValidity() != uidList.getUidValidity())
+                || (!state.getSourceId().isEmpty() && !state.getSourceId().equals(action.getSourceId()));
+        if (hasOtherSource && !uidList.isBlank()) {
+            throw new IOException(
+                    "the import cannot resume, because folder=%s was imported from another Maildir, or this one had no dovecot-uidlist and has changed. Move its files to a folder with a new name to import them all."
+                            .formatted(name));
+        }
+        return MessageUploads.createCommand(folderId, name, target)
+                .setImportMessages(action.setPreviousSourceUid(state.getLastSourceUid()));
+    }
+
+    private void copyChanges(MaildirFolder folder, int folderId) throws IOException, InterruptedException {
+        SourceChanges changes =
+                new SourceChanges(client, folderId, new SourceFolder(folder, options.assumesExpunges()));
+        if (changes.countExpunges() > 0) {
+            if (!hasSourceFiles) {
+                // The old server's mailbox was probably emptied after the migration.
+                errors.add(
+                        "The Maildir has no message left, so folder=%s keeps its messages.".formatted(folder.name()));
+                return;
             }
-        } finally {
-            if (lastAbsentUid > 0) {
-                warnings.add(
-                        "folder=%s: dovecot-uidlist names absent files, up to uid=%d. They count as expunged, and no later run imports them."
-                                .formatted(folder.name(), lastAbsentUid));
+            warnings.add("folder=%s: expunged %d messages that have left the Maildir."
+                    .formatted(folder.name(), changes.countExpunges()));
+        }
+        changes.applyChanges();
+    }
+
+    private void reportRemovedFolders(List<MaildirFolder> sourceFolders) {
+        Set<String> names = sourceFolders.stream().map(MaildirFolder::name).collect(Collectors.toSet());
+        for (FolderEntry folder : Folders.listFolders(client.readCatalog())) {
+            if (!names.contains(folder.getName())
+                    && client.peekState(folder.getFolderId()).getState().getSourceUidValidity() != 0) {
+                warnings.add("folder=%s is from an earlier import and not in this Maildir. It is kept."
+                        .formatted(folder.getName()));
             }
         }
-        files.visitUnlistedFiles((_, _) -> unlistedFileCounts.merge(folder.name(), 1, Integer::sum));
-        return true;
     }
 
     /** Returns false if the call must end. Commits run concurrently, so that they share an fsync. */
-    private boolean commitFile(MailboxCommand.Builder command, long uid, Path file, Map<Integer, String> keywords)
+    private boolean commitFile(MailboxCommand.Builder command, long uid, Path file, FlagSet flags)
             throws IOException, InterruptedException {
         while (mayContinue.getAsBoolean()) {
             if (session.admitRequest(Files.size(file), MAX_LOAD)
@@ -171,7 +235,7 @@ public final class MaildirImporter {
                 MailboxCommand.Import.Builder action = command.getImportMessagesBuilder();
                 try {
                     action.addMessagesBuilder()
-                            .setFlags(MaildirFolder.parseFlags(file, keywords))
+                            .setFlags(flags)
                             .getMessageBuilder()
                             .setUid(uid)
                             .setReceivedEpochSeconds(
@@ -203,10 +267,12 @@ public final class MaildirImporter {
         }
     }
 
-    /** Returns the uploaded size. A file whose first line ends with a bare LF gets CRLF line breaks. */
+    /**
+     * Returns the uploaded size. A bare LF becomes CRLF, as Dovecot serves it. An export has the exact bytes already.
+     */
     private static long uploadFile(Path file, Upload<Envelope> upload) throws IOException {
         long sizeBytes = 0;
-        Boolean convertsBreaks = null;
+        boolean convertsBreaks = !ExportedFolder.isExportedFile(file);
         byte previous = 0;
         try (InputStream stream = Files.newInputStream(file)) {
             for (byte[] chunk = stream.readNBytes(Body.CHUNK_SIZE_BYTES / 4);
@@ -218,11 +284,8 @@ public final class MaildirImporter {
                 }
                 ByteBuffer converted = ByteBuffer.allocate(2 * chunk.length);
                 for (byte value : chunk) {
-                    if (value == '\n') {
-                        convertsBreaks = Objects.requireNonNullElse(convertsBreaks, previous != '\r');
-                        if (convertsBreaks && previous != '\r') {
-                            converted.put((byte) '\r');
-                        }
+                    if (convertsBreaks && value == '\n' && previous != '\r') {
+                        converted.put((byte) '\r');
                     }
                     converted.put(value);
                     previous = value;

@@ -77,13 +77,26 @@ final class MessageFileIndex {
         }
     }
 
-    /** Returns null if no regular file has {@code baseName}. */
+    boolean isEmpty() {
+        return entries.length == 0;
+    }
+
+    /** Returns null if no file has {@code baseName}. Fails unless it names one message in a regular file. */
     @Nullable
-    Path findFile(String baseName) {
-        return streamCandidates(baseName)
-                .filter(file -> Files.isRegularFile(file, NOFOLLOW_LINKS))
-                .findFirst()
-                .orElse(null);
+    Path findFile(String baseName) throws IOException {
+        Path result = null;
+        for (Path file : streamCandidates(baseName).toList()) {
+            if (Files.isRegularFile(file, NOFOLLOW_LINKS)) {
+                if (result != null && Files.mismatch(result, file) >= 0) {
+                    throw new IOException(
+                            "file=%s and file=%s differ but have one name. Rename one.".formatted(result, file));
+                }
+                result = file;
+            } else if (Files.exists(file, NOFOLLOW_LINKS)) {
+                throw new IOException("path=" + file + " is not a regular file.");
+            }
+        }
+        return result;
     }
 
     /** Whether the file has been renamed or deleted since the scan. */
@@ -106,11 +119,10 @@ final class MessageFileIndex {
         streamEntryIndexes(baseName).forEach(listedEntries::set);
     }
 
-    /** Visits the regular files for which {@link #markListed} was not called. */
+    /** Visits the files for which {@link #markListed} was not called. */
     void visitUnlistedFiles(FileVisitor visitor) throws IOException {
         visitFiles(directory, (baseName, file) -> {
-            if (streamEntryIndexes(baseName).noneMatch(listedEntries::get)
-                    && Files.isRegularFile(file, NOFOLLOW_LINKS)) {
+            if (streamEntryIndexes(baseName).noneMatch(listedEntries::get) && Files.exists(file, NOFOLLOW_LINKS)) {
                 visitor.visitFile(baseName, file);
             }
         });

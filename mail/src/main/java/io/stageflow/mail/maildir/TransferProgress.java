@@ -8,8 +8,4 @@ import java.util.List;
  * @param queueIdRanges include the ids under which {@code cluster list-lost} would report the imported messages
  */
 public record TransferProgress(
-        long messageCount, boolean isComplete, List<String> warnings, List<String> queueIdRanges) {
-    public TransferProgress(long messageCount, boolean isComplete) {
-        this(messageCount, isComplete, List.of(), List.of());
-    }
-}
+        long messageCount, boolean isComplete, List<String> warnings, List<String> queueIdRanges) {}

@@ -35,6 +35,7 @@ final class UidList {
     private final boolean hasFile;
     private long uidValidity;
     private long lastUid;
+    private String guid = "";
 
     UidList(Path directory) throws IOException {
         file = directory.resolve(FILE_NAME);
@@ -48,6 +49,21 @@ final class UidList {
 
     long getUidValidity() {
         return uidValidity;
+    }
+
+    /** If not, no client knows the UIDVALIDITY. */
+    boolean hasFile() {
+        return hasFile;
+    }
+
+    /** Whether the folder has neither the file nor a message. */
+    boolean isBlank() {
+        return !hasFile && lastUid == 0;
+    }
+
+    /** Returns Dovecot's unique id of the folder, or an empty string. */
+    String getGuid() {
+        return guid;
     }
 
     /** It may exceed the UID of the last entry. */
@@ -73,6 +89,7 @@ final class UidList {
             Iterator<String> lines = stream.filter(line -> !line.isBlank()).iterator();
             String header = lines.hasNext() ? lines.next() : "";
             uidValidity = parseUid(header.replaceFirst("^3(?: .*)? V([0-9]+).*", "$1"));
+            guid = header.replaceFirst("^(?:.* G([0-9a-f]{1,32}))?.*", "$1");
             while (lines.hasNext()) {
                 long uid = parseEntry(lines.next()).uid();
                 if (uid <= lastUid) {
@@ -106,8 +123,12 @@ final class UidList {
     }
 
     private static Entry parseEntry(String line) {
-        return new Entry(
-                parseUid(line.split(" ", 2)[0]), MessageFileIndex.getBaseName(line.substring(line.indexOf(':') + 1)));
+        // The value of an extension field can contain a colon, but no space.
+        int nameStart = line.indexOf(" :") + 2;
+        if (nameStart < 2) {
+            throw new NumberFormatException("a line has no file name");
+        }
+        return new Entry(parseUid(line.split(" ", 2)[0]), MessageFileIndex.getBaseName(line.substring(nameStart)));
     }
 
     private static long parseUid(String text) {

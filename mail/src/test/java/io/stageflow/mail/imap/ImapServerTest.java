@@ -1,5 +1,6 @@
 package io.stageflow.mail.imap;
 
+import static io.stageflow.mail.imap.UidValidityTest.readUidValidity;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -83,7 +84,9 @@ class ImapServerTest {
         Client client = fixture.selectInbox();
         assertThat(client.tryCommand("APPEND INBOX (\\Draft $Work) \" 5-jan-2027 10:00:00 +0100\" {" + message.length()
                         + "+}\n" + message))
-                .contains("* 1 EXISTS", "[APPENDUID 1 1] APPEND completed, queued as ");
+                .contains(
+                        "* 1 EXISTS",
+                        "[APPENDUID %d 1] APPEND completed, queued as ".formatted(readUidValidity(client, "INBOX")));
         assertThat(client.runCommand("UID FETCH 9:* (FLAGS INTERNALDATE BODY.PEEK[])"))
                 .contains("(\\Draft \\Recent $Work)", "\"05-Jan-2027 09:00:00 +0000\"")
                 .endsWith("}\n" + message + ")\n");
@@ -126,8 +129,10 @@ class ImapServerTest {
         Client client = fixture.selectInbox();
         assertThat(client.tryCommand("COPY 1 A/B")).contains("NO [TRYCREATE]");
         client.runCommand("CREATE A/B");
-        assertThat(client.tryCommand("COPY 1 A/B")).contains("[COPYUID 3 1 1]");
-        assertThat(client.runCommand("MOVE 1 A/B")).isEqualTo("* OK [COPYUID 3 1 2] Moved\n* 1 EXPUNGE\n* 0 RECENT\n");
+        long uidValidity = readUidValidity(client, "A/B");
+        assertThat(client.tryCommand("COPY 1 A/B")).contains("[COPYUID " + uidValidity + " 1 1]");
+        assertThat(client.runCommand("MOVE 1 A/B"))
+                .isEqualTo("* OK [COPYUID " + uidValidity + " 1 2] Moved\n* 1 EXPUNGE\n* 0 RECENT\n");
         client.runCommand("RENAME A C");
         assertThat(client.runCommand("LIST \"\" %"))
                 .contains("(\\Noselect \\HasChildren) \"/\" \"C\"", "\\Junk")
@@ -305,7 +310,8 @@ class ImapServerTest {
                 .pollInterval(Duration.ofMillis(5))
                 .until(() -> partition.getFailedCallCount() > 0);
         partition.setAvailable(true);
-        assertThat(appender.readUntil("tag")).contains("tag OK [APPENDUID 2 1]");
+        assertThat(appender.readUntil("tag"))
+                .contains("tag OK [APPENDUID " + readUidValidity(appender, "Junk") + " 1]");
     }
 
     @Test

@@ -3,10 +3,15 @@ package io.stageflow.mail.imap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.mail.imap.ImapFixture.Client;
+import io.stageflow.mail.mailbox.MailboxClient;
 import io.stageflow.mail.mailbox.MessageUploads;
 import io.stageflow.mail.proto.MailboxCommand;
+import io.stageflow.mail.proto.MailboxReply;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -116,6 +121,71 @@ class UidValidityTest {
         assertThat(fixture.runtime.getKeyedClient().listReleases()).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "DELETE B;CREATE B",
+                "DELETE B;RENAME A B",
+                "RENAME B C;CREATE B",
+                "RENAME B C;RENAME A B",
+                "DELETE B;RENAME INBOX B"
+            })
+    void increasesWhenANameGetsAnotherFolder(String commands) throws IOException {
+        client.runCommand("CREATE A");
+        client.runCommand("CREATE B");
+        long initialValidity = readUidValidity("B");
+        for (String command : commands.split(";", -1)) {
+            client.runCommand(command);
+        }
+        assertThat(readUidValidity("B")).isGreaterThan(initialValidity);
+    }
+
+    @Test
+    void renameChangesOnlyTheValuesThatWouldNotIncrease() throws IOException {
+        for (String name : List.of("A", "A/Child", "B/Child")) {
+            client.runCommand("CREATE " + name);
+        }
+        long parentValidity = readUidValidity("A");
+        long deletedValidity = readUidValidity("B/Child");
+        client.runCommand("DELETE B/Child");
+        client.runCommand("RENAME A B");
+        assertThat(readUidValidity("B")).isEqualTo(parentValidity);
+        assertThat(readUidValidity("B/Child")).isGreaterThan(deletedValidity);
+    }
+
+    /** A cluster that is built again, or a new account of an address, therefore has greater values. */
+    @ParameterizedTest
+    @ValueSource(strings = {"Junk", "Created"})
+    void startsAtTheTimeOfTheFirstUse(String folderName) throws IOException {
+        long startSeconds = Instant.now().getEpochSecond();
+        client.runCommand("CREATE Created");
+        assertThat(readUidValidity(folderName))
+                .isBetween(startSeconds, Instant.now().getEpochSecond());
+    }
+
+    @Test
+    void firstDeliveryKeepsTheValueThatAClientHasSeen(@TempDir Path directory) throws IOException {
+        try (ImapFixture emptyFixture = new ImapFixture(directory)) {
+            client = emptyFixture.selectInbox();
+            long initialValidity = readUidValidity("INBOX");
+            emptyFixture.deliverMessage("\nfirst");
+            assertThat(client.runCommand("NOOP")).contains("* 1 EXISTS");
+            assertThat(readUidValidity("INBOX")).isEqualTo(initialValidity);
+        }
+    }
+
+    @Test
+    void watchOfAnUnchangedFolderWaitsAfterAReplay() {
+        fixture.runtime.getKeyedClient().setReplayCount(1);
+        MailboxReply reply = new MailboxClient(fixture.runtime.getKeyedClient(), ImapFixture.USER).readState(1);
+        CompletableFuture<Void> change = new MailboxClient(
+                        fixture.runtime.getKeyedClient(), ImapFixture.USER, reply.getUidValidity())
+                .awaitChange(1, reply.getState());
+        assertThat(change).isNotDone();
+        fixture.deliverMessage("\nsecond");
+        assertThat(change).isDone();
+    }
+
     @Test
     void endsAnIdleSession() throws IOException {
         client.sendLine("tag IDLE");
@@ -130,6 +200,10 @@ class UidValidityTest {
     }
 
     private long readUidValidity(String folderName) throws IOException {
+        return readUidValidity(client, folderName);
+    }
+
+    static long readUidValidity(Client client, String folderName) throws IOException {
         return Long.parseLong(
                 client.runCommand("STATUS " + folderName + " (UIDVALIDITY)").replaceAll("\\D", ""));
     }

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -58,19 +59,20 @@ final class MailboxTransfer {
     private int jobCount = 16;
 
     /** {@code direction} is {@code import} or {@code export}. A failed mailbox of a list does not stop the others. */
-    void transferMailboxes(String direction) throws IOException, InterruptedException {
+    void transferMailboxes(String direction, Map<String, Object> options) throws IOException, InterruptedException {
         if (jobCount < 1) {
             throw new UserError("--jobs " + jobCount + ": expected at least 1");
         }
         try (AdminClient client = admin.createClient()) {
             if (source.listFile == null) {
-                transferMailbox(client, direction, source.entry);
+                transferMailbox(client, direction, options, source.entry);
                 return;
             }
             List<Entry> entries = readEntries(source.listFile);
             List<Future<Boolean>> results = new ArrayList<>();
             try (ExecutorService executor = Executors.newFixedThreadPool(jobCount)) {
-                entries.forEach(entry -> results.add(executor.submit(() -> tryTransfer(client, direction, entry))));
+                entries.forEach(
+                        entry -> results.add(executor.submit(() -> tryTransfer(client, direction, options, entry))));
             }
             long failureCount =
                     results.stream().filter(result -> !result.resultNow()).count();
@@ -110,9 +112,10 @@ final class MailboxTransfer {
         return entries;
     }
 
-    private boolean tryTransfer(AdminClient client, String direction, Entry entry) throws InterruptedException {
+    private boolean tryTransfer(AdminClient client, String direction, Map<String, Object> options, Entry entry)
+            throws InterruptedException {
         try {
-            transferMailbox(client, direction, entry);
+            transferMailbox(client, direction, options, entry);
             return true;
         } catch (RuntimeException failure) {
             System.err.printf("stageflow: %s: %s%n", entry.address, UserError.describeFailure(failure));
@@ -120,17 +123,17 @@ final class MailboxTransfer {
         }
     }
 
-    private void transferMailbox(AdminClient client, String direction, Entry entry) throws InterruptedException {
+    private void transferMailbox(AdminClient client, String direction, Map<String, Object> options, Entry entry)
+            throws InterruptedException {
+        Map<String, Object> parameters = new HashMap<>(options);
+        parameters.put("address", entry.address);
+        parameters.put("maildir", entry.maildir);
         long messageCount = 0;
         Set<String> warnings = new LinkedHashSet<>();
         List<String> queueIdRanges = new ArrayList<>();
         MigrationRoutes.Result step;
         do {
-            step = client.sendRequest(
-                    "POST",
-                    "/mailbox/" + direction,
-                    Map.of("address", entry.address, "maildir", entry.maildir),
-                    MigrationRoutes.Result.class);
+            step = client.sendRequest("POST", "/mailbox/" + direction, parameters, MigrationRoutes.Result.class);
             messageCount += step.progress().messageCount();
             queueIdRanges.addAll(step.progress().queueIdRanges());
             step.progress()

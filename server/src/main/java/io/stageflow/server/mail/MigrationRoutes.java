@@ -3,11 +3,13 @@ package io.stageflow.server.mail;
 import com.sun.net.httpserver.HttpExchange;
 import io.stageflow.core.graph.GraphRuntime;
 import io.stageflow.mail.directory.UserDirectory;
+import io.stageflow.mail.maildir.ImportOptions;
 import io.stageflow.mail.maildir.MaildirExporter;
 import io.stageflow.mail.maildir.MaildirImporter;
 import io.stageflow.mail.maildir.TransferProgress;
 import io.stageflow.mail.proto.Envelope;
 import io.stageflow.server.admin.AdminServer;
+import io.stageflow.server.config.Settings;
 import io.stageflow.server.config.UserError;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -26,6 +28,19 @@ public record MigrationRoutes(Path rootDirectory, GraphRuntime<Envelope> runtime
     void addRoutes(AdminServer server) {
         server.addRoute("POST", "/mailbox/import", exchange -> transferMailbox(exchange, true));
         server.addRoute("POST", "/mailbox/export", exchange -> transferMailbox(exchange, false));
+    }
+
+    private static ImportOptions readImportOptions(HttpExchange exchange) {
+        return new ImportOptions(
+                getOption(
+                        exchange, "uid_validity", ImportOptions.UidValidity::parseName, ImportOptions.UidValidity.AUTO),
+                getOption(exchange, "assume_expunged", Boolean::valueOf, false));
+    }
+
+    private static <T> T getOption(HttpExchange exchange, String name, Settings.ValueParser<T> parser, T defaultValue) {
+        return ("&" + exchange.getRequestURI().getRawQuery()).contains("&" + name + "=")
+                ? AdminServer.getParameter(exchange, name, parser)
+                : defaultValue;
     }
 
     private AdminServer.Response transferMailbox(HttpExchange exchange, boolean isImport) throws InterruptedException {
@@ -52,8 +67,14 @@ public record MigrationRoutes(Path rootDirectory, GraphRuntime<Envelope> runtime
                     new Result(
                             maildir.toString(),
                             isImport
-                                    ? new MaildirImporter(runtime, mailbox, mayContinue).importMailbox(maildir)
-                                    : new MaildirExporter(runtime, mailbox, mayContinue).exportMailbox(maildir)));
+                                    ? new MaildirImporter(runtime, mailbox, readImportOptions(exchange), mayContinue)
+                                            .importMailbox(maildir)
+                                    : new MaildirExporter(
+                                                    runtime,
+                                                    mailbox,
+                                                    getOption(exchange, "delete", Boolean::valueOf, false),
+                                                    mayContinue)
+                                            .exportMailbox(maildir)));
         } catch (IOException failure) {
             return AdminServer.Response.createError(400, UserError.describeFailure(failure));
         }

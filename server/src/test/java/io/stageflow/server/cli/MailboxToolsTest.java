@@ -111,8 +111,18 @@ class MailboxToolsTest {
         cluster.runCommand("mailbox import user2@example.test source --json").assertResult(0, "\"message_count\" : 0");
         assertThat(runStageflowImap("user2", reads)).containsExactlyElementsOf(expected);
 
+        runDovecotImap(
+                root.resolve("source"),
+                "SELECT INBOX",
+                "STORE 1 FLAGS (Later)",
+                "STORE 9 +FLAGS (\\Deleted)",
+                "EXPUNGE");
+        expected = runDovecotImap(root.resolve("source"), reads);
+        cluster.runCommand("mailbox import user2@example.test source").assertResult(0, "expunged 1 messages");
+        assertThat(runStageflowImap("user2", reads)).containsExactlyElementsOf(expected);
+
         runStageflowImap("user2", "CREATE v1.2", "SELECT INBOX", "COPY 3 v1.2");
-        cluster.runCommand("mailbox export user2@example.test exported").assertResult(0, "125 messages exported");
+        cluster.runCommand("mailbox export user2@example.test exported").assertResult(0, "124 messages exported");
         assertThat(runDovecotImap(root.resolve("exported"), reads)).containsExactlyElementsOf(expected);
         assertThat(runDovecotImap(root.resolve("exported"), "STATUS v1.2 (MESSAGES)"))
                 .contains("* STATUS v1.2 (MESSAGES 1)");

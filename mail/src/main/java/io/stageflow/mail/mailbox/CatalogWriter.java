@@ -1,0 +1,121 @@
+package io.stageflow.mail.mailbox;
+
+import static io.stageflow.mail.proto.MailboxReply.Status.NO_SUCH_FOLDER;
+
+import io.stageflow.core.graph.KeyedState;
+import io.stageflow.mail.mailbox.CatalogStore.NameRange;
+import io.stageflow.mail.proto.FolderCatalog;
+import io.stageflow.mail.proto.FolderEntry;
+import io.stageflow.mail.proto.MailboxCommand;
+import io.stageflow.mail.proto.MailboxReply;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * Creates, deletes, renames and subscribes folders during one call of the stage. A folder that leaves a name retires
+ * its UIDVALIDITY there, and the next folder of that name has a greater one (I15).
+ */
+record CatalogWriter(KeyedState state, long epochSeconds) {
+    /** Bounds the entries of retired values. Names that share one can only cause a needless change of UIDVALIDITY. */
+    private static final int NAME_HASH_MASK = (1 << 20) - 1;
+
+    void applyCommand(MailboxCommand command) {
+        switch (command.getActionCase()) {
+            case CREATE_FOLDER -> createFolder(command.getCreateFolder(), command.getProposedUidValidity());
+            case DELETE_FOLDER -> deleteFolder(command.getDeleteFolder());
+            case RENAME_FOLDER ->
+                renameFolder(
+                        command.getRenameFolder().getName(),
+                        command.getRenameFolder().getNewName());
+            case SUBSCRIBE -> setSubscription(command.getSubscribe(), true);
+            case UNSUBSCRIBE -> setSubscription(command.getUnsubscribe(), false);
+            default -> throw new MailboxException(MailboxReply.Status.UNSUPPORTED);
+        }
+    }
+
+    void createFolder(String name, long proposedUidValidity) {
+        FolderCatalog catalog = CatalogStore.readExcerpt(state, NameRange.ofName(name));
+        FolderCatalog.Builder extended = Folders.addFolder(catalog, name).toBuilder();
+        int folderId = extended.getFoldersList().getLast().getFolderId();
+        state.put(MailboxLayout.FOLDER.createKey(folderId, 0), new byte[0]);
+        if (state.getStageVersion() > 1) {
+            extended.setHasTimedUidValidity(catalog.getHasTimedUidValidity() || catalog.getCreatedCount() == 0);
+            FolderWriter writer = openFolder(folderId);
+            writer.assignUidValidity(readRetiredValue(catalog, name), proposedUidValidity);
+            writer.saveFolder();
+        }
+        CatalogStore.writeExcerpt(state, catalog, extended.build());
+    }
+
+    private void deleteFolder(String name) {
+        FolderCatalog catalog = CatalogStore.readExcerpt(state, NameRange.ofName(name));
+        FolderEntry folder = Folders.requireDeletable(catalog, name);
+        FolderWriter writer = openFolder(folder.getFolderId());
+        writer.deleteFolder();
+        if (state.getStageVersion() > 1) {
+            retireValue(catalog, name, writer.getUidValidity());
+        }
+        CatalogStore.writeExcerpt(state, catalog, Folders.removeFolder(catalog, folder));
+    }
+
+    private void renameFolder(String name, String newName) {
+        FolderCatalog catalog = CatalogStore.readExcerpt(
+                state,
+                NameRange.ofName(name),
+                NameRange.ofDescendants(name),
+                NameRange.ofName(newName),
+                NameRange.ofDescendants(newName));
+        FolderCatalog renamed = Folders.renameFolder(catalog, name, newName);
+        CatalogStore.writeExcerpt(state, catalog, renamed);
+        if (state.getStageVersion() == 1) {
+            return;
+        }
+        // One folder can take the name that another leaves, so all old names are retired first.
+        Map<String, FolderWriter> writersByNewName = new LinkedHashMap<>();
+        for (int index = 0; index < catalog.getFoldersCount(); index++) {
+            FolderEntry folder = catalog.getFolders(index);
+            if (!folder.equals(renamed.getFolders(index))) {
+                FolderWriter writer = openFolder(folder.getFolderId());
+                retireValue(catalog, folder.getName(), writer.getUidValidity());
+                writersByNewName.put(renamed.getFolders(index).getName(), writer);
+            }
+        }
+        writersByNewName.forEach((folderName, writer) -> {
+            long retiredValue = readRetiredValue(catalog, folderName);
+            if (writer.getUidValidity() <= retiredValue) {
+                writer.assignUidValidity(retiredValue, 0);
+                writer.saveFolder();
+            }
+        });
+    }
+
+    private void setSubscription(String name, boolean isSubscribed) {
+        FolderCatalog catalog = CatalogStore.readExcerpt(state, NameRange.ofName(name));
+        CatalogStore.writeExcerpt(state, catalog, Folders.setSubscription(catalog, name, isSubscribed));
+    }
+
+    private FolderWriter openFolder(int folderId) {
+        return new FolderWriter(state, folderId, NO_SUCH_FOLDER, epochSeconds);
+    }
+
+    private void retireValue(FolderCatalog catalog, String name, long uidValidity) {
+        long value = Math.max(uidValidity, readRetiredValue(catalog, name));
+        state.put(
+                createRetiredKey(name),
+                ByteBuffer.allocate(Long.BYTES).putLong(value).array());
+    }
+
+    private long readRetiredValue(FolderCatalog catalog, String name) {
+        byte[] value = state.get(createRetiredKey(name));
+        return value == null
+                ? catalog.getRetiredUidValidity()
+                : ByteBuffer.wrap(value).getLong();
+    }
+
+    private static byte[] createRetiredKey(String name) {
+        return MailboxLayout.RETIRED_UID_VALIDITY.createKey(
+                0, HashCommon.murmurHash3(name.hashCode()) & NAME_HASH_MASK);
+    }
+}

@@ -1,0 +1,106 @@
+package io.stageflow.mail.maildir;
+
+import io.stageflow.core.util.SequenceSet;
+import io.stageflow.core.util.SequenceSets;
+import io.stageflow.mail.mailbox.Keywords;
+import io.stageflow.mail.mailbox.MailboxClient;
+import io.stageflow.mail.proto.FlagSet;
+import io.stageflow.mail.proto.FolderState;
+import io.stageflow.mail.proto.MailboxCommand;
+import io.stageflow.mail.proto.MailboxReply;
+import io.stageflow.mail.proto.StoredMessage;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+
+/**
+ * The flag changes and expunges that the source has had since a folder's messages were imported. They do not apply to a
+ * message whose flags a client has changed meanwhile.
+ */
+final class SourceChanges {
+    private static final int FLAG_INDEX_BITS = 24;
+
+    private final MailboxClient client;
+    private final int folderId;
+    private final SequenceSet expungedUids = new SequenceSet();
+    private final Map<FlagSet, SequenceSet> uidsByNewFlags = new LinkedHashMap<>();
+
+    SourceChanges(MailboxClient client, int folderId, SourceFolder source) throws IOException, InterruptedException {
+        this.client = new MailboxClient(
+                client.keyedClient(),
+                client.mailbox(),
+                client.readState(folderId).getUidValidity());
+        this.folderId = folderId;
+        Map<FlagSet, Integer> flagIndexes = new LinkedHashMap<>();
+        LongStream.Builder entries = LongStream.builder();
+        SequenceSet unknownUids = SequenceSets.createRange(source.uidList.getLastUid() + 1, Long.MAX_VALUE);
+        source.visitMessages(0, (uid, file) -> {
+            if (file == null) {
+                unknownUids.add(uid);
+            } else {
+                entries.add((uid << FLAG_INDEX_BITS)
+                        + flagIndexes.computeIfAbsent(source.parseFlags(file), _ -> flagIndexes.size()));
+            }
+            return true;
+        });
+        source.requireAllListed();
+        compareMessages(entries.build().toArray(), List.copyOf(flagIndexes.keySet()), unknownUids);
+    }
+
+    /** Each of the ascending {@code entries} is a source UID, with an index of {@code flagSets} in the low bits. */
+    private void compareMessages(long[] entries, List<FlagSet> flagSets, SequenceSet unknownUids) {
+        MailboxClient.splitBatches(client.readUids(folderId)).forEach(batch -> {
+            MailboxReply reply = client.readMessages(folderId, batch);
+            for (StoredMessage message : reply.getMessagesList()) {
+                long sourceUid = message.getSourceUid();
+                if (sourceUid == 0 || unknownUids.contains(sourceUid)) {
+                    continue;
+                }
+                long start = sourceUid << FLAG_INDEX_BITS;
+                // No entry equals start - 1, so the search returns an insertion point.
+                int index = -Arrays.binarySearch(entries, start - 1) - 1;
+                if (index == entries.length || entries[index] >> FLAG_INDEX_BITS != sourceUid) {
+                    expungedUids.add(message.getUid());
+                    continue;
+                }
+                FlagSet flags = flagSets.get((int) (entries[index] - start));
+                if (!hasFlags(reply.getState(), message, flags)) {
+                    uidsByNewFlags
+                            .computeIfAbsent(flags, _ -> new SequenceSet())
+                            .add(message.getUid());
+                }
+            }
+        });
+    }
+
+    private static boolean hasFlags(FolderState folder, StoredMessage message, FlagSet flags) {
+        long keywordMask = 0;
+        for (String keyword : flags.getKeywordsList()) {
+            long mask = Keywords.findMask(folder, keyword);
+            if (mask == 0) {
+                return false;
+            }
+            keywordMask |= mask;
+        }
+        return message.getFlagMask() == flags.getFlagMask() && message.getKeywordMask() == keywordMask;
+    }
+
+    long countExpunges() {
+        return SequenceSets.countSequences(expungedUids);
+    }
+
+    void applyChanges() {
+        executeCommands(MailboxCommand.newBuilder().setExpungeIfDeleted(false), expungedUids);
+        uidsByNewFlags.forEach(
+                (flags, uids) -> executeCommands(MailboxCommand.newBuilder().setReplaceFlags(flags), uids));
+    }
+
+    private void executeCommands(MailboxCommand.Builder command, SequenceSet uids) {
+        command.setFolderId(folderId).setIsFromImport(true);
+        MailboxClient.splitBatches(uids)
+                .forEach(batch -> client.executeCommand(command.clearUids().addAllUids(batch)));
+    }
+}
