@@ -7,6 +7,7 @@ import io.stageflow.core.graph.KeyedStage;
 import io.stageflow.core.graph.StatelessStage;
 import io.stageflow.mail.proto.Delivery;
 import io.stageflow.mail.proto.Envelope;
+import io.stageflow.mail.registry.RegistryStage;
 import io.stageflow.mail.score.UploadBypass;
 
 /** The mail graph. SMTP feeds its source; IMAP reads its keyed state and its index. */
@@ -25,7 +26,7 @@ public final class MailGraph {
         return Graph.fromSource(RECEIVE_STAGE, Codec.of(Envelope::toByteArray, Envelope::parseFrom))
                 .addStatelessStage(
                         SCORE_STAGE, new UploadBypass(scoreStage), Codec.of(Delivery::toByteArray, Delivery::parseFrom))
-                .addKeyedStage(MAILBOX_STAGE, mailboxStage)
+                .addKeyedStage(MAILBOX_STAGE, new RegistryStage<>(mailboxStage))
                 .addDeferredStage(INDEX_STAGE, indexStage);
     }
 }

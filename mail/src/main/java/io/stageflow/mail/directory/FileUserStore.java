@@ -1,25 +1,27 @@
 package io.stageflow.mail.directory;
 
 import io.stageflow.core.metrics.Metrics;
-import io.stageflow.mail.directory.UserDirectory.Account;
+import io.stageflow.mail.proto.DirectoryEntry;
+import io.stageflow.mail.registry.AccountRegistry;
+import io.stageflow.mail.registry.FileAccounts;
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
-import java.util.Optional;
-import java.util.TreeSet;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.apache.commons.codec.digest.MurmurHash2;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Serves a user file through its {@link UserIndex}, and reloads it when it has changed. An invalid file leaves the
- * previous version in use.
+ * previous version in use. The registry has each version before the next one is loaded.
  */
 public final class FileUserStore implements UserStore {
     private static final Logger LOGGER = LoggerFactory.getLogger(FileUserStore.class);
@@ -35,54 +37,62 @@ public final class FileUserStore implements UserStore {
     private final LocalDomains domains;
     private final ScheduledExecutorService reloader = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("directory-reload").daemon().factory());
-    private volatile UserIndex index;
+    private volatile UserFileVersion version;
+    private volatile @Nullable FileAccounts accounts;
     private volatile boolean isStale;
-    /** Closed explicitly: a replaced index keeps its disk space for as long as it is mapped. */
-    private Arena arena;
+    private volatile boolean isRecordingFailing;
 
     private long observedFingerprint;
     private long unchangedCheckCount = 1;
 
     /** Throws {@link IllegalArgumentException}, naming the line, if {@code userFile} is invalid. */
-    @SuppressWarnings("MustBeClosedChecker") // The arena is closed when its index is replaced.
     public FileUserStore(Path userFile, Path indexFile, LocalDomains domains) throws IOException {
         this.userFile = userFile;
         this.indexFile = indexFile;
         this.domains = domains;
-        this.arena = Arena.ofShared();
         this.observedFingerprint = computeFingerprint(userFile, domains);
-        this.index = UserIndex.openIndex(userFile, indexFile, domains, observedFingerprint, arena);
+        UserIndex stored = UserIndex.openIndex(indexFile);
+        this.version = stored != null && stored.hasEpoch() && stored.getFingerprint() == observedFingerprint
+                ? new UserFileVersion(stored, null, CompletableFuture.completedFuture(stored.getEpoch()))
+                : new UserFileVersion(
+                        UserIndex.buildIndex(userFile, indexFile, domains, observedFingerprint),
+                        stored,
+                        new CompletableFuture<>());
     }
 
-    public void startReloading(Metrics metrics) {
+    @Override
+    public void startStore(AccountRegistry registry, Metrics metrics) {
+        accounts = new FileAccounts(registry);
         metrics.registerGauge(
                 "directory_entries", "Users and aliases in the user file", () -> (double) getEntryCount());
         metrics.registerGauge(
                 "directory_stale",
-                "1 while the user file cannot be loaded and its previous version is in use",
-                () -> isStale ? 1 : 0);
-        reloader.scheduleWithFixedDelay(this::checkForChange, 1, 1, TimeUnit.SECONDS);
+                "1 while the user file cannot be loaded and its previous version is in use, or its changes cannot be recorded",
+                () -> isStale || isRecordingFailing ? 1 : 0);
+        reloader.scheduleWithFixedDelay(this::checkForChange, 0, 1, TimeUnit.SECONDS);
     }
 
     public long getEntryCount() {
-        return index.getEntryCount();
+        return version.index().getEntryCount();
     }
 
     @Override
-    public List<Account> findAccounts(String address) {
-        return index.findAccounts(address);
-    }
-
-    @Override
-    public Optional<Account> checkPassword(String userName, String password) {
-        return Optional.ofNullable(index.findEntry(userName))
-                .filter(entry -> PasswordHashes.verifyPassword(password, entry.getPasswordHash()))
-                .map(entry -> new Account(entry.getAddress(), entry.getQuotaBytes()));
+    public List<User> findUsers(List<String> addresses) {
+        UserFileVersion current = version;
+        for (String address : addresses) {
+            List<DirectoryEntry> entries = current.index().expandAddress(address);
+            if (!entries.isEmpty()) {
+                return entries.stream()
+                        .<User>map(entry -> new FileUser(current, entry))
+                        .toList();
+            }
+        }
+        return List.of();
     }
 
     @Override
     public boolean isInMemory() {
-        return index.getSizeBytes() <= MAX_IN_MEMORY_SIZE_BYTES;
+        return version.index().getSizeBytes() <= MAX_IN_MEMORY_SIZE_BYTES;
     }
 
     @Override
@@ -91,7 +101,10 @@ public final class FileUserStore implements UserStore {
     }
 
     /** Reloads at the second check that sees the same new version, so that a file being written is not loaded. */
-    void checkForChange() {
+    synchronized void checkForChange() {
+        if (reloader.isShutdown() || !synchronizeRegistry()) {
+            return;
+        }
         try {
             long fingerprint = computeFingerprint(userFile, domains);
             unchangedCheckCount = fingerprint == observedFingerprint ? unchangedCheckCount + 1 : 0;
@@ -107,22 +120,47 @@ public final class FileUserStore implements UserStore {
         }
     }
 
-    @SuppressWarnings("MustBeClosedChecker") // The reloader closes whichever arena is left unused.
     private void reloadIndex(long fingerprint) throws IOException {
-        Arena newArena = Arena.ofShared();
-        Arena unusedArena = newArena;
-        try {
-            UserIndex newIndex = UserIndex.openIndex(userFile, indexFile, domains, fingerprint, newArena);
-            if (computeFingerprint(userFile, domains) == fingerprint) {
-                unusedArena = arena;
-                arena = newArena;
-                index = newIndex;
-                isStale = false;
-                LOGGER.info("Loaded userFile={} with entryCount={}", userFile, getEntryCount());
-            }
-        } finally {
-            reloader.schedule(unusedArena::close, UNMAP_DELAY_SECONDS, TimeUnit.SECONDS);
+        UserIndex newIndex = UserIndex.buildIndex(userFile, indexFile, domains, fingerprint);
+        if (computeFingerprint(userFile, domains) != fingerprint) {
+            newIndex.close();
+            return;
         }
+        version = new UserFileVersion(newIndex, version.index(), new CompletableFuture<>());
+        isStale = false;
+        LOGGER.info("Loaded userFile={} with entryCount={}", userFile, getEntryCount());
+        synchronizeRegistry();
+    }
+
+    /** Returns whether the registry has the current version. */
+    private boolean synchronizeRegistry() {
+        UserFileVersion current = version;
+        try {
+            getAccounts().registry().readChanges();
+            if (!current.epoch().isDone()) {
+                current.recordDifferences(getAccounts());
+                long epoch = getAccounts().readEpoch();
+                // Another node may have recorded a removal from a version that this node never had.
+                getAccounts().registry().readChanges();
+                current.index().commitIndex(indexFile, epoch, current.predatesRegistry());
+                current.epoch().complete(epoch);
+                UserIndex previousIndex = current.previousIndex();
+                if (previousIndex != null) {
+                    reloader.schedule(previousIndex::close, UNMAP_DELAY_SECONDS, TimeUnit.SECONDS);
+                }
+            }
+            isRecordingFailing = false;
+        } catch (IOException | RuntimeException failure) {
+            if (!isRecordingFailing && !current.epoch().isDone()) {
+                LOGGER.warn("Cannot record the changes of userFile={} yet: {}", userFile, failure.toString());
+                isRecordingFailing = true;
+            }
+        }
+        return current.epoch().isDone();
+    }
+
+    private FileAccounts getAccounts() {
+        return Objects.requireNonNull(accounts, "the store is not started");
     }
 
     private static long computeFingerprint(Path userFile, LocalDomains domains) throws IOException {
@@ -132,7 +170,54 @@ public final class FileUserStore implements UserStore {
                         attributes.fileKey(),
                         attributes.lastModifiedTime(),
                         attributes.size(),
-                        new TreeSet<>(domains.names()),
-                        domains.postmasterAddress()));
+                        domains.getSortedNames(),
+                        domains.getPostmasterAddress()));
+    }
+
+    private final class FileUser implements User {
+        private final UserFileVersion source;
+        private final DirectoryEntry entry;
+
+        FileUser(UserFileVersion source, DirectoryEntry entry) {
+            this.source = source;
+            this.entry = entry;
+        }
+
+        @Override
+        public List<String> getAddresses() {
+            return List.of(entry.getAddress());
+        }
+
+        @Override
+        public long getQuotaBytes() {
+            return entry.getQuotaBytes();
+        }
+
+        @Override
+        public long getCredentialVersion() {
+            return MurmurHash2.hash64(entry.getPasswordHash());
+        }
+
+        @Override
+        public boolean checkPassword(String password) {
+            return PasswordHashes.verifyPassword(password, entry.getPasswordHash());
+        }
+
+        @Override
+        public @Nullable String findCachedMailbox() {
+            return source.isRecorded(entry) && getAccounts().hasDefaultMailbox(entry.getAddress())
+                    ? entry.getAddress()
+                    : null;
+        }
+
+        @Override
+        public String resolveMailbox() {
+            return getAccounts().resolveMailbox(source.awaitRecording(entry));
+        }
+
+        @Override
+        public void attachMailbox(String mailbox) {
+            getAccounts().attachMailbox(source.awaitRecording(entry), mailbox);
+        }
     }
 }

@@ -1,56 +1,83 @@
 package io.stageflow.mail.directory;
 
-import com.unboundid.ldap.sdk.FailoverServerSet;
+import com.unboundid.ldap.sdk.Entry;
 import com.unboundid.ldap.sdk.Filter;
 import com.unboundid.ldap.sdk.LDAPConnection;
-import com.unboundid.ldap.sdk.LDAPConnectionOptions;
 import com.unboundid.ldap.sdk.LDAPConnectionPool;
 import com.unboundid.ldap.sdk.LDAPException;
-import com.unboundid.ldap.sdk.LDAPURL;
-import com.unboundid.ldap.sdk.ResultCode;
 import com.unboundid.ldap.sdk.SearchRequest;
-import com.unboundid.ldap.sdk.SearchResultEntry;
+import com.unboundid.ldap.sdk.SearchResult;
 import com.unboundid.ldap.sdk.SearchScope;
-import com.unboundid.ldap.sdk.ServerSet;
 import com.unboundid.ldap.sdk.SimpleBindRequest;
-import com.unboundid.ldap.sdk.SingleServerSet;
-import com.unboundid.util.ssl.HostNameSSLSocketVerifier;
-import io.stageflow.mail.directory.UserDirectory.Account;
+import io.stageflow.core.metrics.Metrics;
+import io.stageflow.mail.registry.AccountRegistry;
+import io.stageflow.mail.registry.LdapAccounts;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import javax.net.SocketFactory;
-import javax.net.ssl.SSLSocketFactory;
+import java.util.stream.Stream;
+import org.apache.commons.codec.digest.MurmurHash2;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Finds users with an LDAP search and checks passwords with a bind. It caches nothing, and starts during an outage too.
+ * Finds users with an LDAP search and checks passwords with a bind. It caches no entry, and starts during an outage
+ * too.
  */
 public final class LdapUserStore implements UserStore {
     /**
      * {@code urls} are tried in order. {@code %s} in {@code filter} stands for the address. An empty {@code bindName}
-     * searches anonymously.
+     * searches anonymously. The first of {@code idAttributes} that an entry has identifies it.
      */
     public record Options(
             List<String> urls,
+            List<String> referralUrls,
             String bindName,
             String bindPassword,
             String baseName,
             String filter,
             String mailboxAttribute,
-            String quotaAttribute) {}
+            String quotaAttribute,
+            List<String> idAttributes) {
+        /** {@code addressPattern} is in the syntax of a filter's value. */
+        SearchRequest createRequest(String addressPattern) throws LDAPException {
+            String[] attributes = Stream.of(
+                            List.of(mailboxAttribute, quotaAttribute, CREATION_ATTRIBUTE),
+                            idAttributes,
+                            VERSION_ATTRIBUTES,
+                            LdapLookup.GROUP_ATTRIBUTES)
+                    .flatMap(List::stream)
+                    .toArray(String[]::new);
+            return new SearchRequest(baseName, SearchScope.SUB, filter.replace("%s", addressPattern), attributes);
+        }
+    }
 
     public static final String DEFAULT_FILTER = "(|(mail=%s)(mailLocalAddress=%s)(mailAlternateAddress=%s))";
+    /** Those of RFC 4530, Active Directory and 389 Directory Server. */
+    public static final List<String> DEFAULT_ID_ATTRIBUTES = List.of("entryUUID", "objectGUID", "nsUniqueId");
 
-    private static final int TIMEOUT_MILLIS = 3000;
+    private static final Logger LOGGER = LoggerFactory.getLogger(LdapUserStore.class);
+    private static final String CREATION_ATTRIBUTE = "createTimestamp";
+    /** A server changes at least one of these with each modification of an entry. */
+    private static final List<String> VERSION_ATTRIBUTES = List.of("modifyTimestamp", "entryCSN", "uSNChanged");
+
+    private static final int SCAN_PAGE_TIMEOUT_MILLIS = 50_000;
 
     private final Options options;
-    private final ServerSet servers;
-    private final LDAPConnectionPool pool;
-    /** After a timeout, calls fail at once until this time, so that queued lookups do not each wait for their own. */
-    private volatile long retryNanos = System.nanoTime();
+    /** The servers of {@code urls}, and then each one of {@code referralUrls}. */
+    private final List<LdapServers> allServers = new ArrayList<>();
+
+    private final ScheduledExecutorService scheduler = Executors.newScheduledThreadPool(
+            2, Thread.ofPlatform().name("directory-registry-", 0).daemon().factory());
+    private volatile @Nullable LdapAccounts accounts;
+    private volatile boolean isScanComplete;
 
     public LdapUserStore(Options options) {
         this.options = options;
@@ -59,101 +86,173 @@ public final class LdapUserStore implements UserStore {
         }
         try {
             Filter.create(options.filter());
-            List<ServerSet> members = new ArrayList<>();
-            for (String url : options.urls()) {
-                members.add(createServer(new LDAPURL(url)));
+            SimpleBindRequest bindRequest = new SimpleBindRequest(options.bindName(), options.bindPassword());
+            allServers.add(new LdapServers(options.urls(), bindRequest));
+            for (String url : options.referralUrls()) {
+                allServers.add(new LdapServers(List.of(url), bindRequest));
             }
-            servers = new FailoverServerSet(members);
-            pool = new LDAPConnectionPool(
-                    servers,
-                    new SimpleBindRequest(options.bindName(), options.bindPassword()),
-                    0,
-                    2 * StoredDirectory.LOOKUP_THREAD_COUNT);
-            pool.setRetryFailedOperationsDueToInvalidConnections(true);
         } catch (LDAPException failure) {
             throw new IllegalArgumentException(failure.getMessage(), failure);
         }
     }
 
     @Override
-    public List<Account> findAccounts(String address) throws IOException {
-        return searchEntries(address).stream().map(this::createAccount).toList();
+    public void startStore(AccountRegistry registry, Metrics metrics) {
+        accounts = new LdapAccounts(registry);
+        scheduler.scheduleWithFixedDelay(() -> readChanges(registry), 0, 1, TimeUnit.SECONDS);
+        scheduler.scheduleWithFixedDelay(this::scanIfNeeded, 0, 5, TimeUnit.SECONDS);
     }
 
     @Override
-    public Optional<Account> checkPassword(String userName, String password) throws IOException {
-        List<SearchResultEntry> entries = searchEntries(userName).stream()
-                .filter(entry -> createAccount(entry).mailbox().equals(userName))
-                .toList();
-        if (entries.size() != 1) {
-            return Optional.empty();
-        }
-        try (LDAPConnection connection = servers.getConnection()) {
-            connection.bind(entries.getFirst().getDN(), password);
-            return Optional.of(createAccount(entries.getFirst()));
+    public List<User> findUsers(List<String> addresses) throws IOException {
+        try {
+            return new LdapLookup(options, allServers)
+                    .findUsers(addresses).stream().<User>map(LdapUser::new).toList();
         } catch (LDAPException failure) {
-            if (failure.getResultCode().equals(ResultCode.INVALID_CREDENTIALS)) {
-                return Optional.empty();
-            }
-            throw new IOException("LDAP bind failed with resultCode=" + failure.getResultCode(), failure);
+            throw new IOException(failure.getMessage(), failure);
         }
     }
 
     @Override
     public void close() {
-        pool.close();
+        scheduler.shutdownNow();
+        allServers.forEach(LdapServers::close);
     }
 
-    private static ServerSet createServer(LDAPURL url) {
-        boolean usesTls = url.getScheme().equals("ldaps");
-        if (!url.hostProvided() || !(usesTls || url.getHost().matches("localhost|127(\\.[0-9]+){3}|::1"))) {
-            throw new IllegalArgumentException(
-                    "url=%s must be ldaps://HOST, or ldap:// with a loopback host".formatted(url));
-        }
-        LDAPConnectionOptions connectionOptions = new LDAPConnectionOptions();
-        connectionOptions.setUseSynchronousMode(true);
-        connectionOptions.setConnectTimeoutMillis(TIMEOUT_MILLIS);
-        connectionOptions.setResponseTimeoutMillis(TIMEOUT_MILLIS);
-        connectionOptions.setSSLSocketVerifier(new HostNameSSLSocketVerifier(true));
-        return new SingleServerSet(
-                url.getHost(),
-                url.getPort(),
-                usesTls ? SSLSocketFactory.getDefault() : SocketFactory.getDefault(),
-                connectionOptions);
-    }
-
-    private List<SearchResultEntry> searchEntries(String address) throws IOException {
-        long startNanos = System.nanoTime();
-        if (startNanos - retryNanos < 0) {
-            throw new IOException("a recent LDAP search timed out");
-        }
+    private static void readChanges(AccountRegistry registry) {
         try {
-            SearchRequest request = new SearchRequest(
-                    options.baseName(),
-                    SearchScope.SUB,
-                    options.filter().replace("%s", Filter.encodeValue(address)),
-                    options.mailboxAttribute(),
-                    options.quotaAttribute());
-            request.setSizeLimit(UserIndex.MAX_ALIAS_MAILBOX_COUNT);
-            return pool.search(request).getSearchEntries();
-        } catch (LDAPException failure) {
-            if (System.nanoTime() - startNanos >= TimeUnit.MILLISECONDS.toNanos(TIMEOUT_MILLIS)) {
-                retryNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(1);
-            }
-            throw new IOException("LDAP search failed with resultCode=" + failure.getResultCode(), failure);
+            registry.readChanges();
+        } catch (RuntimeException failure) {
+            LOGGER.debug("The account registry is unavailable: {}", failure.toString());
         }
     }
 
-    private Account createAccount(SearchResultEntry entry) {
-        // The values of an attribute have no order, so several of them would not name one mailbox reliably.
-        String[] mailboxes = entry.getAttributeValues(options.mailboxAttribute());
-        if (mailboxes == null || mailboxes.length != 1) {
-            throw new IllegalArgumentException("the LDAP entry %s needs exactly one value of mailboxAttribute=%s"
-                    .formatted(entry.getDN(), options.mailboxAttribute()));
+    /** Once per cluster, binds the stored mail to the present entries, before one of them is renamed or replaced. */
+    private void scanIfNeeded() {
+        try {
+            if (isScanComplete) {
+                return;
+            }
+            if (!getAccounts().isScanComplete()) {
+                if (!getAccounts().tryAcquireScanLease()) {
+                    return;
+                }
+                allServers.getFirst().runOperation(this::scanEntries);
+                getAccounts().completeScan();
+            }
+            isScanComplete = true;
+            LOGGER.info("The stored mailboxes are bound to their LDAP entries");
+        } catch (IOException | RuntimeException failure) {
+            LOGGER.warn("Cannot bind the stored mailboxes to their LDAP entries yet: {}", failure.toString());
         }
-        return new Account(
-                Addresses.normalizeAddress(mailboxes[0]),
-                ByteSizes.parseSize(
-                        Objects.requireNonNullElse(entry.getAttributeValue(options.quotaAttribute()), "0")));
+    }
+
+    private boolean scanEntries(LDAPConnectionPool pool) throws LDAPException {
+        SearchRequest request = options.createRequest("*");
+        // Entries that the filter excludes now, such as disabled ones, own their mail too.
+        request.setFilter(Filter.createPresenceFilter(options.mailboxAttribute()));
+        request.setResponseTimeoutMillis(SCAN_PAGE_TIMEOUT_MILLIS);
+        LDAPConnection connection = pool.getConnection();
+        try {
+            new LdapSearch(connection, request, options.mailboxAttribute(), /* isPaged= */ true, this::recordPage)
+                    .runSearch();
+            return true;
+        } finally {
+            pool.discardConnection(connection);
+        }
+    }
+
+    private void recordPage(SearchResult page) {
+        getAccounts()
+                .recordScannedUsers(page.getSearchEntries().stream()
+                        .filter(LdapLookup::isUser)
+                        .map(this::identifyEntry)
+                        .toList());
+    }
+
+    private LdapAccounts getAccounts() {
+        return Objects.requireNonNull(accounts, "the store is not started");
+    }
+
+    /** Sorted, because the values of an attribute have no order. */
+    private List<String> listAddresses(Entry entry) {
+        return LdapLookup.listValues(entry, options.mailboxAttribute()).stream()
+                .map(Addresses::normalizeAddress)
+                .sorted()
+                .toList();
+    }
+
+    private LdapAccounts.User identifyEntry(Entry entry) {
+        List<String> addresses = listAddresses(entry);
+        Optional<String> idAttribute =
+                options.idAttributes().stream().filter(entry::hasAttribute).findFirst();
+        if (addresses.isEmpty() || idAttribute.isEmpty()) {
+            throw new IllegalArgumentException(
+                    "the LDAP entry %s needs readable values of mailboxAttribute=%s and one of idAttributes=%s"
+                            .formatted(entry.getDN(), options.mailboxAttribute(), options.idAttributes()));
+        }
+        return new LdapAccounts.User(
+                Base64.getEncoder().encodeToString(entry.getAttributeValueBytes(idAttribute.get())),
+                addresses.getFirst(),
+                Optional.ofNullable(entry.getAttributeValueAsDate(CREATION_ATTRIBUTE))
+                        .map(date -> date.toInstant().toEpochMilli())
+                        .orElse(0L));
+    }
+
+    private final class LdapUser implements User {
+        private final Entry entry;
+        private final LdapServers servers;
+        private final LdapAccounts.User identity;
+
+        LdapUser(LdapLookup.Match match) {
+            this.entry = match.entry();
+            this.servers = match.servers();
+            this.identity = identifyEntry(entry);
+        }
+
+        @Override
+        public List<String> getAddresses() {
+            return listAddresses(entry);
+        }
+
+        /** A negative value means no quota. An invalid one must stop neither mail nor logins. */
+        @Override
+        public long getQuotaBytes() {
+            String quota = entry.getAttributeValue(options.quotaAttribute());
+            try {
+                return quota == null || quota.startsWith("-") ? 0 : ByteSizes.parseSize(quota);
+            } catch (IllegalArgumentException failure) {
+                LOGGER.warn("Ignoring the quota of the LDAP entry {}: {}", entry.getDN(), failure.getMessage());
+                return 0;
+            }
+        }
+
+        @Override
+        public long getCredentialVersion() {
+            List<String> versions = VERSION_ATTRIBUTES.stream()
+                    .flatMap(attribute -> LdapLookup.listValues(entry, attribute).stream())
+                    .toList();
+            return versions.isEmpty() ? 0 : MurmurHash2.hash64(identity.entryId() + versions);
+        }
+
+        @Override
+        public boolean checkPassword(String password) throws IOException {
+            return servers.checkPassword(entry.getDN(), password);
+        }
+
+        @Override
+        public @Nullable String findCachedMailbox() {
+            return getAccounts().findCachedMailbox(identity);
+        }
+
+        @Override
+        public String resolveMailbox() {
+            return getAccounts().resolveMailbox(identity);
+        }
+
+        @Override
+        public void attachMailbox(String mailbox) {
+            getAccounts().attachMailbox(identity, mailbox);
+        }
     }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.security.MessageDigest;
 import java.util.Base64;
+import java.util.concurrent.Semaphore;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.commons.codec.digest.Crypt;
@@ -23,6 +24,9 @@ final class PasswordHashes {
     private static final int MAX_PASSWORD_LENGTH = 256;
 
     private static final int MAX_ARGON2_MEMORY_KIB = 64 * 1024;
+    /** Concurrent Argon2 verifications use at most a fifth of the heap (I1). One permit is one KiB. */
+    private static final Semaphore ARGON2_MEMORY = new Semaphore(
+            Math.clamp(Runtime.getRuntime().maxMemory() / 5 / 1024, MAX_ARGON2_MEMORY_KIB, Integer.MAX_VALUE), true);
 
     private PasswordHashes() {}
 
@@ -41,15 +45,20 @@ final class PasswordHashes {
         byte[] passwordBytes = password.getBytes(UTF_8);
         Matcher argon2 = ARGON2.matcher(hash);
         if (argon2.matches()) {
-            return verifyArgon2(passwordBytes, argon2);
+            int memoryKib = Integer.parseInt(argon2.group("memory"));
+            ARGON2_MEMORY.acquireUninterruptibly(memoryKib);
+            try {
+                return verifyArgon2(passwordBytes, argon2);
+            } finally {
+                ARGON2_MEMORY.release(memoryKib);
+            }
         }
         return hash.startsWith("$2")
                 ? OpenBSDBCrypt.checkPassword(hash, passwordBytes)
                 : MessageDigest.isEqual(Crypt.crypt(passwordBytes, hash).getBytes(UTF_8), hash.getBytes(UTF_8));
     }
 
-    /** Synchronized, which bounds the memory of concurrent logins (I1). */
-    private static synchronized boolean verifyArgon2(byte[] password, Matcher hash) {
+    private static boolean verifyArgon2(byte[] password, Matcher hash) {
         Argon2BytesGenerator generator = new Argon2BytesGenerator();
         generator.init(new Argon2Parameters.Builder(
                         hash.group("type").equals("id") ? Argon2Parameters.ARGON2_id : Argon2Parameters.ARGON2_i)

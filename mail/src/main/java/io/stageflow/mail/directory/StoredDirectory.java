@@ -1,6 +1,10 @@
 package io.stageflow.mail.directory;
 
 import io.stageflow.core.graph.UnavailableException;
+import io.stageflow.core.metrics.Metrics;
+import io.stageflow.mail.directory.UserStore.User;
+import io.stageflow.mail.registry.AccountRegistry;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -11,40 +15,36 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Gatherers;
 import org.slf4j.LoggerFactory;
 
 /**
- * A directory on a {@link UserStore}. Lookups and logins have separate bounded pools, so password hashing cannot delay
- * mail.
+ * A directory on a {@link UserStore}. Recipient lookups, login lookups and password checks have separate bounded pools,
+ * so password hashing delays neither mail nor open sessions.
  */
 public final class StoredDirectory implements UserDirectory, AutoCloseable {
     static final int LOOKUP_THREAD_COUNT = 16;
 
     private static final int MAX_QUEUED_CALL_COUNT = 4096;
+    private static final int MAX_CONCURRENT_READS_PER_ALIAS = 32;
 
     private final UserStore store;
     private final LocalDomains domains;
     private final ExecutorService lookupPool = createPool("directory-lookup-", LOOKUP_THREAD_COUNT);
-    private final ExecutorService loginPool =
-            createPool("directory-login-", Math.max(2, Runtime.getRuntime().availableProcessors() / 2));
+    private final ExecutorService loginPool = createPool("directory-login-", LOOKUP_THREAD_COUNT);
+    private final ExecutorService passwordPool =
+            createPool("directory-password-", Math.max(2, Runtime.getRuntime().availableProcessors() / 2));
 
-    public StoredDirectory(UserStore store, LocalDomains domains) {
+    /** Starts {@code store}. */
+    public StoredDirectory(UserStore store, LocalDomains domains, AccountRegistry registry, Metrics metrics) {
         this.store = store;
         this.domains = domains;
+        store.startStore(registry, metrics);
     }
 
     @Override
     public CompletableFuture<List<Account>> resolveRecipient(String address) {
-        List<String> keys = domains.listLookupKeys(address);
-        return callStore(keys.isEmpty() || store.isInMemory() ? Runnable::run : lookupPool, () -> {
-            for (String key : keys) {
-                List<Account> accounts = store.findAccounts(key);
-                if (!accounts.isEmpty()) {
-                    return accounts;
-                }
-            }
-            return List.of();
-        });
+        return findUsers(domains.listLookupKeys(address), lookupPool).thenCompose(this::resolveAccounts);
     }
 
     @Override
@@ -52,14 +52,77 @@ public final class StoredDirectory implements UserDirectory, AutoCloseable {
         // LDAP treats a bind with an empty password as a successful anonymous one.
         return password.isEmpty()
                 ? CompletableFuture.completedFuture(Optional.empty())
-                : callStore(loginPool, () -> store.checkPassword(Addresses.normalizeAddress(userName), password));
+                : checkLogin(userName, password, 0);
+    }
+
+    @Override
+    public CompletableFuture<Optional<Account>> confirmLogin(String userName, String password, Account account) {
+        return checkLogin(userName, password, account.credentialVersion());
     }
 
     @Override
     public void close() {
         lookupPool.shutdown();
         loginPool.shutdown();
+        passwordPool.shutdown();
         store.close();
+    }
+
+    /** Returns the only user with the login name {@code userName}. */
+    CompletableFuture<Optional<User>> findUser(String userName) {
+        List<String> spellings = domains.listSpellings(Addresses.normalizeAddress(userName));
+        return findUsers(spellings, loginPool).thenApply(users -> {
+            List<User> owners = users.stream()
+                    .filter(user -> user.getAddresses().stream().anyMatch(spellings::contains))
+                    .toList();
+            return owners.size() == 1 ? Optional.of(owners.getFirst()) : Optional.empty();
+        });
+    }
+
+    private CompletableFuture<List<User>> findUsers(List<String> keys, Executor pool) {
+        return callStore(keys.isEmpty() || store.isInMemory() ? Runnable::run : pool, () -> store.findUsers(keys));
+    }
+
+    private CompletableFuture<Optional<Account>> checkLogin(String userName, String password, long checkedVersion) {
+        return findUser(userName)
+                .thenCompose(user -> user.isEmpty()
+                                || (checkedVersion != 0 && user.get().getCredentialVersion() == checkedVersion)
+                        ? CompletableFuture.completedFuture(user)
+                        : callStore(
+                                passwordPool, () -> user.get().checkPassword(password) ? user : Optional.<User>empty()))
+                .thenCompose(user -> user.isEmpty()
+                        ? CompletableFuture.completedFuture(Optional.empty())
+                        : resolveLogin(user.get()).thenApply(Optional::of));
+    }
+
+    private CompletableFuture<Account> resolveLogin(User user) {
+        return resolveAccounts(List.of(user))
+                .thenApply(List::getFirst)
+                .thenApply(
+                        account -> new Account(account.mailbox(), account.quotaBytes(), user.getCredentialVersion()));
+    }
+
+    /** A read of the registry has a thread of its own, so that an unavailable partition delays no other lookup. */
+    private CompletableFuture<List<Account>> resolveAccounts(List<User> users) {
+        List<Account> accounts = new ArrayList<>(users.size());
+        for (User user : users) {
+            String mailbox = user.findCachedMailbox();
+            if (mailbox == null) {
+                return callStore(
+                        Thread::startVirtualThread,
+                        () -> users.stream()
+                                .gather(Gatherers.mapConcurrent(
+                                        MAX_CONCURRENT_READS_PER_ALIAS, StoredDirectory::readAccount))
+                                .toList());
+            }
+            accounts.add(new Account(mailbox, user.getQuotaBytes()));
+        }
+        return CompletableFuture.completedFuture(accounts);
+    }
+
+    private static Account readAccount(User user) {
+        String mailbox = user.findCachedMailbox();
+        return new Account(mailbox != null ? mailbox : user.resolveMailbox(), user.getQuotaBytes());
     }
 
     private <T> CompletableFuture<T> callStore(Executor executor, Callable<T> call) {

@@ -5,16 +5,36 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Maps addresses and credentials to mailboxes. A mailbox is named by its canonical lower-case address, which is its key
- * in the graph. Thread-safe and non-blocking; a future fails if the directory is unavailable.
+ * Maps addresses and credentials to mailboxes. Thread-safe and non-blocking; a future fails if the directory is
+ * unavailable.
  */
 public interface UserDirectory {
-    /** An account; {@code quotaBytes} is 0 if it has no quota. */
-    record Account(String mailbox, long quotaBytes) {}
+    /**
+     * An account.
+     *
+     * @param mailbox the key in the graph, which need not be an address of the account
+     * @param quotaBytes 0 if there is no quota
+     * @param credentialVersion identifies the credentials that a login was checked against; otherwise 0
+     */
+    record Account(String mailbox, long quotaBytes, long credentialVersion) {
+        public Account(String mailbox, long quotaBytes) {
+            this(mailbox, quotaBytes, 0);
+        }
+    }
 
     /** Resolves letter case, a plus tag and aliases. Returns an empty list for an unknown address. */
     CompletableFuture<List<Account>> resolveRecipient(String address);
 
     /** Returns the account if {@code password} is correct for {@code userName}. */
     CompletableFuture<Optional<Account>> authenticate(String userName, String password);
+
+    /** Like {@link #authenticate}, for credentials that were correct for {@code account}, which may save work. */
+    default CompletableFuture<Optional<Account>> confirmLogin(String userName, String password, Account account) {
+        return authenticate(userName, password);
+    }
+
+    /** Returns the same text for all spellings of {@code userName}. */
+    static String normalizeUserName(String userName) {
+        return Addresses.listSpellings(Addresses.normalizeAddress(userName)).getLast();
+    }
 }

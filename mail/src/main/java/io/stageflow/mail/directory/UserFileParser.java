@@ -9,7 +9,8 @@ import java.util.StringTokenizer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Parses one line of a user file. Spaces, tabs, commas and semicolons separate fields.
+ * Parses one line of a user file. Spaces, tabs, commas and semicolons separate fields. Double quotes around fields are
+ * ignored.
  *
  * <pre>{@code
  * user  ADDRESS PASSWORD_HASH|* [QUOTA]   # comment
@@ -20,7 +21,6 @@ final class UserFileParser {
     /** Includes the no-break space and the byte order mark. */
     private static final String SEPARATORS = " \t,;\u00A0\uFEFF";
 
-    private static final int MAX_ADDRESS_SIZE_BYTES = 254;
     private static final int ARGON2_FIELD_COUNT = 3;
 
     private UserFileParser() {}
@@ -58,21 +58,28 @@ final class UserFileParser {
     private static List<String> splitFields(String line) {
         List<String> fields = new ArrayList<>();
         for (StringTokenizer tokenizer = new StringTokenizer(line, SEPARATORS); tokenizer.hasMoreTokens(); ) {
-            String field = tokenizer.nextToken();
+            String field = removeQuotes(tokenizer.nextToken());
             if (field.startsWith("#")) {
                 break;
             }
-            fields.add(field);
+            if (!field.isEmpty()) {
+                fields.add(field);
+            }
         }
         return fields;
+    }
+
+    /** No field contains a quote: the quotes around a local part are insignificant too. */
+    private static String removeQuotes(String token) {
+        return token.replace("\"", "");
     }
 
     private static String parseAddress(String field, LocalDomains domains, boolean allowsCatchAll) {
         String address = Addresses.normalizeAddress(field);
         if (address.indexOf('@') < (allowsCatchAll ? 0 : 1)
-                || address.getBytes(UTF_8).length > MAX_ADDRESS_SIZE_BYTES) {
+                || address.getBytes(UTF_8).length > Addresses.MAX_SIZE_BYTES) {
             throw new IllegalArgumentException("expected an address of the form name@domain, of at most %d bytes"
-                    .formatted(MAX_ADDRESS_SIZE_BYTES));
+                    .formatted(Addresses.MAX_SIZE_BYTES));
         }
         if (!domains.containsAddress(address)) {
             throw new IllegalArgumentException("%s is not in one of the configured domains".formatted(address));

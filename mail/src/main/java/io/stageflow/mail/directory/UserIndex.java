@@ -1,7 +1,6 @@
 package io.stageflow.mail.directory;
 
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.stageflow.mail.directory.UserDirectory.Account;
 import io.stageflow.mail.proto.DirectoryEntry;
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
@@ -27,6 +26,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.apache.commons.codec.digest.MurmurHash2;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -35,54 +36,76 @@ import org.slf4j.LoggerFactory;
  * An immutable, memory-mapped hash table of a user file. It uses no heap per user. Thread-safe once built.
  *
  * <pre>{@code
- * header:  magic and version, source fingerprint, table offset, entry count (8 bytes each, big-endian)
+ * header:  magic and version, source fingerprint, table offset, entry count,
+ *          registry epoch, 1 if the node had an index of version 1, CRC32C of the rest of the file
+ *          (8 bytes each, big-endian)
  * records: length (4), DirectoryEntry
  * table:   linear-probing slots of hash tag (3) and record offset (5); 0 is an empty slot
  * }</pre>
+ *
+ * <p>Version 1 lacks the last three header fields.
  */
-final class UserIndex {
+final class UserIndex implements AutoCloseable {
     static final int MAX_ALIAS_MAILBOX_COUNT = 1000;
 
     /** "SFUSERS" and the format version. */
-    private static final long MAGIC = 0x53465553455253_01L;
+    private static final long MAGIC = 0x53465553455253_02L;
 
+    private static final long VERSION_1_MAGIC = MAGIC - 1;
     private static final int FINGERPRINT_OFFSET = 8;
     private static final int TABLE_POINTER_OFFSET = 16;
     private static final int ENTRY_COUNT_OFFSET = 24;
-    private static final int HEADER_SIZE_BYTES = 32;
+    private static final int EPOCH_OFFSET = 32;
+    private static final int PREDATES_REGISTRY_OFFSET = 40;
+    private static final int CHECKSUM_OFFSET = 48;
+    private static final int HEADER_SIZE_BYTES = 56;
+    private static final int CHECKSUM_CHUNK_SIZE_BYTES = 1 << 16;
     private static final int ENTRIES_PER_PROGRESS_LINE = 5_000_000;
     private static final long OFFSET_MASK = (1L << 40) - 1;
     private static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
     private static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
 
+    /** Closed explicitly: a replaced index keeps its disk space for as long as it is mapped. */
+    private final Arena arena;
+
     private final MemorySegment file;
     private final MemorySegment table;
 
-    private UserIndex(MemorySegment file) {
+    private UserIndex(Arena arena, MemorySegment file) {
+        this.arena = arena;
         this.file = file;
         this.table = file.asSlice(file.get(LONG, TABLE_POINTER_OFFSET));
     }
 
-    /**
-     * Opens {@code indexFile} if it has {@code fingerprint}, and otherwise replaces it with an index of
-     * {@code userFile}.
-     */
-    static UserIndex openIndex(Path userFile, Path indexFile, LocalDomains domains, long fingerprint, Arena arena)
-            throws IOException {
-        if (Files.exists(indexFile) && Files.size(indexFile) > HEADER_SIZE_BYTES) {
-            try (FileChannel channel = FileChannel.open(indexFile)) {
-                MemorySegment file = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
-                if (file.get(LONG, 0) == MAGIC
-                        && file.get(LONG, FINGERPRINT_OFFSET) == fingerprint
-                        && file.byteSize()
-                                == computeFileSize(
-                                        file.get(LONG, TABLE_POINTER_OFFSET), file.get(LONG, ENTRY_COUNT_OFFSET))) {
-                    return new UserIndex(file);
-                }
-            }
+    /** Returns null if {@code indexFile} is absent, damaged or of an unknown version. */
+    @SuppressWarnings("MustBeClosedChecker") // The index owns the arena.
+    static @Nullable UserIndex openIndex(Path indexFile) throws IOException {
+        if (!Files.exists(indexFile) || Files.size(indexFile) <= HEADER_SIZE_BYTES) {
+            return null;
         }
-        Path temporaryFile = indexFile.resolveSibling(indexFile.getFileName() + ".tmp");
+        try (FileChannel channel = FileChannel.open(indexFile)) {
+            Arena arena = Arena.ofShared();
+            MemorySegment file = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
+            boolean isIntact = file.get(LONG, 0) == MAGIC && file.get(LONG, CHECKSUM_OFFSET) == computeChecksum(file);
+            if ((isIntact || file.get(LONG, 0) == VERSION_1_MAGIC)
+                    && file.byteSize()
+                            == computeFileSize(
+                                    file.get(LONG, TABLE_POINTER_OFFSET), file.get(LONG, ENTRY_COUNT_OFFSET))) {
+                return new UserIndex(arena, file);
+            }
+            arena.close();
+            return null;
+        }
+    }
+
+    /** Compiles {@code userFile} into a temporary file, which {@link #commitIndex} renames to {@code indexFile}. */
+    @SuppressWarnings("MustBeClosedChecker") // The index owns the arena.
+    static UserIndex buildIndex(Path userFile, Path indexFile, LocalDomains domains, long fingerprint)
+            throws IOException {
+        Path temporaryFile = getTemporaryFile(indexFile);
         Files.deleteIfExists(temporaryFile);
+        Arena arena = Arena.ofShared();
+        boolean isBuilt = false;
         try (FileChannel channel = FileChannel.open(
                 temporaryFile,
                 Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.READ, StandardOpenOption.WRITE),
@@ -97,21 +120,68 @@ final class UserIndex {
                     .putLong(fingerprint)
                     .putLong(tableOffset)
                     .putLong(entryCount);
-            UserIndex index = new UserIndex(file);
+            UserIndex index = new UserIndex(arena, file);
             index.streamRecordOffsets().forEach(index::insertRecord);
             index.streamRecordOffsets().mapToObj(index::readEntry).forEach(index::checkTargets);
-            if (index.findEntry(domains.postmasterAddress()) == null) {
+            if (domains.listSpellings(domains.getPostmasterAddress()).stream()
+                    .allMatch(address -> index.findEntry(address) == null)) {
                 throw new IllegalArgumentException(
-                        "the postmaster address %s has no entry".formatted(domains.postmasterAddress()));
+                        "the postmaster address %s has no entry".formatted(domains.getPostmasterAddress()));
             }
-            file.force();
-            Files.move(temporaryFile, indexFile, StandardCopyOption.ATOMIC_MOVE);
+            isBuilt = true;
             return index;
         } catch (IllegalArgumentException failure) {
             throw new IllegalArgumentException(userFile + ": " + failure.getMessage(), failure);
         } finally {
-            Files.deleteIfExists(temporaryFile);
+            if (!isBuilt) {
+                arena.close();
+                Files.deleteIfExists(temporaryFile);
+            }
         }
+    }
+
+    /** Replaces {@code indexFile} with this index, which {@link #buildIndex} returned last. */
+    void commitIndex(Path indexFile, long epoch, boolean predatesRegistry) throws IOException {
+        file.set(LONG, EPOCH_OFFSET, epoch);
+        file.set(LONG, PREDATES_REGISTRY_OFFSET, predatesRegistry ? 1 : 0);
+        file.set(LONG, CHECKSUM_OFFSET, computeChecksum(file));
+        file.force();
+        Files.move(getTemporaryFile(indexFile), indexFile, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    private static Path getTemporaryFile(Path indexFile) {
+        return indexFile.resolveSibling(indexFile.getFileName() + ".tmp");
+    }
+
+    @Override
+    public void close() {
+        arena.close();
+    }
+
+    long getFingerprint() {
+        return file.get(LONG, FINGERPRINT_OFFSET);
+    }
+
+    boolean hasEpoch() {
+        return file.get(LONG, 0) != VERSION_1_MAGIC;
+    }
+
+    long getEpoch() {
+        return hasEpoch() ? file.get(LONG, EPOCH_OFFSET) : 0;
+    }
+
+    boolean predatesRegistry() {
+        return !hasEpoch() || file.get(LONG, PREDATES_REGISTRY_OFFSET) != 0;
+    }
+
+    Stream<DirectoryEntry> streamUsers() {
+        return streamRecordOffsets().mapToObj(this::readEntry).filter(entry -> entry.getTargetsCount() == 0);
+    }
+
+    @Nullable
+    DirectoryEntry findUser(String address) {
+        DirectoryEntry entry = findEntry(address);
+        return entry != null && entry.getTargetsCount() == 0 ? entry : null;
     }
 
     long getEntryCount() {
@@ -129,18 +199,28 @@ final class UserIndex {
     }
 
     /** Expands aliases transitively. Each address is visited once, so cycles end. */
-    List<Account> findAccounts(String address) {
-        List<Account> accounts = new ArrayList<>();
+    List<DirectoryEntry> expandAddress(String address) {
+        List<DirectoryEntry> users = new ArrayList<>();
         Set<String> visited = new HashSet<>();
         for (Deque<String> pending = new ArrayDeque<>(List.of(address)); !pending.isEmpty(); pending.remove()) {
             DirectoryEntry entry = visited.add(pending.element()) ? findEntry(pending.element()) : null;
             if (entry != null && entry.getTargetsCount() == 0) {
-                accounts.add(new Account(entry.getAddress(), entry.getQuotaBytes()));
+                users.add(entry);
             } else if (entry != null) {
                 pending.addAll(entry.getTargetsList());
             }
         }
-        return accounts;
+        return users;
+    }
+
+    private static long computeChecksum(MemorySegment file) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(file.asSlice(0, CHECKSUM_OFFSET).toArray(ValueLayout.JAVA_BYTE));
+        for (long offset = HEADER_SIZE_BYTES; offset < file.byteSize(); offset += CHECKSUM_CHUNK_SIZE_BYTES) {
+            checksum.update(file.asSlice(offset, Math.min(CHECKSUM_CHUNK_SIZE_BYTES, file.byteSize() - offset))
+                    .toArray(ValueLayout.JAVA_BYTE));
+        }
+        return checksum.getValue();
     }
 
     private static long computeFileSize(long tableOffset, long entryCount) {
@@ -177,7 +257,9 @@ final class UserIndex {
     }
 
     private LongStream streamRecordOffsets() {
-        return LongStream.iterate(HEADER_SIZE_BYTES, offset -> offset + Integer.BYTES + file.get(INT, offset))
+        return LongStream.iterate(
+                        hasEpoch() ? HEADER_SIZE_BYTES : EPOCH_OFFSET,
+                        offset -> offset + Integer.BYTES + file.get(INT, offset))
                 .limit(getEntryCount());
     }
 
@@ -203,7 +285,7 @@ final class UserIndex {
         }
         int mailboxCount = entry.getTargetsCount() == 0
                 ? 1
-                : findAccounts(entry.getAddress()).size();
+                : expandAddress(entry.getAddress()).size();
         if (mailboxCount == 0 || mailboxCount > MAX_ALIAS_MAILBOX_COUNT) {
             throw createError(
                     entry,

@@ -1,18 +1,41 @@
 package io.stageflow.mail.directory;
 
-import io.stageflow.mail.directory.UserDirectory.Account;
+import io.stageflow.core.metrics.Metrics;
+import io.stageflow.mail.registry.AccountRegistry;
 import java.io.IOException;
 import java.util.List;
-import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** The blocking back end of a {@link StoredDirectory}. Addresses are normalized. Thread-safe. */
 public interface UserStore extends AutoCloseable {
-    /** Returns the account of a user, the accounts of an alias, or an empty list. */
-    List<Account> findAccounts(String address) throws IOException;
+    /** A user as one lookup found it. The methods for mailboxes need a started store. */
+    interface User {
+        /** Returns the addresses that are login names of this user: at least one. */
+        List<String> getAddresses();
 
-    Optional<Account> checkPassword(String userName, String password) throws IOException;
+        long getQuotaBytes();
 
-    /** Whether {@link #findAccounts} returns without waiting, and may therefore run on an event loop. */
+        /** Returns a value that changes when the password changes or the user is disabled; 0 if there is none. */
+        long getCredentialVersion();
+
+        boolean checkPassword(String password) throws IOException;
+
+        /** Returns the mailbox if it is known without a read of the registry. Does not block. */
+        @Nullable
+        String findCachedMailbox();
+
+        String resolveMailbox();
+
+        void attachMailbox(String mailbox);
+    }
+
+    /** Starts the background work that keeps {@code registry} up to date. */
+    void startStore(AccountRegistry registry, Metrics metrics);
+
+    /** Returns the user, or the users of the alias, at the first of {@code addresses} that has any. */
+    List<User> findUsers(List<String> addresses) throws IOException;
+
+    /** Whether {@link #findUsers} returns without waiting, and may therefore run on an event loop. */
     default boolean isInMemory() {
         return false;
     }

@@ -53,6 +53,7 @@ public final class ImapServer implements AutoCloseable {
     public ImapServer(
             ImapSettings settings,
             ImapResources resources,
+            LoginThrottle loginThrottle,
             EventLoopGroup eventLoops,
             GraphRuntime<Envelope> runtime,
             UserDirectory directory,
@@ -60,18 +61,13 @@ public final class ImapServer implements AutoCloseable {
             Metrics metrics) {
         MailSearch search =
                 new IndexedMailSearch(runtime.getDeferredClient(MailGraph.INDEX_STAGE), runtime.getBodyReader());
-        this.context = new ImapContext(settings, runtime, directory, tlsContext, search, new LoginThrottle());
+        this.context = new ImapContext(settings, runtime, directory, tlsContext, search, loginThrottle);
         this.resources = resources;
         this.eventLoops = eventLoops;
         this.channels = new DefaultChannelGroup(eventLoops.next(), true);
         this.localAddress = settings.listenAddress();
         String[] labels = {"listener", settings.usesImplicitTls() ? "imaps" : "imap"};
         metrics.registerGauge("imap_open_connections", "Open IMAP connections", this::getConnectionCount, labels);
-        metrics.registerCounter(
-                "imap_failed_logins",
-                "Logins with wrong credentials",
-                context.loginThrottle()::getFailureCount,
-                labels);
     }
 
     public void start() throws IOException {

@@ -34,7 +34,7 @@ final class ImapSession implements Runnable {
 
     private final ImapContext context;
     private final ImapConnection connection;
-    private UserDirectory.@Nullable Account account;
+    private @Nullable ActiveLogin login;
     private @Nullable SelectedFolder selected;
     private @Nullable IOException selectionFailure;
     private boolean isLoggedOut;
@@ -55,6 +55,7 @@ final class ImapSession implements Runnable {
         } catch (RuntimeException defect) {
             LOGGER.error("An IMAP session ended with an exception", defect);
         } finally {
+            closeLogin();
             connection.releaseMemory();
             connection.closeChannel();
         }
@@ -77,8 +78,15 @@ final class ImapSession implements Runnable {
         }
     }
 
+    private void closeLogin() {
+        if (login != null) {
+            login.close();
+            login = null;
+        }
+    }
+
     private void extendDeadline() {
-        if (account != null) {
+        if (login != null) {
             connection.setDeadline(IDLE_TIMEOUT);
         }
     }
@@ -88,7 +96,7 @@ final class ImapSession implements Runnable {
         try {
             tag = reader.readToken("*+");
             String name = reader.readKeyword();
-            if (name.equals("STARTTLS") && account == null) {
+            if (name.equals("STARTTLS") && login == null) {
                 SslContext tlsContext = requireTlsContext();
                 connection.writeLine(tag + " OK Begin TLS negotiation");
                 connection.startTls(tlsContext);
@@ -120,7 +128,7 @@ final class ImapSession implements Runnable {
 
     /** Runs a command and returns its response code, which may be empty. */
     private String dispatchCommand(String name, CommandReader reader) throws IOException {
-        if (account != null) {
+        if (login != null) {
             connection.reserveContentMemory(SessionMemory.MIN_CONTENT_BYTES);
         }
         switch (name) {
@@ -135,16 +143,15 @@ final class ImapSession implements Runnable {
                 isLoggedOut = true;
             }
             case "LOGIN", "AUTHENTICATE" -> {
-                if (account != null) {
+                if (login != null) {
                     throw ImapException.createBad("The session is already authenticated");
                 }
-                account = new LoginCommand(context, connection).authenticateUser(name, reader);
-                connection.assignOwner(account.mailbox());
+                login = new LoginCommand(context, connection).authenticateUser(name, reader);
                 return "CAPABILITY " + listCapabilities();
             }
             case "UNAUTHENTICATE" -> {
                 requireAccount();
-                account = null;
+                closeLogin();
                 selected = null;
                 connection.assignOwner(null);
                 connection.setDeadline(LOGIN_TIMEOUT);
@@ -269,7 +276,7 @@ final class ImapSession implements Runnable {
     private String listCapabilities() {
         String capabilities =
                 CAPABILITIES + " APPENDLIMIT=" + context.settings().maxMessageSizeBytes();
-        return account != null
+        return login != null
                 ? capabilities
                 : capabilities
                         + (context.tlsContext().get() != null && !connection.isEncrypted() ? " STARTTLS" : "")
@@ -285,10 +292,10 @@ final class ImapSession implements Runnable {
     }
 
     private UserDirectory.Account requireAccount() {
-        if (account == null) {
+        if (login == null) {
             throw ImapException.createBad("The command is unknown or needs authentication");
         }
-        return account;
+        return login.getAccount();
     }
 
     private MailboxClient createClient() {

@@ -11,7 +11,7 @@ import java.util.List;
 
 /** LOGIN and AUTHENTICATE PLAIN. */
 record LoginCommand(ImapContext context, ImapConnection connection) {
-    UserDirectory.Account authenticateUser(String name, CommandReader reader) throws IOException {
+    ActiveLogin authenticateUser(String name, CommandReader reader) throws IOException {
         if (!connection.isConfidential()) {
             throw ImapException.createNo("[PRIVACYREQUIRED] A password needs TLS; use STARTTLS");
         }
@@ -19,21 +19,26 @@ record LoginCommand(ImapContext context, ImapConnection connection) {
                 ? List.of(reader.readText(UTF_8), reader.readText(UTF_8))
                 : readPlainCredentials(reader);
         reader.expectEnd();
-        if (context.loginThrottle().isBlocked(connection.getClientAddress(), System.nanoTime())) {
-            throw ImapException.createNo("[UNAVAILABLE] Too many failed logins from this address; try again later");
-        }
-        UserDirectory.Account account = context.directory()
-                .authenticate(credentials.get(0), credentials.get(1))
-                .exceptionally(_ -> {
-                    throw new UnavailableException("the user directory is unavailable");
-                })
-                .join()
-                .orElse(null);
-        if (account == null) {
-            context.loginThrottle().recordFailure(connection.getClientAddress(), System.nanoTime());
-            throw ImapException.createNo("[AUTHENTICATIONFAILED] Wrong user name or password");
-        }
-        return account;
+        String userName = credentials.get(0);
+        String password = credentials.get(1);
+        UserDirectory directory = context.directory();
+        UserDirectory.Account account = context.loginThrottle()
+                .runAttempt(
+                        connection.getClientAddress(),
+                        userName,
+                        () -> directory
+                                .authenticate(userName, password)
+                                .exceptionally(_ -> {
+                                    throw new UnavailableException("the user directory is unavailable");
+                                })
+                                .join())
+                .orElseThrow(() -> ImapException.createNo("[AUTHENTICATIONFAILED] Wrong user name or password"));
+        connection.assignOwner(account.mailbox());
+        return new ActiveLogin(
+                account,
+                ActiveLogin.LEASE_DURATION,
+                previous -> directory.confirmLogin(userName, password, previous),
+                connection::terminateSession);
     }
 
     private List<String> readPlainCredentials(CommandReader reader) throws IOException {

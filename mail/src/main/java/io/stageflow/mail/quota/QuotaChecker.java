@@ -4,6 +4,8 @@ import io.stageflow.core.graph.GraphRuntime;
 import io.stageflow.core.graph.KeyedClient;
 import io.stageflow.mail.directory.UserDirectory.Account;
 import io.stageflow.mail.mailbox.MailboxClient;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 
@@ -15,6 +17,15 @@ import java.util.random.RandomGenerator;
  * e^-32. Those samples may be stale; the read at RCPT is linearizable.
  */
 public final class QuotaChecker {
+    private enum Space {
+        AVAILABLE,
+        /** The quota is exceeded by at most a quarter. */
+        WITHIN_GRACE,
+        EXHAUSTED
+    }
+
+    private static final CompletableFuture<Boolean> HAS_SPACE = CompletableFuture.completedFuture(true);
+
     static final long MARGIN_BYTES = 64 << 20;
     private static final long MAX_SMALL_QUOTA_BYTES = 4 * MARGIN_BYTES;
     private static final long MEAN_BYTES_PER_SAMPLE = MARGIN_BYTES / 32;
@@ -33,20 +44,46 @@ public final class QuotaChecker {
         runtime.shareState("quota-1", nearlyFullMailboxes::createGossip, nearlyFullMailboxes::mergeGossip);
     }
 
-    /** Whether a message needs {@link #checkSpace}. */
-    public boolean mayExceedQuota(Account account, long declaredSizeBytes) {
+    /**
+     * Returns whether the {@code accounts} of one recipient take the message. SMTP cannot refuse it for only some of
+     * them, so a full mailbox takes a quarter of its quota more before it blocks the mail of an alias's other
+     * mailboxes. Fails if a usage cannot be read.
+     */
+    public CompletableFuture<Boolean> checkRecipient(List<Account> accounts, long declaredSizeBytes) {
+        List<CompletableFuture<Space>> reads = new ArrayList<>();
+        for (Account account : accounts) {
+            if (mayExceedQuota(account, declaredSizeBytes)) {
+                reads.add(readSpace(account, declaredSizeBytes));
+            }
+        }
+        if (reads.isEmpty()) {
+            return HAS_SPACE;
+        }
+        return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> {
+                    List<Space> spaces =
+                            reads.stream().map(CompletableFuture::join).toList();
+                    return !spaces.contains(Space.EXHAUSTED)
+                            && (spaces.size() < accounts.size() || spaces.contains(Space.AVAILABLE));
+                });
+    }
+
+    /** Whether a message needs a read of the mailbox's usage. */
+    boolean mayExceedQuota(Account account, long declaredSizeBytes) {
         return account.quotaBytes() > 0
                 && (account.quotaBytes() <= MAX_SMALL_QUOTA_BYTES
                         || declaredSizeBytes > MEAN_BYTES_PER_SAMPLE
                         || nearlyFullMailboxes.containsMailbox(account.mailbox()));
     }
 
-    /** Returns whether the mailbox has space for the message. Fails if its usage cannot be read. */
-    public CompletableFuture<Boolean> checkSpace(Account account, long declaredSizeBytes) {
-        long maxUsageBytes = account.quotaBytes() - Math.max(1, declaredSizeBytes);
+    private CompletableFuture<Space> readSpace(Account account, long declaredSizeBytes) {
         return new MailboxClient(keyedClient, account.mailbox()).readUsage().thenApply(usage -> {
             recordUsage(account, usage.getSizeBytes());
-            return usage.getSizeBytes() <= maxUsageBytes;
+            long excessBytes = usage.getSizeBytes() + Math.max(1, declaredSizeBytes) - account.quotaBytes();
+            if (excessBytes <= 0) {
+                return Space.AVAILABLE;
+            }
+            return excessBytes <= account.quotaBytes() / 4 ? Space.WITHIN_GRACE : Space.EXHAUSTED;
         });
     }
 

@@ -41,20 +41,12 @@ final class RecipientResolver {
         accounts.forEach(account -> quotas.recordMessage(account, sizeBytes));
     }
 
-    /** An alias is refused only if all its mailboxes are full, so that one of them cannot block the others' mail. */
     private CompletableFuture<Resolution> checkQuotas(Resolution resolution, long declaredSizeBytes) {
         if (resolution.refusal() != null) {
             return CompletableFuture.completedFuture(resolution);
         }
-        CompletableFuture<Boolean> hasSpace = CompletableFuture.completedFuture(false);
-        for (Account account : resolution.accounts()) {
-            if (!quotas.mayExceedQuota(account, declaredSizeBytes)) {
-                return CompletableFuture.completedFuture(resolution);
-            }
-            hasSpace = hasSpace.thenCompose(isFound ->
-                    isFound ? CompletableFuture.completedFuture(true) : quotas.checkSpace(account, declaredSizeBytes));
-        }
-        return hasSpace.thenApply(isFound -> isFound ? resolution : new Resolution(List.of(), Reply.OVER_QUOTA));
+        return quotas.checkRecipient(resolution.accounts(), declaredSizeBytes)
+                .thenApply(hasSpace -> hasSpace ? resolution : new Resolution(List.of(), Reply.OVER_QUOTA));
     }
 
     private @Nullable Reply checkAccounts(List<Account> accounts) {

@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -20,14 +19,17 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FileUserStoreTest {
-    static final LocalDomains DOMAINS = new LocalDomains(Set.of("a.test", "B.test"), "ann@a.test");
     static final Account ANN = new Account("ann@a.test", 3L << 29);
+    private static final String ARGON2_HASH =
+            "$argon2id$v=19$m=256,t=2,p=1$c2FsdHNhbHQ$XZ+rLFx4dpKwI44ADV0d/iL6LSeQwqiZ7xyZOyfT3uM";
     private static final Account JOERG = new Account("jörg@a.test", 0);
 
     @TempDir
     Path testDirectory;
 
     @AutoClose
+    private final TestCluster cluster = new TestCluster();
+
     private StoredDirectory directory;
 
     private FileUserStore store;
@@ -55,11 +57,12 @@ class FileUserStoreTest {
                 "{SHA512-CRYPT}$6$saltsalt$u52K27Qr01mTxcBXDlJJRtzDuH3mXs4caJA26MtkWZ6q4JaJTZMs7A0VySYTfsRtcIX/nvURevC7UQAtqfONl1",
                 "$5$rounds=1000$saltsalt$A0Df.x0BQOwrEvyh8S/z8pYx.b8J5C8wvr2VUSQVm00",
                 "$2y$04$abcdefghijklmnopqrstuuxgaAVrATsv2cxAkEB3ENsaS.NPyRuGO",
-                "$argon2id$v=19$m=256,t=2,p=1$c2FsdHNhbHQ$XZ+rLFx4dpKwI44ADV0d/iL6LSeQwqiZ7xyZOyfT3uM"
+                ARGON2_HASH
             })
     void verifiesPassword(String hash) throws IOException {
         openDirectory("user ann@a.test " + hash + " 1536M");
-        assertThat(directory.authenticate("Ann@a.test", "sécret").join()).contains(ANN);
+        assertThat(directory.authenticate("Ann@a.test", "sécret").join().map(FileUserStoreTest::removeVersion))
+                .contains(ANN);
         assertThat(directory.authenticate("ann@a.test", "secret").join()).isEmpty();
         assertThat(directory.authenticate("bob@a.test", "sécret").join()).isEmpty();
     }
@@ -89,10 +92,59 @@ class FileUserStoreTest {
                         .collect(Collectors.joining()));
         replaceFile("");
         assertThat(IntStream.range(0, 30_000)
-                        .filter(index ->
-                                !store.findAccounts("u" + index + "@a.test").isEmpty()))
+                        .filter(index -> !store.findUsers(List.of("u" + index + "@a.test"))
+                                .isEmpty()))
                 .hasSize(20_000)
                 .endsWith(19_999);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "",
+                "user bob@a.test *",
+                "alias bob@a.test ann@a.test",
+                "user bob@a.test $5$salt$A0Df.x0BQOwrEvyh8S/z8pYx.b8J5C8wvr2VUSQVm00"
+            })
+    void confirmsALoginUntilItsCredentialsChange(String changedLine) throws IOException {
+        openDirectory("user ann@a.test *\nuser bob@a.test " + ARGON2_HASH);
+        Account account = directory.authenticate("bob@a.test", "sécret").join().orElseThrow();
+        replaceFile("user ann@a.test *\nuser bob@a.test " + ARGON2_HASH + " 1K");
+        assertThat(directory
+                        .confirmLogin("bob@a.test", "sécret", account)
+                        .join()
+                        .map(Account::quotaBytes))
+                .contains(1024L);
+        replaceFile("user ann@a.test *\n" + changedLine);
+        assertThat(directory.confirmLogin("bob@a.test", "sécret", account).join())
+                .isEmpty();
+    }
+
+    @Test
+    void readsQuotedFields() throws IOException {
+        openDirectory("""
+                "# users","",""
+                "user","ann@a.test","%s","1.5 GB"
+                "user";"jörg@a.test";"*";""
+                "alias","team@a.test","ann@a.test, jörg@a.test"
+                """.formatted(ARGON2_HASH));
+        assertThat(directory.resolveRecipient("team@a.test").join()).containsExactly(ANN, JOERG);
+        assertThat(directory.authenticate("ann@a.test", "sécret").join()).isPresent();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"bob@straße.test", "bob@xn--strae-oqa.test"})
+    void acceptsBothFormsOfADomain(String listedAddress) throws IOException {
+        openDirectory("user ann@a.test *\nalias @straße.test ann@a.test\nuser " + listedAddress + " " + ARGON2_HASH);
+        for (String address : List.of("Bob@Straße.test", "bob@XN--strae-oqa.test")) {
+            assertThat(directory.resolveRecipient(address).join()).containsExactly(new Account(listedAddress, 0));
+            assertThat(directory.authenticate(address, "sécret").join()).isPresent();
+        }
+        assertThat(directory.resolveRecipient("bob@strasse.test").join()).isEmpty();
+    }
+
+    static Account removeVersion(Account account) {
+        return new Account(account.mailbox(), account.quotaBytes());
     }
 
     private void replaceFile(String content) throws IOException {
@@ -105,7 +157,8 @@ class FileUserStoreTest {
         store = new FileUserStore(
                 Files.writeString(testDirectory.resolve("users.txt"), content),
                 testDirectory.resolve("users.index"),
-                DOMAINS);
-        directory = new StoredDirectory(store, DOMAINS);
+                TestCluster.DOMAINS);
+        directory = cluster.startDirectory(store);
+        store.checkForChange();
     }
 }

@@ -3,93 +3,296 @@ package io.stageflow.mail.directory;
 import static io.stageflow.mail.directory.FileUserStoreTest.ANN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
+import com.unboundid.ldap.sdk.LDAPConnection;
+import com.unboundid.ldap.sdk.Modification;
+import com.unboundid.ldap.sdk.ModificationType;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.mail.TestProcess;
+import io.stageflow.mail.directory.UserDirectory.Account;
+import io.stageflow.mail.registry.AccountRegistry;
+import io.stageflow.mail.registry.LdapAccounts;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+/** Runs against OpenLDAP. */
 class LdapUserStoreTest {
-    @Test
-    void usesOpenLdapAndReportsOutages(@TempDir Path serverDirectory) throws IOException {
-        Path configuration = Files.writeString(serverDirectory.resolve("slapd.conf"), """
-                include /etc/ldap/schema/core.schema
-                include /etc/ldap/schema/misc.schema
-                modulepath /usr/lib/ldap
-                moduleload back_mdb
-                database mdb
-                suffix o=test
-                directory %s
-                """.formatted(serverDirectory));
-        Path entries = Files.writeString(serverDirectory.resolve("entries.ldif"), """
-                dn: o=test
-                objectClass: organization
+    private static final String BOB = "bob@a.test";
 
-                dn: cn=ann,o=test
-                objectClass: person
-                objectClass: extensibleObject
-                sn: Example
-                mail: Ann@a.test
-                mailLocalAddress: sales@b.test
-                description: 1.5G
-                userPassword: secret
-                """);
-        TestProcess.runCommand("/usr/sbin/slapadd", "-f", configuration.toString(), "-l", entries.toString());
-        InetSocketAddress address = TestProcess.findFreeAddress();
-        String url = "ldap://127.0.0.1:" + address.getPort();
-        try (StoredDirectory directory = openDirectory(url, "o=test");
-                StoredDirectory misconfigured = openDirectory(url, "ou=absent,o=test")) {
-            for (int startCount = 0; startCount < 2; startCount++) {
-                assertThatThrownBy(directory.resolveRecipient("ann@a.test")::join)
-                        .hasCauseInstanceOf(UnavailableException.class);
-                try (TestProcess _ = TestProcess.startServer(
-                        serverDirectory,
-                        address,
-                        "/usr/sbin/slapd",
-                        "-d",
-                        "0",
-                        "-f",
-                        configuration.toString(),
-                        "-h",
-                        url)) {
-                    assertThat(Stream.of("ann+tag@a.test", "Sales@b.test", "postmaster"))
-                            .allSatisfy(name -> assertThat(
-                                            directory.resolveRecipient(name).join())
-                                    .containsExactly(ANN));
-                    assertThat(Stream.of("bob@a.test", "a*@a.test", "x)(mail=ann@a.test"))
-                            .allSatisfy(name -> assertThat(
-                                            directory.resolveRecipient(name).join())
-                                    .isEmpty());
-                    assertThat(directory.authenticate("ANN@a.test", "secret").join())
-                            .contains(ANN);
-                    assertThat(Stream.of("", "wrong"))
-                            .allSatisfy(password -> assertThat(directory
-                                            .authenticate("ann@a.test", password)
-                                            .join())
-                                    .isEmpty());
-                    assertThatThrownBy(misconfigured.resolveRecipient("ann@a.test")::join)
-                            .hasCauseInstanceOf(UnavailableException.class);
-                }
+    @TempDir
+    Path testDirectory;
+
+    @AutoClose
+    private final TestCluster cluster = new TestCluster();
+
+    @Test
+    void findsUsersAndReportsOutages() throws IOException {
+        Server server = new Server("");
+        StoredDirectory directory = openDirectory(server.url);
+        StoredDirectory misconfigured = openDirectory(List.of(server.url), List.of(), "ou=absent,o=test");
+        for (int startCount = 0; startCount < 2; startCount++) {
+            assertUnavailable(directory, "ann@a.test");
+            try (TestProcess _ = server.startProcess()) {
+                assertThat(Stream.of("ann+tag@a.test", "Sales@b.test", "postmaster"))
+                        .allSatisfy(name -> assertThat(
+                                        directory.resolveRecipient(name).join())
+                                .containsExactly(ANN));
+                assertThat(Stream.of(BOB, "a*@a.test", "x)(mail=ann@a.test"))
+                        .allSatisfy(name ->
+                                assertThat(resolveMailboxes(directory, name)).isEmpty());
+                assertThat(directory.authenticate("ANN@a.test", "secret").join().map(FileUserStoreTest::removeVersion))
+                        .contains(ANN);
+                assertThat(Stream.of("", "wrong"))
+                        .allSatisfy(password -> assertThat(directory
+                                        .authenticate("ann@a.test", password)
+                                        .join())
+                                .isEmpty());
+                assertUnavailable(misconfigured, "ann@a.test");
             }
         }
     }
 
-    private static StoredDirectory openDirectory(String url, String baseName) {
-        return new StoredDirectory(
-                new LdapUserStore(new LdapUserStore.Options(
-                        List.of(url),
-                        "cn=ann,o=test",
-                        "secret",
-                        baseName,
-                        LdapUserStore.DEFAULT_FILTER,
-                        "mail",
-                        "description")),
-                FileUserStoreTest.DOMAINS);
+    @Test
+    void bindsMailToEntriesAndNotToAddresses() throws Exception {
+        cluster.deliverMessage(BOB);
+        cluster.deliverMessage("dave@a.test");
+        Server server = new Server("", formatUser("bob"), formatUser("dave", "createTimestamp: 99990101000000Z"));
+        try (TestProcess _ = server.startProcess();
+                LDAPConnection administrator = server.connectAdministrator()) {
+            StoredDirectory directory = openDirectory(server.url);
+            awaitScan();
+            administrator.modifyDN("cn=bob,o=test", "cn=carol", true);
+            replaceValue(administrator, "carol", "mail", "carol@a.test");
+            administrator.add(formatUser("bob").split("\n", -1));
+            String secondMailbox = resolveMailboxes(directory, BOB).getFirst();
+            assertThat(secondMailbox).isNotEqualTo(BOB);
+            assertThat(resolveMailboxes(directory, "carol@a.test")).containsExactly(BOB);
+            assertThat(resolveMailboxes(directory, "dave@a.test"))
+                    .singleElement()
+                    .isNotEqualTo("dave@a.test");
+
+            cluster.deliverMessage(secondMailbox);
+            administrator.delete("cn=bob,o=test");
+            administrator.add(formatUser("bob").split("\n", -1));
+            assertThat(resolveMailboxes(directory, BOB)).singleElement().isNotIn(BOB, secondMailbox);
+            cluster.createAssignments(openDirectory(server.url)).attachMailbox(BOB, secondMailbox);
+            await().until(() -> resolveMailboxes(directory, BOB).equals(List.of(secondMailbox)));
+        }
+    }
+
+    @Test
+    void confirmsALoginUntilThePasswordChanges() throws Exception {
+        Server server = new Server("", formatUser("bob"));
+        try (TestProcess _ = server.startProcess();
+                LDAPConnection administrator = server.connectAdministrator()) {
+            StoredDirectory directory = openDirectory(server.url);
+            Account account = directory.authenticate(BOB, "secret").join().orElseThrow();
+            assertThat(directory.confirmLogin(BOB, "secret", account).join()).contains(account);
+            replaceValue(administrator, "bob", "description", "1K");
+            assertThat(directory.confirmLogin(BOB, "secret", account).join().map(Account::quotaBytes))
+                    .contains(1024L);
+            replaceValue(administrator, "bob", "userPassword", "changed");
+            assertThat(directory.confirmLogin(BOB, "secret", account).join()).isEmpty();
+        }
+    }
+
+    @Test
+    void failsOverFromServersThatAcceptConnections() throws IOException {
+        Server healthy = new Server("");
+        Server refusing = new Server("disallow bind_simple");
+        try (TestProcess _ = healthy.startProcess();
+                TestProcess _ = refusing.startProcess();
+                ServerSocket hung = new ServerSocket(0, 50, InetAddress.ofLiteral("127.0.0.1"))) {
+            var logins = Stream.of(
+                            "ldap://127.0.0.1:" + hung.getLocalPort(),
+                            "ldaps://127.0.0.1:" + hung.getLocalPort(),
+                            refusing.url)
+                    .map(url -> openDirectory(List.of(url, healthy.url), List.of(), "o=test"))
+                    .map(directory -> directory.authenticate("ann@a.test", "secret"))
+                    .toList();
+            logins.forEach(login -> assertThat(
+                            login.thenApply(account -> account.orElseThrow().mailbox()))
+                    .succeedsWithin(Duration.ofMinutes(1))
+                    .isEqualTo("ann@a.test"));
+        }
+    }
+
+    @Test
+    void treatsARefusedBindAsAFailedLogin() throws Exception {
+        Server server = new Server("disallow bind_simple");
+        try (TestProcess _ = server.startProcess();
+                LdapServers servers = new LdapServers(List.of(server.url), null)) {
+            assertThat(servers.checkPassword("cn=ann,o=test", "secret")).isFalse();
+        }
+    }
+
+    @Test
+    void followsReferencesToConfiguredServersOnly() throws IOException {
+        Server child = new Server("", formatUser("bob"));
+        Server parent = new Server(
+                "",
+                formatReference("bob", child.url + "/cn=bob,o=test"),
+                formatReference("zones", "ldap://zones.invalid/DC=DomainDnsZones,o=test"));
+        try (TestProcess _ = child.startProcess();
+                TestProcess _ = parent.startProcess()) {
+            StoredDirectory incomplete = openDirectory(parent.url);
+            assertThat(resolveMailboxes(incomplete, "ann+tag@a.test")).containsExactly("ann@a.test");
+            assertUnavailable(incomplete, BOB);
+            StoredDirectory complete = openDirectory(List.of(parent.url), List.of(child.url), "o=test");
+            assertThat(resolveMailboxes(complete, "bob+tag@a.test")).containsExactly(BOB);
+            assertThat(complete.authenticate(BOB, "secret").join()).isPresent();
+            assertThat(resolveMailboxes(complete, "nobody@a.test")).isEmpty();
+        }
+    }
+
+    @Test
+    void expandsGroupsAndAcceptsUnusualValues() throws IOException {
+        Server server = new Server(
+                "",
+                formatUser("bob", "mail: robert@a.test", "description: -1"),
+                formatEntry(
+                        "team",
+                        "groupOfNames",
+                        "mail: team@a.test",
+                        "member: cn=ann,o=test",
+                        "member: cn=inner,o=test"),
+                formatEntry(
+                        "inner",
+                        "groupOfNames",
+                        "member: cn=bob,o=test",
+                        "member: cn=team,o=test",
+                        "member: cn=deleted,o=test"));
+        try (TestProcess _ = server.startProcess()) {
+            StoredDirectory directory = openDirectory(server.url);
+            assertThat(resolveMailboxes(directory, "team@a.test")).containsExactly("ann@a.test", BOB);
+            assertThat(directory.authenticate("team@a.test", "secret").join()).isEmpty();
+            assertThat(directory.authenticate("robert@a.test", "secret").join().map(FileUserStoreTest::removeVersion))
+                    .contains(new Account(BOB, 0));
+        }
+    }
+
+    @Test
+    void readsMoreEntriesThanTheSizeLimitOfOneSearch() throws IOException {
+        Server server = new Server(
+                "",
+                IntStream.range(0, 600)
+                        .mapToObj(index -> formatUser("u" + index, "mailLocalAddress: all@a.test"))
+                        .toArray(String[]::new));
+        try (TestProcess _ = server.startProcess()) {
+            assertThat(resolveMailboxes(openDirectory(server.url), "all@a.test"))
+                    .doesNotHaveDuplicates()
+                    .hasSize(600);
+            awaitScan();
+        }
+    }
+
+    private void awaitScan() {
+        await().atMost(Duration.ofMinutes(1)).until(new LdapAccounts(new AccountRegistry(cluster))::isScanComplete);
+    }
+
+    private StoredDirectory openDirectory(String url) {
+        return openDirectory(List.of(url), List.of(), "o=test");
+    }
+
+    private StoredDirectory openDirectory(List<String> urls, List<String> referralUrls, String baseName) {
+        return cluster.startDirectory(new LdapUserStore(new LdapUserStore.Options(
+                urls,
+                referralUrls,
+                "cn=ann,o=test",
+                "secret",
+                baseName,
+                LdapUserStore.DEFAULT_FILTER,
+                "mail",
+                "description",
+                LdapUserStore.DEFAULT_ID_ATTRIBUTES)));
+    }
+
+    private static List<String> resolveMailboxes(StoredDirectory directory, String address) {
+        return directory.resolveRecipient(address).join().stream()
+                .map(Account::mailbox)
+                .toList();
+    }
+
+    private static void assertUnavailable(StoredDirectory directory, String address) {
+        assertThatThrownBy(directory.resolveRecipient(address)::join).hasCauseInstanceOf(UnavailableException.class);
+    }
+
+    private static void replaceValue(LDAPConnection connection, String name, String attribute, String value)
+            throws Exception {
+        connection.modify("cn=" + name + ",o=test", new Modification(ModificationType.REPLACE, attribute, value));
+    }
+
+    private static String formatUser(String name, String... lines) {
+        return formatEntry(name, "person", lines) + "\nsn: Example\nuserPassword: secret\nmail: " + name + "@A.test";
+    }
+
+    private static String formatReference(String name, String url) {
+        return formatEntry(name, "referral", "ref: " + url);
+    }
+
+    private static String formatEntry(String name, String objectClass, String... lines) {
+        return "dn: cn=%s,o=test\ncn: %s\nobjectClass: %s\nobjectClass: extensibleObject\n%s"
+                .formatted(name, name, objectClass, String.join("\n", lines))
+                .strip();
+    }
+
+    /** A database with the user ann and {@code entries}. */
+    private final class Server {
+        final Path serverDirectory = Files.createTempDirectory(testDirectory, "slapd");
+        final InetSocketAddress address = TestProcess.findFreeAddress();
+        final String url = "ldap://127.0.0.1:" + address.getPort();
+        final Path configurationFile = serverDirectory.resolve("slapd.conf");
+
+        Server(String directive, String... entries) throws IOException {
+            Files.writeString(configurationFile, """
+                    include /etc/ldap/schema/core.schema
+                    include /etc/ldap/schema/misc.schema
+                    modulepath /usr/lib/ldap
+                    moduleload back_mdb
+                    %s
+                    database mdb
+                    suffix o=test
+                    rootdn cn=root,o=test
+                    rootpw root
+                    directory %s
+                    """.formatted(directive, serverDirectory));
+            Path entryFile = Files.writeString(
+                    serverDirectory.resolve("entries.ldif"),
+                    "dn: o=test\nobjectClass: organization\n\n%s\n\n%s\n"
+                            .formatted(
+                                    formatUser("ann", "mailLocalAddress: sales@b.test", "description: 1.5G"),
+                                    String.join("\n\n", entries)));
+            TestProcess.runCommand(
+                    "/usr/sbin/slapadd", "-q", "-f", configurationFile.toString(), "-l", entryFile.toString());
+        }
+
+        TestProcess startProcess() throws IOException {
+            return TestProcess.startServer(
+                    serverDirectory,
+                    address,
+                    "/usr/sbin/slapd",
+                    "-d",
+                    "0",
+                    "-f",
+                    configurationFile.toString(),
+                    "-h",
+                    url);
+        }
+
+        LDAPConnection connectAdministrator() throws Exception {
+            return new LDAPConnection("127.0.0.1", address.getPort(), "cn=root,o=test", "root");
+        }
     }
 }

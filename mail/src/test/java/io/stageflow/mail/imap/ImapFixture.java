@@ -99,6 +99,7 @@ final class ImapFixture implements AutoCloseable {
                         usesImplicitTls,
                         loadBalancers),
                 resources,
+                new LoginThrottle(runtime, System::nanoTime),
                 eventLoops,
                 runtime,
                 directory,

@@ -21,8 +21,7 @@ class QuotaCheckerTest {
         InMemoryRuntime<Delivery> runtime = createRuntime();
         QuotaChecker checker = new QuotaChecker(runtime, new Random(1));
         long usageBytes = 0;
-        while (!checker.mayExceedQuota(ACCOUNT, 0)
-                || checker.checkSpace(ACCOUNT, 0).join()) {
+        while (checker.checkRecipient(List.of(ACCOUNT), 0).join()) {
             if (usageBytes < ACCOUNT.quotaBytes() - QuotaChecker.MARGIN_BYTES) {
                 assertThat(checker.mayExceedQuota(ACCOUNT, 0)).isFalse();
             }

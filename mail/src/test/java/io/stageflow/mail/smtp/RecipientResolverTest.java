@@ -51,12 +51,25 @@ class RecipientResolverTest {
         deliverMessage(600);
         assertThat(getRefusal(100)).isNull();
         assertThat(getRefusal(500)).isEqualTo(Reply.OVER_QUOTA);
-        deliverMessage(600);
+        deliverMessage(400);
         assertThat(runtime.getKeyedClient().listOutputs()).hasSize(2);
         assertThat(getRefusal(0)).isEqualTo(Reply.OVER_QUOTA);
         lookup = CompletableFuture.completedFuture(
                 List.of(new Account("ann@a.test", 1000), new Account("bob@a.test", 1000)));
         assertThat(getRefusal(0)).isNull();
+    }
+
+    @Test
+    void boundsAMailboxThatAnAliasFills() {
+        lookup = CompletableFuture.completedFuture(
+                List.of(new Account("bob@a.test", 0), new Account("ann@a.test", 100_000)));
+        int acceptedCount = 0;
+        while (acceptedCount < 100 && getRefusal(10_000) == null) {
+            deliverMessage(10_000);
+            acceptedCount++;
+        }
+        assertThat(acceptedCount).isEqualTo(12);
+        assertThat(getRefusal(10_000)).isEqualTo(Reply.OVER_QUOTA);
     }
 
     @Test

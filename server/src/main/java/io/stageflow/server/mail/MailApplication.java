@@ -13,6 +13,7 @@ import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.imap.ImapResources;
 import io.stageflow.mail.imap.ImapServer;
 import io.stageflow.mail.imap.ImapSettings;
+import io.stageflow.mail.imap.LoginThrottle;
 import io.stageflow.mail.mailbox.MailboxStage;
 import io.stageflow.mail.proto.Delivery;
 import io.stageflow.mail.proto.Envelope;
@@ -112,7 +113,7 @@ public final class MailApplication implements Application<Envelope> {
     @Override
     public void startFrontEnds(Services<Envelope> services) throws IOException {
         addReindexRoute(services);
-        UserDirectory directory = directoryConfiguration.startDirectory(services.metrics());
+        UserDirectory directory = directoryConfiguration.startDirectory(services);
         new TraceRoutes(services, directory).addRoutes();
         smtpServer = receiver.startServer(services, directory, tlsContext);
         new MigrationRoutes(migrationDirectory, services.runtime(), directory).addRoutes(services.adminServer());
@@ -120,10 +121,14 @@ public final class MailApplication implements Application<Envelope> {
                 maxImapConnectionCount,
                 MemoryShare.CLIENT_READS.getBytes(nodeSettings.memoryBudgetBytes()),
                 services.metrics());
+        LoginThrottle loginThrottle = new LoginThrottle(services.runtime(), System::nanoTime);
+        services.metrics()
+                .registerCounter("imap_failed_logins", "Logins with wrong credentials", loginThrottle::getFailureCount);
         for (ImapSettings imapSettings : imapListeners) {
             new ImapServer(
                             imapSettings,
                             imapResources,
+                            loginThrottle,
                             services.eventLoopGroup(),
                             services.runtime(),
                             directory,

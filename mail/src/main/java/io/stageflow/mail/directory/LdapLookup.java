@@ -1,0 +1,181 @@
+package io.stageflow.mail.directory;
+
+import com.unboundid.ldap.sdk.Entry;
+import com.unboundid.ldap.sdk.Filter;
+import com.unboundid.ldap.sdk.LDAPException;
+import com.unboundid.ldap.sdk.LDAPURL;
+import com.unboundid.ldap.sdk.ResultCode;
+import com.unboundid.ldap.sdk.SearchRequest;
+import com.unboundid.ldap.sdk.SearchScope;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** The searches for one recipient or login name. It expands groups and follows references to configured servers. */
+final class LdapLookup {
+    /** A user's entry and the servers that hold it. */
+    record Match(Entry entry, LdapServers servers) {}
+
+    static final List<String> GROUP_ATTRIBUTES = List.of("objectClass", "member", "uniqueMember", "memberUid");
+
+    private static final List<String> GROUP_CLASSES =
+            List.of("group", "groupOfNames", "groupOfUniqueNames", "posixGroup");
+    private static final Filter GROUP_FILTER = Filter.createORFilter(GROUP_CLASSES.stream()
+            .map(name -> Filter.createEqualityFilter("objectClass", name))
+            .toList());
+    /** Active Directory refers to these partitions in every search of a domain. They hold no users. */
+    private static final Pattern SYSTEM_PARTITION =
+            Pattern.compile("(?i)(DC=DomainDnsZones|DC=ForestDnsZones|CN=Configuration),.*");
+
+    private final LdapUserStore.Options options;
+    private final List<LdapServers> allServers;
+    private final List<Match> matches = new ArrayList<>();
+    private final Set<String> visitedEntries = new HashSet<>();
+    private final Set<List<String>> visitedReferences = new HashSet<>();
+    private final Set<String> unfollowedUrls = new LinkedHashSet<>();
+
+    /** The lookup starts at the first of {@code allServers}. */
+    LdapLookup(LdapUserStore.Options options, List<LdapServers> allServers) {
+        this.options = options;
+        this.allServers = allServers;
+    }
+
+    /** Fails rather than return an empty list if a part of the subtree was not searched. */
+    List<Match> findUsers(List<String> addresses) throws IOException, LDAPException {
+        for (String address : addresses) {
+            collectUsers(allServers.getFirst(), options.createRequest(Filter.encodeValue(address)));
+            if (!matches.isEmpty()) {
+                return matches;
+            }
+        }
+        if (!unfollowedUrls.isEmpty()) {
+            throw createReferenceFailure();
+        }
+        return List.of();
+    }
+
+    static boolean isUser(Entry entry) {
+        return !isGroup(entry) && !entry.hasObjectClass("contact");
+    }
+
+    static List<String> listValues(Entry entry, String attribute) {
+        String[] values = entry.getAttributeValues(attribute);
+        return values == null ? List.of() : List.of(values);
+    }
+
+    private static boolean isGroup(Entry entry) {
+        return GROUP_CLASSES.stream().anyMatch(entry::hasObjectClass) && !entry.hasObjectClass("posixAccount");
+    }
+
+    private void collectUsers(LdapServers servers, SearchRequest request) throws IOException, LDAPException {
+        Map<String, Entry> entries = new LinkedHashMap<>();
+        Set<List<String>> references = new LinkedHashSet<>();
+        servers.runOperation(pool -> {
+            try {
+                new LdapSearch(
+                                pool,
+                                request,
+                                options.mailboxAttribute(),
+                                /* isPaged= */ false,
+                                result -> {
+                                    result.getSearchEntries().forEach(entry -> entries.put(entry.getDN(), entry));
+                                    result.getSearchReferences()
+                                            .forEach(reference -> references.add(List.of(reference.getReferralURLs())));
+                                    checkUserCount(entries.size());
+                                })
+                        .runSearch();
+            } catch (LDAPException failure) {
+                // A group may name a member that was deleted, or that another server holds.
+                if (failure.getResultCode().equals(ResultCode.REFERRAL)) {
+                    references.add(List.of(failure.getReferralURLs()));
+                } else if (!failure.getResultCode().equals(ResultCode.NO_SUCH_OBJECT) || !isMemberRequest(request)) {
+                    throw failure;
+                }
+            }
+            return entries;
+        });
+        for (Entry entry : entries.values()) {
+            if (!visitedEntries.add(entry.getDN())) {
+                continue;
+            }
+            if (isGroup(entry)) {
+                collectMembers(servers, entry);
+            } else if (isUser(entry)) {
+                matches.add(new Match(entry, servers));
+                checkUserCount(matches.size());
+            }
+        }
+        for (List<String> urls : references) {
+            if (visitedReferences.add(
+                    Stream.concat(urls.stream(), Stream.of(request.getFilter().toString()))
+                            .toList())) {
+                followReference(urls, request);
+            }
+        }
+    }
+
+    /** A member counts if it matches the filter with any address, so the filter's other conditions apply to it. */
+    private void collectMembers(LdapServers servers, Entry group) throws IOException, LDAPException {
+        for (String attribute : List.of("member", "uniqueMember")) {
+            for (String memberName : listValues(group, attribute)) {
+                SearchRequest request = options.createRequest("*");
+                request.setBaseDN(memberName);
+                request.setScope(SearchScope.BASE);
+                request.setFilter(Filter.createORFilter(request.getFilter(), GROUP_FILTER));
+                collectUsers(servers, request);
+            }
+        }
+        for (String userId : listValues(group, "memberUid")) {
+            SearchRequest request = options.createRequest("*");
+            request.setFilter(Filter.createANDFilter(Filter.createEqualityFilter("uid", userId), request.getFilter()));
+            collectUsers(allServers.getFirst(), request);
+        }
+    }
+
+    /** {@code urls} are alternatives. The bind password goes only to servers that the configuration names. */
+    private void followReference(List<String> urls, SearchRequest request) throws IOException, LDAPException {
+        for (String text : urls) {
+            LDAPURL url = new LDAPURL(text);
+            if (SYSTEM_PARTITION.matcher(url.getBaseDN().toString()).matches()) {
+                return;
+            }
+            for (LdapServers servers : allServers) {
+                if (servers.containsServer(url)) {
+                    SearchRequest referredRequest = request.duplicate();
+                    if (url.baseDNProvided()) {
+                        referredRequest.setBaseDN(url.getBaseDN());
+                    }
+                    collectUsers(servers, referredRequest);
+                    return;
+                }
+            }
+        }
+        unfollowedUrls.addAll(urls);
+        if (isMemberRequest(request)) {
+            throw createReferenceFailure();
+        }
+    }
+
+    private IOException createReferenceFailure() {
+        return new IOException("the LDAP server refers to %s; add that server to directory.ldap.referral_urls"
+                .formatted(unfollowedUrls));
+    }
+
+    private static boolean isMemberRequest(SearchRequest request) {
+        return request.getScope().equals(SearchScope.BASE);
+    }
+
+    private static void checkUserCount(int userCount) {
+        if (userCount > UserIndex.MAX_ALIAS_MAILBOX_COUNT) {
+            throw new IllegalArgumentException(
+                    "an address names more than %d LDAP entries".formatted(UserIndex.MAX_ALIAS_MAILBOX_COUNT));
+        }
+    }
+}

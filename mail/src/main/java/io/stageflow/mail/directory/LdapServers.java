@@ -1,0 +1,177 @@
+package io.stageflow.mail.directory;
+
+import com.unboundid.ldap.sdk.BindRequest;
+import com.unboundid.ldap.sdk.LDAPConnection;
+import com.unboundid.ldap.sdk.LDAPConnectionOptions;
+import com.unboundid.ldap.sdk.LDAPConnectionPool;
+import com.unboundid.ldap.sdk.LDAPException;
+import com.unboundid.ldap.sdk.LDAPURL;
+import com.unboundid.ldap.sdk.ResultCode;
+import com.unboundid.ldap.sdk.SingleServerSet;
+import com.unboundid.util.ssl.HostNameSSLSocketVerifier;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import javax.net.SocketFactory;
+import javax.net.ssl.SSLSocketFactory;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Equivalent LDAP servers. An operation that fails on one runs on the next, which is then used until it fails. The
+ * library's own failover covers only the TCP connection. Thread-safe.
+ */
+final class LdapServers implements AutoCloseable {
+    interface Operation<T> {
+        T runOperation(LDAPConnectionPool pool) throws LDAPException;
+    }
+
+    private static final class Server {
+        final LDAPURL url;
+        final LDAPConnectionPool pool;
+        /** After a timeout, the server is skipped until this time, so that queued lookups do not each wait for it. */
+        volatile long retryNanos = System.nanoTime();
+
+        Server(LDAPURL url, LDAPConnectionPool pool) {
+            this.url = url;
+            this.pool = pool;
+        }
+    }
+
+    private static final int TIMEOUT_MILLIS = 3000;
+    /** Servers report a locked, disabled or expired account with any of these. */
+    private static final Set<ResultCode> LOGIN_REFUSALS = Set.of(
+            ResultCode.INVALID_CREDENTIALS,
+            ResultCode.CONSTRAINT_VIOLATION,
+            ResultCode.INAPPROPRIATE_AUTHENTICATION,
+            ResultCode.INSUFFICIENT_ACCESS_RIGHTS,
+            ResultCode.UNWILLING_TO_PERFORM);
+
+    private final List<Server> servers = new ArrayList<>();
+    private volatile int preferredIndex;
+
+    LdapServers(List<String> urls, BindRequest bindRequest) throws LDAPException {
+        for (String text : urls) {
+            LDAPURL url = new LDAPURL(text);
+            LDAPConnectionPool pool = new LDAPConnectionPool(
+                    createServerSet(url), bindRequest, 0, 2 * StoredDirectory.LOOKUP_THREAD_COUNT);
+            pool.setRetryFailedOperationsDueToInvalidConnections(true);
+            servers.add(new Server(url, pool));
+        }
+    }
+
+    boolean containsServer(LDAPURL url) {
+        return servers.stream()
+                .anyMatch(server -> server.url.getHost().equalsIgnoreCase(url.getHost())
+                        && (server.url.getPort() == url.getPort() || !url.portProvided()));
+    }
+
+    <T> T runOperation(Operation<T> operation) throws IOException {
+        List<String> failures = new ArrayList<>();
+        int firstIndex = preferredIndex;
+        for (int offset = 0; offset < servers.size(); offset++) {
+            int index = (firstIndex + offset) % servers.size();
+            Server server = servers.get(index);
+            long startNanos = System.nanoTime();
+            if (startNanos - server.retryNanos < 0) {
+                failures.add("url=%s timed out recently".formatted(server.url));
+                continue;
+            }
+            try {
+                T result = operation.runOperation(server.pool);
+                if (offset > 0 && preferredIndex != index) {
+                    preferredIndex = index;
+                    LoggerFactory.getLogger(LdapServers.class)
+                            .warn("Switched to the LDAP server url={}: {}", server.url, failures);
+                }
+                return result;
+            } catch (LDAPException failure) {
+                if (System.nanoTime() - startNanos >= TimeUnit.MILLISECONDS.toNanos(TIMEOUT_MILLIS)) {
+                    server.retryNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(1);
+                }
+                failures.add("url=%s failed with resultCode=%s".formatted(server.url, failure.getResultCode()));
+            }
+        }
+        throw new IOException("no LDAP server answered: " + failures);
+    }
+
+    boolean checkPassword(String entryName, String password) throws IOException {
+        return runOperation(pool -> {
+            try (LDAPConnection connection = pool.getServerSet().getConnection()) {
+                connection.bind(entryName, password);
+                return true;
+            } catch (LDAPException failure) {
+                if (LOGIN_REFUSALS.contains(failure.getResultCode())) {
+                    return false;
+                }
+                throw failure;
+            }
+        });
+    }
+
+    @Override
+    public void close() {
+        servers.forEach(server -> server.pool.close());
+    }
+
+    private static SingleServerSet createServerSet(LDAPURL url) {
+        boolean usesTls = url.getScheme().equals("ldaps");
+        if (!url.hostProvided() || !(usesTls || url.getHost().matches("localhost|127(\\.[0-9]+){3}|::1"))) {
+            throw new IllegalArgumentException(
+                    "url=%s must be ldaps://HOST, or ldap:// with a loopback host".formatted(url));
+        }
+        LDAPConnectionOptions options = new LDAPConnectionOptions();
+        options.setUseSynchronousMode(true);
+        options.setConnectTimeoutMillis(TIMEOUT_MILLIS);
+        options.setResponseTimeoutMillis(TIMEOUT_MILLIS);
+        options.setSSLSocketVerifier(new HostNameSSLSocketVerifier(true));
+        return new SingleServerSet(
+                url.getHost(),
+                url.getPort(),
+                new TimeoutSocketFactory(usesTls ? SSLSocketFactory.getDefault() : SocketFactory.getDefault()),
+                options);
+    }
+
+    /** The library's timeouts do not cover the TLS handshake. */
+    private static final class TimeoutSocketFactory extends SocketFactory {
+        private final SocketFactory delegate;
+
+        TimeoutSocketFactory(SocketFactory delegate) {
+            this.delegate = delegate;
+        }
+
+        @Override
+        public Socket createSocket() throws IOException {
+            return setTimeout(delegate.createSocket());
+        }
+
+        @Override
+        public Socket createSocket(String host, int port) throws IOException {
+            return setTimeout(delegate.createSocket(host, port));
+        }
+
+        @Override
+        public Socket createSocket(InetAddress host, int port) throws IOException {
+            return setTimeout(delegate.createSocket(host, port));
+        }
+
+        @Override
+        public Socket createSocket(String host, int port, InetAddress localHost, int localPort) throws IOException {
+            return setTimeout(delegate.createSocket(host, port, localHost, localPort));
+        }
+
+        @Override
+        public Socket createSocket(InetAddress host, int port, InetAddress localHost, int localPort)
+                throws IOException {
+            return setTimeout(delegate.createSocket(host, port, localHost, localPort));
+        }
+
+        private static Socket setTimeout(Socket socket) throws IOException {
+            socket.setSoTimeout(TIMEOUT_MILLIS);
+            return socket;
+        }
+    }
+}

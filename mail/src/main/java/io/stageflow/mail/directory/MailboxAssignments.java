@@ -1,0 +1,56 @@
+package io.stageflow.mail.directory;
+
+import io.stageflow.mail.registry.AccountRegistry;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.Stream;
+
+/**
+ * The operator's access to the mailboxes of an address. Methods block, and throw {@link IllegalArgumentException} for a
+ * wrong argument.
+ */
+public record MailboxAssignments(StoredDirectory directory, AccountRegistry registry) {
+    /** A mailbox that an address has, or has had. */
+    public record Mailbox(String mailbox, long messageCount, boolean isCurrent) {}
+
+    /** Also lists the mailboxes of an address that has no user. */
+    public List<Mailbox> listMailboxes(String address) {
+        Optional<UserStore.User> user = directory.findUser(address).join();
+        Optional<String> current = user.map(UserStore.User::resolveMailbox);
+        Stream<String> recorded = user
+                .map(UserStore.User::getAddresses)
+                .orElseGet(() -> Addresses.listSpellings(Addresses.normalizeAddress(address)))
+                .stream()
+                .flatMap(spelling -> registry.listMailboxes(spelling).stream());
+        return Stream.concat(recorded, current.stream())
+                .distinct()
+                .map(mailbox ->
+                        new Mailbox(mailbox, registry.countMessages(mailbox), current.equals(Optional.of(mailbox))))
+                .filter(mailbox -> mailbox.isCurrent() || mailbox.messageCount() > 0)
+                .toList();
+    }
+
+    public void attachMailbox(String address, String mailbox) {
+        UserStore.User user = requireUser(address);
+        String key = Addresses.normalizeAddress(mailbox);
+        if (registry.countMessages(key) == 0) {
+            throw new IllegalArgumentException("mailbox=%s does not exist or has no messages".formatted(mailbox));
+        }
+        user.attachMailbox(key);
+    }
+
+    /** Gives the user a new, empty mailbox. */
+    public void detachMailbox(String address) {
+        UserStore.User user = requireUser(address);
+        user.attachMailbox(AccountRegistry.createMailboxKey(
+                user.getAddresses().getFirst(), UUID.randomUUID().toString()));
+    }
+
+    private UserStore.User requireUser(String address) {
+        return directory
+                .findUser(address)
+                .join()
+                .orElseThrow(() -> new IllegalArgumentException("the directory has no user " + address));
+    }
+}

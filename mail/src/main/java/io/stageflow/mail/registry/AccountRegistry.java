@@ -1,0 +1,109 @@
+package io.stageflow.mail.registry;
+
+import com.google.protobuf.ByteString;
+import io.stageflow.core.graph.Codec;
+import io.stageflow.core.graph.KeyedClient;
+import io.stageflow.mail.mailbox.MailboxClient;
+import io.stageflow.mail.proto.AddressHistory;
+import io.stageflow.mail.proto.Assignment;
+import io.stageflow.mail.proto.RegistryRoot;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Gatherers;
+import org.apache.commons.codec.digest.DigestUtils;
+
+/**
+ * One node's access to the registry. Thread-safe. Methods block, and throw {@code CompletionException} while a
+ * partition that they need is unavailable.
+ */
+public final class AccountRegistry {
+    private static final int MAX_ASSIGNMENT_COUNT = 100;
+    private static final int MAX_CONCURRENT_UPDATE_COUNT = 64;
+    private static final int SUFFIX_LENGTH = 12;
+
+    final RecordedNames recordedNames;
+    private final KeyedClient client;
+
+    public AccountRegistry(KeyedClient client) {
+        this.client = client;
+        this.recordedNames = new RecordedNames(client);
+    }
+
+    /** Makes the changes that other nodes have recorded visible to lookups on this node. */
+    public void readChanges() {
+        recordedNames.readNewNames();
+    }
+
+    /** Returns the recorded mailboxes of {@code address}, oldest first, and the one that has its name. */
+    public List<String> listMailboxes(String address) {
+        List<String> mailboxes = new ArrayList<>(List.of(address));
+        decodeHistory(getRegister(address).readValue()).forEach(assignment -> mailboxes.add(assignment.getMailbox()));
+        return mailboxes.stream().distinct().toList();
+    }
+
+    public long countMessages(String mailbox) {
+        return new MailboxClient(client, mailbox).readUsage().join().getMessageCount();
+    }
+
+    /** Returns a mailbox key that differs for each {@code seed}. It is no address, because no domain has a tilde. */
+    public static String createMailboxKey(String address, String seed) {
+        return address + "~" + DigestUtils.sha256Hex(seed).substring(0, SUFFIX_LENGTH);
+    }
+
+    Register getRegister(String name) {
+        return new Register(client, name, 0);
+    }
+
+    RegistryRoot readRoot() {
+        return updateRoot(_ -> {});
+    }
+
+    RegistryRoot updateRoot(Consumer<RegistryRoot.Builder> change) {
+        return decodeRoot(getRegister("").updateValue(value -> {
+            RegistryRoot.Builder root = decodeRoot(value).toBuilder();
+            change.accept(root);
+            return root.build().toByteString();
+        }));
+    }
+
+    /** Applies {@code change} atomically and returns the new history. {@code change} may run several times. */
+    List<Assignment> updateHistory(String address, Consumer<List<Assignment>> change) {
+        return decodeHistory(getRegister(address).updateValue(value -> {
+            List<Assignment> history = new ArrayList<>(decodeHistory(value));
+            change.accept(history);
+            ByteString newValue = AddressHistory.newBuilder()
+                    .addAllAssignments(
+                            history.subList(Math.max(0, history.size() - MAX_ASSIGNMENT_COUNT), history.size()))
+                    .build()
+                    .toByteString();
+            if (!newValue.equals(value) && !history.getLast().getMailbox().equals(address)) {
+                recordedNames.addNames(List.of(address));
+            }
+            return newValue;
+        }));
+    }
+
+    static boolean hasCurrentAssignment(List<Assignment> history) {
+        return !history.isEmpty() && history.getLast().getRemovalEpoch() == 0;
+    }
+
+    static <T> void runConcurrently(Collection<T> items, Consumer<T> action) {
+        items.stream()
+                .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_UPDATE_COUNT, item -> {
+                    action.accept(item);
+                    return item;
+                }))
+                .forEach(_ -> {});
+    }
+
+    private static RegistryRoot decodeRoot(ByteString value) {
+        return Codec.decodeTrusted(RegistryRoot::parseFrom, value.toByteArray());
+    }
+
+    private static List<Assignment> decodeHistory(ByteString value) {
+        return Codec.decodeTrusted(AddressHistory::parseFrom, value.toByteArray())
+                .getAssignmentsList();
+    }
+}

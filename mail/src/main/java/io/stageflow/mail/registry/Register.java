@@ -1,0 +1,43 @@
+package io.stageflow.mail.registry;
+
+import com.google.protobuf.ByteString;
+import io.stageflow.core.graph.KeyedClient;
+import io.stageflow.mail.proto.RegisterUpdate;
+import java.util.function.UnaryOperator;
+
+/** Blocking access to one register of the {@link RegistryStage}. */
+record Register(KeyedClient client, String name, int index) {
+    ByteString readValue() {
+        return ByteString.copyFrom(
+                client.runQuery(getKey(), RegistryStage.encodeIndex(index)).join());
+    }
+
+    ByteString readStaleValue() {
+        return ByteString.copyFrom(
+                client.runStaleQuery(getKey(), RegistryStage.encodeIndex(index)).join());
+    }
+
+    /** Applies {@code change} atomically and returns the new value. An unchanged value is not written. */
+    ByteString updateValue(UnaryOperator<ByteString> change) {
+        ByteString value = readValue();
+        while (true) {
+            ByteString newValue = change.apply(value);
+            if (!newValue.equals(value)) {
+                RegisterUpdate update = RegisterUpdate.newBuilder()
+                        .setIndex(index)
+                        .setExpectedValue(value)
+                        .setNewValue(newValue)
+                        .build();
+                value = ByteString.copyFrom(
+                        client.executeCommand(getKey(), update.toByteArray()).join());
+            }
+            if (newValue.equals(value)) {
+                return value;
+            }
+        }
+    }
+
+    private String getKey() {
+        return RegistryStage.KEY_PREFIX + name;
+    }
+}

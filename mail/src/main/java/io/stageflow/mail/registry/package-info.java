@@ -1,0 +1,18 @@
+/**
+ * The replicated record of which mailbox belongs to which account (I15). A mailbox's key is the address that it was
+ * created for, with a suffix if that address has had another mailbox.
+ *
+ * <p>The registry consists of compare-and-set registers in the keyed stage. Their keys start with {@code Registry:},
+ * and mailbox keys are in lower case. {@code registry.proto} defines the messages.
+ *
+ * <pre>{@code
+ * Registry:             index 0   RegistryRoot
+ *                       index 1.. pages of RecordedNames: hashes of 4 bytes, big-endian
+ * Registry:ADDRESS      index 0   AddressHistory
+ * Registry:Id:ENTRY_ID  index 0   the mailbox of an LDAP entry, in UTF-8
+ * }</pre>
+ *
+ * <p>Invariant: an address is in {@code RecordedNames} before its history has a removal or names another mailbox than
+ * the address itself. A lookup of any other address therefore reads nothing.
+ */
+package io.stageflow.mail.registry;

@@ -1,0 +1,72 @@
+package io.stageflow.mail.directory;
+
+import io.stageflow.core.graph.Codec;
+import io.stageflow.core.graph.Graph;
+import io.stageflow.core.graph.KeyedClient;
+import io.stageflow.core.graph.UnavailableException;
+import io.stageflow.core.metrics.Metrics;
+import io.stageflow.core.testing.InMemoryRuntime;
+import io.stageflow.mail.mailbox.MailboxStage;
+import io.stageflow.mail.proto.Delivery;
+import io.stageflow.mail.registry.AccountRegistry;
+import io.stageflow.mail.registry.RegistryStage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+
+/** The replicated state that the directories of several nodes share. */
+final class TestCluster implements KeyedClient, AutoCloseable {
+    static final LocalDomains DOMAINS = new LocalDomains(Set.of("a.test", "B.test", "straße.test"), "ann@a.test");
+
+    final Set<String> accessedKeys = ConcurrentHashMap.newKeySet();
+    volatile boolean isUnavailable;
+
+    private final InMemoryRuntime<Delivery> runtime =
+            new InMemoryRuntime<>(Graph.fromSource("receive", Codec.of(Delivery::toByteArray, Delivery::parseFrom))
+                    .addKeyedStage("mailbox-write", new RegistryStage<>(new MailboxStage())));
+    private final List<StoredDirectory> directories = new ArrayList<>();
+
+    StoredDirectory startDirectory(UserStore store) {
+        directories.add(new StoredDirectory(store, DOMAINS, new AccountRegistry(this), new Metrics()));
+        return directories.getLast();
+    }
+
+    MailboxAssignments createAssignments(StoredDirectory directory) {
+        return new MailboxAssignments(directory, new AccountRegistry(this));
+    }
+
+    void deliverMessage(String mailbox) {
+        runtime.submitRequest(
+                List.of(mailbox), Delivery.newBuilder().setBodySizeBytes(1).build(), new byte[1]);
+    }
+
+    @Override
+    public CompletableFuture<byte[]> executeCommand(String key, byte[] command) {
+        return accessKey(key, () -> runtime.getKeyedClient().executeCommand(key, command));
+    }
+
+    @Override
+    public CompletableFuture<byte[]> runQuery(String key, byte[] query) {
+        return accessKey(key, () -> runtime.getKeyedClient().runQuery(key, query));
+    }
+
+    @Override
+    public CompletableFuture<Void> awaitChange(String key, byte[] query, byte[] knownResult) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void close() {
+        directories.forEach(StoredDirectory::close);
+    }
+
+    private CompletableFuture<byte[]> accessKey(String key, Supplier<CompletableFuture<byte[]>> operation) {
+        accessedKeys.add(key);
+        return isUnavailable
+                ? CompletableFuture.failedFuture(new UnavailableException("no majority"))
+                : operation.get();
+    }
+}
