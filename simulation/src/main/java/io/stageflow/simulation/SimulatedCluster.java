@@ -68,9 +68,18 @@ public final class SimulatedCluster<N> {
         return machine;
     }
 
+    /** Returns a stopped machine at another address, with the id {@code nodeId} and the storage {@code image}. */
+    public SimulatedMachine<N> createClone(
+            int nodeId, SimulatedMachine.StorageImage image, Function<NodeEnvironment, N> cloneFactory) {
+        SimulatedMachine<N> clone =
+                new SimulatedMachine<>(simulation, network.createCloneEndpoint(nodeId), cloneFactory);
+        clone.restoreStorage(image);
+        return clone;
+    }
+
     /** Starts a process on each machine that has none. */
     public void startNodes() {
-        machines.stream().filter(machine -> !machine.isRunning()).forEach(SimulatedMachine::start);
+        machines.stream().filter(machine -> !machine.hasProcess()).forEach(SimulatedMachine::start);
     }
 
     public Simulation getSimulation() {

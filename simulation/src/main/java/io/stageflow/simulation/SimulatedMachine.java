@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,7 @@ public final class SimulatedMachine<N> {
     private final SimulatedDisk disk;
     private final SimulatedKeyValueStore store;
     private Consumer<Throwable> haltHandler;
+    private BiConsumer<NodeEnvironment, Runnable> bootstrap = (_, startNode) -> startNode.run();
     private @Nullable SimulatedProcess process;
     private @Nullable N node;
 
@@ -58,6 +60,11 @@ public final class SimulatedMachine<N> {
         return node != null;
     }
 
+    /** Whether a process exists. It may still be in its bootstrap. */
+    public boolean hasProcess() {
+        return process != null;
+    }
+
     public N getNode() {
         return Objects.requireNonNull(node, () -> "nodeId=" + getNodeId() + " is not running");
     }
@@ -74,7 +81,12 @@ public final class SimulatedMachine<N> {
         return store;
     }
 
-    /** Starts a process, which runs the node factory at once. */
+    /** Each process first calls {@code bootstrap}, with the task that runs the node factory. */
+    public void setBootstrap(BiConsumer<NodeEnvironment, Runnable> bootstrap) {
+        this.bootstrap = bootstrap;
+    }
+
+    /** Starts a process. Without a bootstrap, it runs the node factory at once. */
     public void start() {
         if (process != null) {
             throw new IllegalStateException("nodeId=" + getNodeId() + " is already running");
@@ -82,10 +94,10 @@ public final class SimulatedMachine<N> {
         SimulatedProcess newProcess = new SimulatedProcess(this);
         process = newProcess;
         endpoint.attachProcess(newProcess);
-        newProcess.runStartup(() -> {
+        newProcess.runStartup(() -> bootstrap.accept(newProcess, () -> {
             N newNode = nodeFactory.apply(newProcess);
             node = newProcess.isAlive() ? newNode : null;
-        });
+        }));
     }
 
     /** Ends the process as SIGKILL does: peers see their connections close, and unsynced file writes survive. */

@@ -1,5 +1,6 @@
 package io.stageflow.simulation;
 
+import io.stageflow.cluster.io.PeerDirectory;
 import io.stageflow.cluster.io.Transport;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -8,13 +9,14 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The network between simulated machines. Without faults it delivers each sender's frames in order, at 10 Gbit/s with a
- * one-way latency of about 100 microseconds.
+ * one-way latency of about 100 microseconds. It refuses the senders that {@link Transport} specifies.
  */
 public final class SimulatedNetwork {
     private static final long LATENCY_NANOS = 100_000;
@@ -23,7 +25,7 @@ public final class SimulatedNetwork {
 
     /** The {@link Transport} of one machine. */
     final class Endpoint implements Transport {
-        final int nodeId = endpoints.size();
+        final int nodeId;
         private final BitSet blockedTargets = new BitSet();
         private final BitSet connectedPeers = new BitSet();
         private final BitSet contactedPeers = new BitSet();
@@ -35,19 +37,25 @@ public final class SimulatedNetwork {
         private boolean isMachineUp = true;
         private @Nullable SimulatedProcess process;
         private @Nullable Receiver receiver;
+        private PeerDirectory peers = PeerDirectory.EMPTY;
+
+        private Endpoint(int nodeId) {
+            this.nodeId = nodeId;
+        }
 
         @Override
         public void setReceiver(Receiver receiver) {
             this.receiver = receiver;
         }
 
-        /** The simulation routes by node id. */
         @Override
-        public void setAddress(int peerId, String address) {}
+        public void setPeers(PeerDirectory peers) {
+            this.peers = peers;
+        }
 
         @Override
         public boolean send(int targetId, Frame frame) {
-            if (process == null || targetId >= endpoints.size()) {
+            if (process == null || targetId >= endpoints.size() || !canReach(targetId)) {
                 return false;
             }
             long sizeBytes = frame.header().length;
@@ -68,6 +76,18 @@ public final class SimulatedNetwork {
                 }
             }
             return true;
+        }
+
+        /** A process that has set no addresses reaches every node. */
+        private boolean canReach(int targetId) {
+            return peers.addresses().isEmpty()
+                    || peers.isMember(targetId)
+                    || (connectedPeers.get(targetId) && !peers.isExcluded(targetId));
+        }
+
+        /** Whether this machine has its node's address. A clone does not. */
+        private boolean hasAddress() {
+            return endpoints.get(nodeId).equals(this);
         }
 
         /** Returns the CPU time that the frame costs each side. Frames for one peer at one instant share a write. */
@@ -91,6 +111,7 @@ public final class SimulatedNetwork {
 
         void attachProcess(SimulatedProcess newProcess) {
             process = newProcess;
+            peers = PeerDirectory.EMPTY;
             isMachineUp = true;
             // A rebooted machine resets the connections that its peers still hold.
             closeConnections();
@@ -113,7 +134,36 @@ public final class SimulatedNetwork {
         private void transmitFrame(Endpoint target, Frame frame, long cpuNanos) {
             long delayNanos = getDelayNanos(target)
                     + (drawEvent(reorderingProbability) ? random.nextLong(maxReorderingNanos + 1) : 0);
-            simulation.scheduleAt(lastDepartureNanos + delayNanos, () -> target.receiveFrame(this, frame, cpuNanos));
+            SimulatedProcess sendingProcess = process;
+            Long creationId = peers.creationId();
+            simulation.scheduleAt(lastDepartureNanos + delayNanos, () -> {
+                Consumer<Receiver> refusal = target.findRefusal(this, creationId);
+                if (refusal == null) {
+                    target.receiveFrame(this, frame, cpuNanos);
+                } else if (Objects.equals(process, sendingProcess)) {
+                    target.sendNotification(this, refusal);
+                }
+            });
+        }
+
+        /** Returns the notification for a sender that this node refuses, or null if it admits the sender. */
+        private @Nullable Consumer<Receiver> findRefusal(Endpoint sender, @Nullable Long creationId) {
+            if (process == null) {
+                return null;
+            }
+            if (peers.isSameCluster(creationId)) {
+                if (peers.isExcluded(sender.nodeId)) {
+                    return Receiver::onExclusion;
+                }
+                if (sender.hasAddress() || !peers.isMember(sender.nodeId)) {
+                    return null;
+                }
+                if (endpoints.get(sender.nodeId).process != null) {
+                    String reason = peers.describeDuplicate(sender.nodeId);
+                    return senderReceiver -> senderReceiver.onDuplicateProcess(reason);
+                }
+            }
+            return senderReceiver -> senderReceiver.onDisconnect(nodeId);
         }
 
         private void receiveFrame(Endpoint sender, Frame frame, long cpuNanos) {
@@ -131,10 +181,13 @@ public final class SimulatedNetwork {
         }
 
         private void sendReset(Endpoint peer) {
+            sendNotification(peer, peerReceiver -> peerReceiver.onDisconnect(nodeId));
+        }
+
+        private void sendNotification(Endpoint peer, Consumer<Receiver> notification) {
             if (!isBlocked(nodeId, peer.nodeId)) {
                 simulation.scheduleAt(
-                        simulation.getNanoTime() + getDelayNanos(peer),
-                        () -> peer.notifyReceiver(peerReceiver -> peerReceiver.onDisconnect(nodeId)));
+                        simulation.getNanoTime() + getDelayNanos(peer), () -> peer.notifyReceiver(notification));
             }
         }
 
@@ -242,8 +295,13 @@ public final class SimulatedNetwork {
     }
 
     Endpoint addEndpoint() {
-        endpoints.add(new Endpoint());
+        endpoints.add(new Endpoint(endpoints.size()));
         return endpoints.getLast();
+    }
+
+    /** Returns an endpoint that sends as {@code nodeId}, but does not have that node's address. */
+    Endpoint createCloneEndpoint(int nodeId) {
+        return new Endpoint(nodeId);
     }
 
     private boolean isBlocked(int senderId, int targetId) {

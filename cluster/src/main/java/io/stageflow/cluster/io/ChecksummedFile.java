@@ -11,14 +11,19 @@ import org.jspecify.annotations.Nullable;
 public record ChecksummedFile(Disk disk, String directory, String name) {
     /** Returns the payload, or null if the file is missing or damaged. */
     public @Nullable ByteBuffer readPayload() throws IOException {
+        ByteBuffer bytes = readRawBytes();
+        return bytes.remaining() > Integer.BYTES && bytes.getInt() == computeChecksum(bytes.slice()) ? bytes : null;
+    }
+
+    /** Returns the unverified content, for the migration of an earlier format. Empty if the file is missing. */
+    public ByteBuffer readRawBytes() throws IOException {
         if (!disk.listFiles(directory).contains(name)) {
-            return null;
+            return ByteBuffer.allocate(0);
         }
         try (DiskFile file = disk.openFile(getPath())) {
             ByteBuffer bytes = ByteBuffer.allocate(Math.toIntExact(file.getSizeBytes()));
-            return file.read(0, bytes) > Integer.BYTES && bytes.flip().getInt() == computeChecksum(bytes.slice())
-                    ? bytes
-                    : null;
+            file.read(0, bytes);
+            return bytes.flip();
         }
     }
 
@@ -40,7 +45,7 @@ public record ChecksummedFile(Disk disk, String directory, String name) {
     }
 
     private String getPath() {
-        return directory + "/" + name;
+        return directory.isEmpty() ? name : directory + "/" + name;
     }
 
     private static int computeChecksum(ByteBuffer bytes) {

@@ -2,7 +2,12 @@ package io.stageflow.cluster.io;
 
 import java.util.List;
 
-/** Frames between nodes. Frames may be lost, duplicated or reordered, but never corrupted. Used on the event loop. */
+/**
+ * Frames between nodes. Frames may be lost, duplicated or reordered, but never corrupted. Used on the event loop.
+ *
+ * <p>A frame from a member of the {@link PeerDirectory} comes from the process at that member's address, and no frame
+ * comes from an excluded node or another cluster (I13). Any other sender is unverified.
+ */
 public interface Transport {
     /** An encoded header with payloads outside the encoding. Nobody modifies the arrays after a send. */
     record Frame(byte[] header, List<byte[]> attachments) {}
@@ -16,12 +21,17 @@ public interface Transport {
          * no event.
          */
         void onDisconnect(int nodeId);
+
+        /** A member has refused this node, because it was removed or declared lost. */
+        void onExclusion();
+
+        /** A member has refused this process, because another one answers at its node's address. */
+        void onDuplicateProcess(String reason);
     }
 
     void setReceiver(Receiver receiver);
 
-    /** Sets the {@code host:port} at which {@code nodeId} listens. */
-    void setAddress(int nodeId, String address);
+    void setPeers(PeerDirectory peers);
 
     /**
      * Queues {@code frame}; frames of one event loop iteration share a system call. Returns false, and drops the frame,

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -56,8 +57,6 @@ public final class ClusterAdministration {
                         (double) countUnsettledCopysets(membership.getMap()));
         healthProbe.start();
         controller.scheduleRound();
-        membership.addMapListener(this::haltIfExcluded);
-        haltIfExcluded(membership.getMap());
     }
 
     /** Sets how long a partner must be silent before this node agrees to its replacement. */
@@ -66,34 +65,38 @@ public final class ClusterAdministration {
     }
 
     /**
-     * Adds {@code node} and returns the map to start it with. For a node that is in the map, ends a drain and updates
-     * its address and weight.
+     * Adds {@code node} and returns the map to start it with. A node id that the map has or had changes nothing and
+     * needs no commit, because the map group may be waiting for that node.
      */
     public CompletableFuture<ClusterMap> joinNode(NodeInfo node) {
-        // A delayed join must not undo a drain that began after it.
-        NodeInfo knownNode = membership.getMap().nodes().get(node.nodeId());
-        boolean endsDrain = knownNode != null && knownNode.state() == NodeInfo.State.DRAINING;
-        return runOnEventLoop(() -> membership.changeMap(map -> {
-            int nodeId = node.nodeId();
-            NodeInfo existingNode = map.nodes().get(nodeId);
-            checkAllowed(
-                    !isExcluded(map, nodeId),
-                    "nodeId=%d was removed or declared lost; join with a new id and an empty data directory"
-                            .formatted(nodeId));
-            checkAllowed(
-                    existingNode == null
-                            || existingNode.failureDomain().equals(node.failureDomain())
-                            || !map.holdsData(nodeId),
-                    "nodeId=%d must be drained before its failure domain changes".formatted(nodeId));
-            checkAllowed(
-                    map.nodes().values().stream()
-                            .noneMatch(other -> other.nodeId() != nodeId
-                                    && !map.isLost(other.nodeId())
-                                    && other.address().equals(node.address())),
-                    "address=%s belongs to another node".formatted(node.address()));
-            return map.withNode(
-                    node.withState(existingNode == null || endsDrain ? NodeInfo.State.ACTIVE : existingNode.state()));
-        }));
+        Predicate<ClusterMap> isKnown = map -> map.nodes().containsKey(node.nodeId()) || map.isExcluded(node.nodeId());
+        return runOnEventLoop(() -> isKnown.test(membership.getMap())
+                ? CompletableFuture.completedFuture(membership.getMap())
+                : membership.changeMap(map -> isKnown.test(map) ? map : putNode(map, node)));
+    }
+
+    /** Sets the address, the failure domain and the weight of a member. Only a stopped node can change its address. */
+    public CompletableFuture<ClusterMap> updateNode(NodeInfo node) {
+        int nodeId = node.nodeId();
+        return runOnEventLoop(() -> healthProbe
+                .collectHealth(List.of(nodeId))
+                .thenCompose(healthByNodeId -> membership.changeMap(map -> {
+                    NodeInfo member = getLiveNode(map, nodeId);
+                    checkAllowed(
+                            member.address().equals(node.address()) || healthByNodeId.isEmpty(),
+                            "nodeId=%d is running at address=%s; stop it first".formatted(nodeId, member.address()));
+                    checkAllowed(
+                            member.failureDomain().equals(node.failureDomain()) || !map.holdsData(nodeId),
+                            "nodeId=%d must be drained before it leaves failureDomain=%s"
+                                    .formatted(nodeId, member.failureDomain()));
+                    return putNode(map, node.withState(member.state()));
+                })));
+    }
+
+    /** Ends a drain, so that the node takes its share of the slots again. */
+    public CompletableFuture<ClusterMap> undrainNode(int nodeId) {
+        return runOnEventLoop(() -> membership.changeMap(
+                map -> map.withNode(getLiveNode(map, nodeId).withState(NodeInfo.State.ACTIVE))));
     }
 
     /**
@@ -101,13 +104,12 @@ public final class ClusterAdministration {
      */
     public CompletableFuture<ClusterMap> drainNode(int nodeId) {
         return runOnEventLoop(() -> membership.changeMap(map -> {
-            ClusterMap newMap = map.withNode(map.getNode(nodeId).withState(NodeInfo.State.DRAINING));
+            ClusterMap newMap = map.withNode(getLiveNode(map, nodeId).withState(NodeInfo.State.DRAINING));
             long domainCount = newMap.nodes().values().stream()
                     .filter(node -> node.state() == NodeInfo.State.ACTIVE)
                     .map(NodeInfo::failureDomain)
                     .distinct()
                     .count();
-            checkAllowed(!map.isLost(nodeId), "nodeId=%d was declared lost".formatted(nodeId));
             checkAllowed(
                     domainCount >= Placement.COPYSET_SIZE,
                     "without nodeId=%d only failureDomainCount=%d would remain; join a node first"
@@ -139,7 +141,7 @@ public final class ClusterAdministration {
                 .thenCompose(healthByNodeId -> {
                     ClusterMap map = membership.getMap();
                     checkAllowed(
-                            isExcluded(map, nodeId)
+                            map.isExcluded(nodeId)
                                     || !healthByNodeId.containsKey(
                                             map.getNode(nodeId).nodeId()),
                             "nodeId=%d is running; drain it, or stop it first".formatted(nodeId));
@@ -196,17 +198,20 @@ public final class ClusterAdministration {
                 .count();
     }
 
-    /** A node that is merely absent may be newer than {@code map}. */
-    private static boolean isExcluded(ClusterMap map, int nodeId) {
-        return map.nodes().containsKey(nodeId)
-                ? map.isLost(nodeId)
-                : map.removedNodeIds().contains(nodeId);
+    private static NodeInfo getLiveNode(ClusterMap map, int nodeId) {
+        NodeInfo node = map.getNode(nodeId);
+        checkAllowed(!map.isLost(nodeId), "nodeId=%d was declared lost".formatted(nodeId));
+        return node;
     }
 
-    private void haltIfExcluded(ClusterMap map) {
-        if (isExcluded(map, environment.getNodeId())) {
-            environment.halt(new NodeExcludedException(environment.getNodeId()));
-        }
+    private static ClusterMap putNode(ClusterMap map, NodeInfo node) {
+        checkAllowed(
+                map.nodes().values().stream()
+                        .noneMatch(other -> other.nodeId() != node.nodeId()
+                                && !map.isLost(other.nodeId())
+                                && other.address().equalsIgnoreCase(node.address())),
+                "address=%s belongs to another node".formatted(node.address()));
+        return map.withNode(node);
     }
 
     private <T> CompletableFuture<T> runOnEventLoop(Supplier<CompletableFuture<T>> command) {

@@ -2,12 +2,14 @@ package io.stageflow.cluster.membership;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.stageflow.cluster.io.PeerDirectory;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
 /**
@@ -17,7 +19,8 @@ import java.util.zip.CRC32C;
  * @param copysets indexed by copyset id; later maps may have more
  * @param partitionCopysetIds indexed by partition id; the partition count never changes
  * @param mapCopysetId the copyset whose Raft group stores this map
- * @param removedNodeIds the ids of former nodes, which are never used again
+ * @param removedAddresses the last address of each former node, by node id in ascending order; ids are never reused
+ * @param creationId distinguishes clusters that were created with the same configuration
  */
 public record ClusterMap(
         long epoch,
@@ -25,7 +28,8 @@ public record ClusterMap(
         List<Copyset> copysets,
         List<Integer> partitionCopysetIds,
         int mapCopysetId,
-        List<Integer> removedNodeIds) {
+        Map<Integer, String> removedAddresses,
+        long creationId) {
     /** The id of the Raft group that stores the map. The group id of a partition is its partition id. */
     public static final int MAP_GROUP_ID = -1;
 
@@ -35,7 +39,7 @@ public record ClusterMap(
             List<Copyset> copysets,
             List<Integer> partitionCopysetIds,
             int mapCopysetId) {
-        this(epoch, nodes, copysets, partitionCopysetIds, mapCopysetId, List.of());
+        this(epoch, nodes, copysets, partitionCopysetIds, mapCopysetId, Map.of(), 0);
     }
 
     /** Whether {@code nodeId} has a slot, or had one that is still being copied. */
@@ -45,6 +49,8 @@ public record ClusterMap(
 
     public ClusterMap withoutNode(int nodeId) {
         Map<Integer, NodeInfo> sortedNodes = new TreeMap<>(nodes);
+        Map<Integer, String> sortedAddresses = new TreeMap<>(removedAddresses);
+        sortedAddresses.computeIfAbsent(nodeId, _ -> getNode(nodeId).address());
         sortedNodes.remove(nodeId);
         return new ClusterMap(
                 epoch,
@@ -52,9 +58,24 @@ public record ClusterMap(
                 copysets,
                 partitionCopysetIds,
                 mapCopysetId,
-                Stream.concat(removedNodeIds.stream(), Stream.of(nodeId))
-                        .distinct()
-                        .toList());
+                Collections.unmodifiableMap(sortedAddresses),
+                creationId);
+    }
+
+    public Set<Integer> removedNodeIds() {
+        return removedAddresses.keySet();
+    }
+
+    /** Whether {@code nodeId} was removed or declared lost. A node that is merely absent may be newer than this map. */
+    public boolean isExcluded(int nodeId) {
+        return nodes.containsKey(nodeId) ? isLost(nodeId) : removedAddresses.containsKey(nodeId);
+    }
+
+    PeerDirectory createPeerDirectory() {
+        Map<Integer, String> addresses = new HashMap<>();
+        Map<Integer, String> excludedAddresses = new HashMap<>(removedAddresses);
+        nodes.forEach((nodeId, node) -> (isLost(nodeId) ? excludedAddresses : addresses).put(nodeId, node.address()));
+        return new PeerDirectory(creationId, addresses, excludedAddresses);
     }
 
     public NodeInfo getNode(int nodeId) {
@@ -81,7 +102,8 @@ public record ClusterMap(
                 copysets,
                 partitionCopysetIds,
                 mapCopysetId,
-                removedNodeIds);
+                removedAddresses,
+                creationId);
     }
 
     /** Returns a copy in which {@code copyset} replaces the copyset with its id. */
@@ -89,7 +111,13 @@ public record ClusterMap(
         List<Copyset> newCopysets = new ArrayList<>(copysets);
         newCopysets.set(copyset.copysetId(), copyset);
         return new ClusterMap(
-                epoch, nodes, List.copyOf(newCopysets), partitionCopysetIds, mapCopysetId, removedNodeIds);
+                epoch,
+                nodes,
+                List.copyOf(newCopysets),
+                partitionCopysetIds,
+                mapCopysetId,
+                removedAddresses,
+                creationId);
     }
 
     public int getPartitionCount() {

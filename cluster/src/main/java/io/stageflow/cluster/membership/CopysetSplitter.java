@@ -52,6 +52,7 @@ final class CopysetSplitter {
                 List.copyOf(copysets),
                 List.copyOf(partitionCopysetIds),
                 map.mapCopysetId(),
-                map.removedNodeIds());
+                map.removedAddresses(),
+                map.creationId());
     }
 }

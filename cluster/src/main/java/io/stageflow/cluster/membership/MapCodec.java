@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** Converts a {@link ClusterMap} to and from its stored and wire format. */
@@ -18,6 +19,8 @@ public final class MapCodec {
                 .setEpoch(map.epoch())
                 .addAllPartitionCopysetIds(map.partitionCopysetIds())
                 .addAllRemovedNodeIds(map.removedNodeIds())
+                .addAllRemovedAddresses(map.removedAddresses().values())
+                .setCreationId(map.creationId())
                 .setMapCopysetId(map.mapCopysetId());
         for (NodeInfo node : map.nodes().values()) {
             record.addNodes(NodeRecord.newBuilder()
@@ -46,13 +49,20 @@ public final class MapCodec {
         List<Copyset> copysets = IntStream.range(0, record.getCopysetsCount())
                 .mapToObj(copysetId -> decodeCopyset(copysetId, record.getCopysets(copysetId)))
                 .toList();
+        Map<Integer, String> removedAddresses = new TreeMap<>();
+        for (int index = 0; index < record.getRemovedNodeIdsCount(); index++) {
+            removedAddresses.put(
+                    record.getRemovedNodeIds(index),
+                    index < record.getRemovedAddressesCount() ? record.getRemovedAddresses(index) : "");
+        }
         return new ClusterMap(
                 record.getEpoch(),
                 Collections.unmodifiableMap(nodes),
                 copysets,
                 List.copyOf(record.getPartitionCopysetIdsList()),
                 record.getMapCopysetId(),
-                List.copyOf(record.getRemovedNodeIdsList()));
+                Collections.unmodifiableMap(removedAddresses),
+                record.getCreationId());
     }
 
     private static CopysetRecord encodeCopyset(Copyset copyset) {

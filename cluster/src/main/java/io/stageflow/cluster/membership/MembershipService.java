@@ -1,7 +1,12 @@
 package io.stageflow.cluster.membership;
 
+import static io.stageflow.cluster.membership.MembershipMethods.FETCH_MAP;
+import static io.stageflow.cluster.membership.MembershipMethods.HEARTBEAT;
+import static io.stageflow.cluster.membership.MembershipMethods.STORE_KNOWLEDGE;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.stageflow.cluster.io.DuplicateProcessException;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.membership.proto.MapKnowledge;
@@ -12,7 +17,6 @@ import io.stageflow.cluster.raft.GroupStateMachine;
 import io.stageflow.cluster.raft.RaftGroups;
 import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.cluster.rpc.Rpc;
-import io.stageflow.cluster.rpc.RpcMethod;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.scheduler.EventLoop;
@@ -36,12 +40,6 @@ import org.slf4j.LoggerFactory;
 /** Exchanges heartbeats with the node's partners, and keeps the newest cluster map. Owned by the event loop. */
 public final class MembershipService implements Membership {
     private static final Logger LOGGER = LoggerFactory.getLogger(MembershipService.class);
-    private static final RpcMethod<NodeHeartbeat, NodeHeartbeat> HEARTBEAT =
-            new RpcMethod<>(1, "Heartbeat", NodeHeartbeat.parser(), NodeHeartbeat.parser());
-    private static final RpcMethod<MapRequest, MapKnowledge> FETCH_MAP =
-            new RpcMethod<>(2, "FetchMap", MapRequest.parser(), MapKnowledge.parser());
-    private static final RpcMethod<MapKnowledge, MapRequest> STORE_KNOWLEDGE =
-            new RpcMethod<>(4, "StoreKnowledge", MapKnowledge.parser(), MapRequest.parser());
     private static final List<HeartbeatTopic> TOPICS = List.of(HeartbeatTopic.values());
     private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(5);
@@ -86,6 +84,8 @@ public final class MembershipService implements Membership {
         this.map = committedMap;
         lostNodeIds.addAll(stored.getLostNodeIdsList());
         publishMap();
+        // The transport cannot verify a node that the map lacks, but that node may be the only source of a newer map.
+        rpc.restrictSenders(nodeId -> !map.isLost(nodeId), Set.of(HEARTBEAT, FETCH_MAP));
         Metrics metrics = environment.getMetrics();
         metrics.registerGauge(
                 "membership_map_epoch", "Epoch of the newest known cluster map", () -> (double) map.epoch());
@@ -121,6 +121,9 @@ public final class MembershipService implements Membership {
         eventLoop.execute(this::sendHeartbeats);
         eventLoop.scheduleRepeatedly(HEARTBEAT_INTERVAL, this::sendHeartbeats);
         eventLoop.scheduleRepeatedly(EPOCH_EXCHANGE_INTERVAL, this::exchangeEpochOutsidePartners);
+        rpc.setExclusionListener(this::haltAsExcluded);
+        addMapListener(this::haltIfExcluded);
+        eventLoop.execute(() -> haltIfExcluded(map));
     }
 
     @Override
@@ -219,12 +222,35 @@ public final class MembershipService implements Membership {
         for (int nodeId : lostNodeIds) {
             newMap = newMap.withNode(newMap.getNode(nodeId).withState(NodeInfo.State.LOST));
         }
+        haltIfMoved(newMap);
         map = newMap;
-        map.nodes().values().forEach(node -> environment.getTransport().setAddress(node.nodeId(), node.address()));
+        environment.getTransport().setPeers(map.createPeerDirectory());
         partnerIds = map.listPartners(environment.getNodeId());
         failureDetector.setPartners(partnerIds);
         starvedPartnerIds.retainAll(partnerIds);
         List.copyOf(listeners).forEach(listener -> listener.accept(map));
+    }
+
+    private void haltIfExcluded(ClusterMap newMap) {
+        if (newMap.isExcluded(environment.getNodeId())) {
+            haltAsExcluded();
+        }
+    }
+
+    private void haltAsExcluded() {
+        environment.halt(new NodeExcludedException(environment.getNodeId()));
+    }
+
+    private void haltIfMoved(ClusterMap newMap) {
+        int nodeId = environment.getNodeId();
+        if (!map.isLost(nodeId)
+                && !newMap.isLost(nodeId)
+                && !newMap.getNode(nodeId)
+                        .address()
+                        .equalsIgnoreCase(map.getNode(nodeId).address())) {
+            environment.halt(new DuplicateProcessException("nodeId=%d has moved to address=%s"
+                    .formatted(nodeId, newMap.getNode(nodeId).address())));
+        }
     }
 
     private MapKnowledge encodeKnowledge() {

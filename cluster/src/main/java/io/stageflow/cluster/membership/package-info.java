@@ -5,7 +5,7 @@
  * restarted node may, because its disk may be old or empty. The members of a copyset are in different failure domains.
  * A node that is lost stays lost.
  *
- * <p>Formats. {@code membership/map} holds a CRC32C and a {@code MapFileContent} of {@code membership.proto} and is
- * replaced atomically.
+ * <p>Formats. {@code identity} and {@code membership/map} hold a CRC32C, then a {@code NodeIdentity} or a
+ * {@code MapFileContent} of {@code membership.proto}. They hold only committed maps, and are replaced atomically.
  */
 package io.stageflow.cluster.membership;

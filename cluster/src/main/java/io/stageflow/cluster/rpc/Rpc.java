@@ -2,6 +2,7 @@ package io.stageflow.cluster.rpc;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
+import io.stageflow.cluster.io.DuplicateProcessException;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.io.Transport;
@@ -15,10 +16,12 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -58,6 +61,9 @@ public final class Rpc implements Transport.Receiver {
     private final Map<Long, PendingCall<?>> pendingCalls = new LinkedHashMap<>();
     private final List<IntConsumer> disconnectListeners = new ArrayList<>();
     private long nextRequestId;
+    private Runnable exclusionListener = () -> {};
+    private IntPredicate isMember = _ -> true;
+    private Set<RpcMethod<?, ?>> unrestrictedMethods = Set.of();
 
     public Rpc(NodeEnvironment environment) {
         this.environment = environment;
@@ -83,9 +89,20 @@ public final class Rpc implements Transport.Receiver {
         });
     }
 
+    /** Refuses requests from nodes that fail {@code isMember}, except for {@code unrestrictedMethods}. */
+    public void restrictSenders(IntPredicate isMember, Set<RpcMethod<?, ?>> unrestrictedMethods) {
+        this.isMember = isMember;
+        this.unrestrictedMethods = unrestrictedMethods;
+    }
+
     /** Calls {@code listener} with the node id whenever a connection is closed or refused. */
     public void addDisconnectListener(IntConsumer listener) {
         disconnectListeners.add(listener);
+    }
+
+    /** Calls {@code listener} when a peer reports that this node was removed or declared lost. */
+    public void setExclusionListener(Runnable listener) {
+        exclusionListener = listener;
     }
 
     /** Sends a request that has no response. Returns false if the transport dropped it. */
@@ -168,6 +185,16 @@ public final class Rpc implements Transport.Receiver {
         disconnectListeners.forEach(listener -> listener.accept(nodeId));
     }
 
+    @Override
+    public void onExclusion() {
+        exclusionListener.run();
+    }
+
+    @Override
+    public void onDuplicateProcess(String reason) {
+        environment.halt(new DuplicateProcessException(reason));
+    }
+
     private boolean sendRequest(int nodeId, RpcMethod<?, ?> method, long requestId, Packet<?> request) {
         if (nodeId == environment.getNodeId()) {
             eventLoop.execute(() -> dispatchRequest(nodeId, method.id(), requestId, request));
@@ -186,7 +213,12 @@ public final class Rpc implements Transport.Receiver {
     private void receiveRequest(int senderNodeId, RpcHeader header, List<byte[]> attachments)
             throws InvalidProtocolBufferException {
         Registration<?, ?> registration = findRegistration(senderNodeId, header.getMethodId(), header.getRequestId());
-        if (registration != null) {
+        if (registration == null) {
+            return;
+        }
+        if (!isMember.test(senderNodeId) && !unrestrictedMethods.contains(registration.method())) {
+            sendError(senderNodeId, header.getRequestId(), "nodeId=" + senderNodeId + " is not in the cluster map");
+        } else {
             MessageLite request = registration.method().requestParser().parseFrom(header.getMessage());
             dispatchRequest(
                     senderNodeId, header.getMethodId(), header.getRequestId(), new Packet<>(request, attachments));

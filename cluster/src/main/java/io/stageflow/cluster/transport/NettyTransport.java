@@ -11,15 +11,22 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.stageflow.cluster.io.PeerDirectory;
 import io.stageflow.cluster.io.Transport;
+import io.stageflow.cluster.transport.proto.Refusal;
 import io.stageflow.core.metrics.Metrics;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -81,8 +88,9 @@ public final class NettyTransport implements Transport {
             if (inbound != null && (outbound == null || !outbound.isHandshakeComplete() || nodeId < config.nodeId())) {
                 return inbound;
             }
-            if (outbound == null && addresses.containsKey(nodeId) && eventLoop.getNanoTime() - nextConnectNanos >= 0) {
-                outbound = openConnection(this, parseAddress(addresses.get(nodeId)));
+            if (outbound == null && eventLoop.getNanoTime() - nextConnectNanos >= 0) {
+                outbound = openConnection(nodeId, this);
+                nextConnectNanos = eventLoop.getNanoTime() + RECONNECT_DELAY_NANOS;
             }
             return outbound;
         }
@@ -90,7 +98,9 @@ public final class NettyTransport implements Transport {
 
     final NettyEventLoop eventLoop;
     final TransportConfig config;
-    private final Int2ObjectMap<String> addresses = new Int2ObjectOpenHashMap<>();
+    final long processId = new SecureRandom().nextLong();
+    final PeerVerifier verifier = new PeerVerifier(this::probeAddress);
+    final Set<PeerConnection> connections = new HashSet<>();
     private final Int2ObjectMap<Route> routes = new Int2ObjectOpenHashMap<>();
     private final Int2ObjectMap<Route> bulkRoutes = new Int2ObjectOpenHashMap<>();
     private final ArrayDeque<PeerConnection> unflushedConnections = new ArrayDeque<>();
@@ -136,7 +146,7 @@ public final class NettyTransport implements Transport {
                             channel.pipeline()
                                     .addLast(config.tls().get().serverContext().newHandler(channel.alloc()));
                         }
-                        channel.pipeline().addLast(new PeerConnection(NettyTransport.this, channel, null));
+                        channel.pipeline().addLast(new PeerConnection(NettyTransport.this, channel));
                     }
                 })
                 .bind(address)
@@ -178,8 +188,10 @@ public final class NettyTransport implements Transport {
     }
 
     @Override
-    public void setAddress(int nodeId, String address) {
-        addresses.put(nodeId, address);
+    public void setPeers(PeerDirectory peers) {
+        PeerDirectory previous = verifier.getPeers();
+        verifier.setPeers(peers);
+        connections.forEach(connection -> connection.revokeUnless(nodeId -> peers.keepsMember(previous, nodeId)));
     }
 
     @Override
@@ -229,6 +241,21 @@ public final class NettyTransport implements Transport {
         return route;
     }
 
+    /** Records who answered at the address of {@code nodeId}, and ends the connections of its predecessor. */
+    void recordProcess(int nodeId, PeerVerifier.ProcessIdentity process) {
+        if (verifier.recordProcess(nodeId, process)) {
+            connections.forEach(PeerConnection::revokeIfSuperseded);
+        }
+    }
+
+    void reportRefusal(Refusal.Kind kind, String reason) {
+        if (receiver != null && kind == Refusal.Kind.EXCLUDED_NODE) {
+            receiver.onExclusion();
+        } else if (receiver != null && kind == Refusal.Kind.DUPLICATE_PROCESS) {
+            receiver.onDuplicateProcess(reason);
+        }
+    }
+
     void reportRejection(SocketAddress remoteAddress, Throwable cause) {
         rejectionCount++;
         if (eventLoop.getNanoTime() - nextRejectionLogNanos >= 0) {
@@ -255,13 +282,25 @@ public final class NettyTransport implements Transport {
         }
     }
 
-    /** Returns null if the process has no file descriptor left. */
-    private @Nullable PeerConnection openConnection(Route route, InetSocketAddress address) {
+    private CompletableFuture<Optional<PeerVerifier.ProcessIdentity>> probeAddress(int nodeId) {
+        PeerConnection probe = openConnection(nodeId, null);
+        return probe == null ? CompletableFuture.completedFuture(Optional.empty()) : probe.getAnsweringProcess();
+    }
+
+    /**
+     * Without {@code route}, the connection is a probe. Returns null if the node has no address, or the process has no
+     * file descriptor left.
+     */
+    private @Nullable PeerConnection openConnection(int nodeId, @Nullable Route route) {
+        String addressText = verifier.getPeers().addresses().get(nodeId);
+        if (addressText == null) {
+            return null;
+        }
+        InetSocketAddress address = parseAddress(addressText);
         EpollSocketChannel channel;
         try {
             channel = new EpollSocketChannel();
         } catch (ChannelException exception) {
-            route.nextConnectNanos = eventLoop.getNanoTime() + RECONNECT_DELAY_NANOS;
             reportRejection(address, exception);
             return null;
         }
@@ -274,7 +313,8 @@ public final class NettyTransport implements Transport {
                             .newHandler(channel.alloc(), address.getHostString(), address.getPort()));
         }
         eventLoop.getNettyLoop().register(channel);
-        PeerConnection connection = new PeerConnection(this, channel, route);
+        PeerConnection connection = new PeerConnection(this, channel);
+        connection.startHandshake(nodeId, route);
         channel.pipeline().addLast(connection);
         // Name resolution blocks, so it must not run on the event loop.
         Thread.ofVirtual()

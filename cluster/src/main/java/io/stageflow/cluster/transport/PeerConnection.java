@@ -5,20 +5,39 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.SslHandler;
 import io.stageflow.cluster.io.Transport;
+import io.stageflow.cluster.transport.PeerVerifier.ProcessIdentity;
+import io.stageflow.cluster.transport.proto.Refusal;
 import io.stageflow.cluster.transport.proto.TransportHandshake;
 import io.stageflow.core.scheduler.EventLoop;
 import java.io.IOException;
 import java.net.ProtocolException;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** One TCP connection, which carries frames in both directions. Owned by the event loop. */
 final class PeerConnection extends ChannelInboundHandlerAdapter {
-    private static final int PROTOCOL_VERSION = 4;
+    private enum State {
+        /** Accepted; the peer's handshake has not arrived. */
+        AWAITING_HANDSHAKE,
+        /** Opened by this node; the peer's handshake has not arrived. */
+        AWAITING_REPLY,
+        /** Accepted; input waits for the {@link PeerVerifier}. */
+        VERIFYING,
+        ESTABLISHED,
+        /** The peer closes when it has read the reply. Closing first could reset the connection and lose the reply. */
+        DISCARDING,
+        CLOSED
+    }
+
+    private static final int PROTOCOL_VERSION = 5;
     private static final int MIN_BUFFER_SIZE_BYTES = 4096;
     private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(10);
 
@@ -26,23 +45,37 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     private final Channel channel;
     private final FrameCodec codec = new FrameCodec();
     private final ArrayDeque<ByteBuf> unflushedBuffers = new ArrayDeque<>();
+    private final ArrayDeque<ByteBuf> unreadBuffers = new ArrayDeque<>();
     private final EventLoop.Timer handshakeTimer;
+    private final CompletableFuture<Optional<ProcessIdentity>> answeringProcess = new CompletableFuture<>();
 
-    /** Null on an accepted connection until its handshake arrives. */
+    /** Null on an accepted connection until it is established, and on a probe. */
     private NettyTransport.@Nullable Route route;
 
-    private boolean isHandshakeComplete;
+    private State state = State.AWAITING_HANDSHAKE;
+    private int peerNodeId;
+    private long peerProcessId;
     private long backlogBytes;
 
-    PeerConnection(NettyTransport transport, Channel channel, NettyTransport.@Nullable Route route) {
+    PeerConnection(NettyTransport transport, Channel channel) {
         this.transport = transport;
         this.channel = channel;
-        this.route = route;
         this.handshakeTimer = transport.eventLoop.schedule(HANDSHAKE_TIMEOUT.toNanos(), this::close);
-        if (route != null) {
-            queueHandshake(route.nodeId, route.isBulk);
-        }
+        transport.connections.add(this);
         channel.closeFuture().addListener(_ -> transport.eventLoop.runTask(this::onClose));
+    }
+
+    /** Makes this the connecting side. Without {@code route}, the connection closes after the handshake. */
+    void startHandshake(int nodeId, NettyTransport.@Nullable Route route) {
+        this.route = route;
+        peerNodeId = nodeId;
+        state = State.AWAITING_REPLY;
+        queueHandshake(createHandshake().setIsProbe(route == null).setIsBulk(route != null && route.isBulk));
+    }
+
+    /** Returns the process that replied to {@link #startHandshake}, or empty if the connection closed before that. */
+    CompletableFuture<Optional<ProcessIdentity>> getAnsweringProcess() {
+        return answeringProcess;
     }
 
     long getBacklogBytes() {
@@ -50,7 +83,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     }
 
     boolean isHandshakeComplete() {
-        return isHandshakeComplete;
+        return state == State.ESTABLISHED;
     }
 
     void queueFrame(Transport.Frame frame, int sizeBytes) {
@@ -65,7 +98,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     }
 
     void flush() {
-        if (!channel.isActive()) {
+        if (!channel.isActive() || state == State.CLOSED) {
             return;
         }
         while (!unflushedBuffers.isEmpty()) {
@@ -80,6 +113,24 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
         channel.close();
     }
 
+    void revokeUnless(IntPredicate isPeerValid) {
+        if (state != State.AWAITING_HANDSHAKE && state != State.DISCARDING && !isPeerValid.test(peerNodeId)) {
+            revoke();
+        }
+    }
+
+    void revokeIfSuperseded() {
+        if (state == State.ESTABLISHED && transport.verifier.isSuperseded(peerNodeId, peerProcessId)) {
+            revoke();
+        }
+    }
+
+    /** Stops all frames at once. The disconnect is a later task, so that it does not re-enter the caller. */
+    private void revoke() {
+        state = State.CLOSED;
+        transport.eventLoop.execute(this::close);
+    }
+
     @Override
     public void channelActive(ChannelHandlerContext context) {
         flush();
@@ -87,23 +138,44 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) throws IOException {
-        ByteBuf source = (ByteBuf) message;
-        try {
-            Transport.Frame frame;
-            while (channel.isOpen() && (frame = codec.decodeFrame(source)) != null) {
-                if (isHandshakeComplete) {
-                    transport.deliverFrame(Objects.requireNonNull(route).nodeId, frame);
-                } else {
-                    completeHandshake(TransportHandshake.parseFrom(frame.header()));
-                }
-            }
-        } finally {
-            source.release();
-        }
+        unreadBuffers.add((ByteBuf) message);
+        readFrames();
     }
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        closeAfterFailure(cause);
+    }
+
+    private void readFrames() throws IOException {
+        while (state != State.VERIFYING && !unreadBuffers.isEmpty()) {
+            ByteBuf source = unreadBuffers.remove();
+            try {
+                Transport.Frame frame;
+                while (isReading() && (frame = codec.decodeFrame(source)) != null) {
+                    if (state == State.ESTABLISHED) {
+                        transport.deliverFrame(peerNodeId, frame);
+                    } else if (state == State.AWAITING_REPLY) {
+                        receiveReply(TransportHandshake.parseFrom(frame.header()));
+                    } else {
+                        receiveHandshake(TransportHandshake.parseFrom(frame.header()));
+                    }
+                }
+                if (state == State.VERIFYING) {
+                    unreadBuffers.addFirst(source.retain());
+                }
+            } finally {
+                source.release();
+            }
+        }
+    }
+
+    private boolean isReading() {
+        return channel.isOpen()
+                && (state == State.ESTABLISHED || state == State.AWAITING_REPLY || state == State.AWAITING_HANDSHAKE);
+    }
+
+    private void closeAfterFailure(Throwable cause) {
         if (cause instanceof ProtocolException || cause instanceof DecoderException) {
             transport.reportRejection(channel.remoteAddress(), cause);
         } else if (!(cause instanceof IOException)) {
@@ -112,40 +184,121 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
         close();
     }
 
-    private void completeHandshake(TransportHandshake handshake) throws ProtocolException {
-        if (route == null) {
-            // The reply precedes the check, so that both sides can log a mismatch.
-            queueHandshake(handshake.getSenderNodeId(), handshake.getIsBulk());
-            flush();
+    private void receiveHandshake(TransportHandshake handshake) throws IOException {
+        peerNodeId = handshake.getSenderNodeId();
+        peerProcessId = handshake.getProcessId();
+        try {
+            checkHandshake(handshake);
+            state = handshake.getIsProbe() ? State.DISCARDING : State.VERIFYING;
+        } catch (ProtocolException mismatch) {
+            // The peer finds the same mismatch in the reply, so that both sides log it.
+            transport.reportRejection(channel.remoteAddress(), mismatch);
+            state = State.DISCARDING;
         }
+        if (state == State.DISCARDING) {
+            queueHandshake(createHandshake());
+            return;
+        }
+        channel.config().setAutoRead(false);
+        var _ = transport
+                .verifier
+                .verifySender(peerNodeId, getPeerIdentity())
+                .thenAccept(
+                        refusal -> transport.eventLoop.execute(() -> endVerification(refusal, handshake.getIsBulk())));
+    }
+
+    private void endVerification(Optional<Refusal> refusal, boolean isBulk) {
+        if (state != State.VERIFYING) {
+            return;
+        }
+        if (refusal.isPresent()) {
+            state = State.DISCARDING;
+            queueHandshake(createHandshake().setRefusal(refusal.get()));
+            transport.reportRejection(
+                    channel.remoteAddress(), new ProtocolException(refusal.get().getReason()));
+        } else if (transport.verifier.isSuperseded(peerNodeId, peerProcessId)) {
+            revoke();
+        } else {
+            queueHandshake(createHandshake());
+            establish();
+            route = transport.adoptConnection(this, peerNodeId, isBulk);
+        }
+        try {
+            readFrames();
+            channel.config().setAutoRead(true);
+        } catch (IOException failure) {
+            closeAfterFailure(failure);
+        }
+    }
+
+    private void receiveReply(TransportHandshake reply) throws IOException {
+        checkHandshake(reply);
+        checkField("senderNodeId", reply.getSenderNodeId(), peerNodeId);
+        if (reply.hasRefusal()) {
+            String reason = "refused by nodeId=%d: %s"
+                    .formatted(peerNodeId, escapeText(reply.getRefusal().getReason()));
+            transport.reportRefusal(reply.getRefusal().getKind(), reason);
+            throw new ProtocolException(reason);
+        }
+        peerProcessId = reply.getProcessId();
+        transport.recordProcess(peerNodeId, getPeerIdentity());
+        answeringProcess.complete(Optional.of(getPeerIdentity()));
+        if (route == null) {
+            revoke();
+        } else {
+            establish();
+        }
+    }
+
+    private void establish() {
+        handshakeTimer.cancel();
+        state = State.ESTABLISHED;
+    }
+
+    private ProcessIdentity getPeerIdentity() throws IOException {
+        SslHandler tls = channel.pipeline().get(SslHandler.class);
+        return new ProcessIdentity(
+                peerProcessId,
+                tls == null ? null : (X509Certificate) tls.engine().getSession().getPeerCertificates()[0]);
+    }
+
+    private void checkHandshake(TransportHandshake handshake) throws ProtocolException {
         checkField("protocolVersion", handshake.getProtocolVersion(), PROTOCOL_VERSION);
         checkField("clusterId", handshake.getClusterId(), transport.config.clusterId());
         checkField("targetNodeId", handshake.getTargetNodeId(), transport.config.nodeId());
-        if (route != null) {
-            checkField("senderNodeId", handshake.getSenderNodeId(), route.nodeId);
-        } else if (channel.isOpen()) {
-            route = transport.adoptConnection(this, handshake.getSenderNodeId(), handshake.getIsBulk());
+        if (!transport
+                .verifier
+                .getPeers()
+                .isSameCluster(handshake.hasCreationId() ? handshake.getCreationId() : null)) {
+            throw new ProtocolException("nodeId=%d belongs to a cluster that was created separately with clusterId=%s"
+                    .formatted(handshake.getSenderNodeId(), transport.config.clusterId()));
         }
-        handshakeTimer.cancel();
-        isHandshakeComplete = true;
     }
 
     private static void checkField(String name, Object actual, Object expected) throws ProtocolException {
         if (!actual.equals(expected)) {
-            throw new ProtocolException("the peer sent %s=%s, expected %s"
-                    .formatted(name, actual.toString().replaceAll("\\p{Cntrl}", "?"), expected));
+            throw new ProtocolException(
+                    "the peer sent %s=%s, expected %s".formatted(name, escapeText(actual), expected));
         }
     }
 
-    private void queueHandshake(int targetNodeId, boolean isBulk) {
-        TransportHandshake handshake = TransportHandshake.newBuilder()
+    private static String escapeText(Object value) {
+        return value.toString().replaceAll("\\p{Cntrl}", "?");
+    }
+
+    private TransportHandshake.Builder createHandshake() {
+        TransportHandshake.Builder handshake = TransportHandshake.newBuilder()
                 .setProtocolVersion(PROTOCOL_VERSION)
                 .setClusterId(transport.config.clusterId())
                 .setSenderNodeId(transport.config.nodeId())
-                .setTargetNodeId(targetNodeId)
-                .setIsBulk(isBulk)
-                .build();
-        Transport.Frame frame = new Transport.Frame(handshake.toByteArray(), List.of());
+                .setTargetNodeId(peerNodeId)
+                .setProcessId(transport.processId);
+        Long creationId = transport.verifier.getPeers().creationId();
+        return creationId == null ? handshake : handshake.setCreationId(creationId);
+    }
+
+    private void queueHandshake(TransportHandshake.Builder handshake) {
+        Transport.Frame frame = new Transport.Frame(handshake.build().toByteArray(), List.of());
         queueFrame(frame, (int) FrameCodec.computeSizeBytes(frame));
     }
 
@@ -155,6 +308,11 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     }
 
     private void onClose() {
+        state = State.CLOSED;
+        transport.connections.remove(this);
+        answeringProcess.complete(Optional.empty());
+        unreadBuffers.forEach(ByteBuf::release);
+        unreadBuffers.clear();
         handshakeTimer.cancel();
         while (!unflushedBuffers.isEmpty()) {
             addBacklog(-unflushedBuffers.element().capacity());

@@ -9,6 +9,7 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
+import io.stageflow.cluster.io.PeerDirectory;
 import io.stageflow.cluster.io.Transport;
 import io.stageflow.core.metrics.Metrics;
 import java.io.IOException;
@@ -18,7 +19,9 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
@@ -41,8 +44,12 @@ class NettyTransportTest {
         final NettyEventLoop eventLoop = new NettyEventLoop("test-loop", defects::add);
         final BlockingQueue<Transport.Frame> frames = new LinkedBlockingQueue<>();
         final BlockingQueue<Integer> disconnectedNodeIds = new LinkedBlockingQueue<>();
+        final BlockingQueue<String> refusals = new LinkedBlockingQueue<>();
+        final Map<Integer, String> addresses = new HashMap<>();
+        final Map<Integer, String> excludedAddresses = new HashMap<>();
         final NettyTransport transport;
         final int port;
+        long creationId;
 
         TestNode(String clusterId, int nodeId, TransportConfig.@Nullable Tls tls) throws IOException {
             transport = new NettyTransport(
@@ -57,13 +64,36 @@ class NettyTransportTest {
         }
 
         boolean sendFrame(int nodeId, int peerPort, Transport.Frame frame) {
-            return CompletableFuture.supplyAsync(
-                            () -> {
-                                transport.setAddress(nodeId, "localhost:" + peerPort);
-                                return transport.send(nodeId, frame);
-                            },
-                            eventLoop)
+            setPort(nodeId, peerPort);
+            return CompletableFuture.supplyAsync(() -> transport.send(nodeId, frame), eventLoop)
                     .join();
+        }
+
+        void setPort(int nodeId, int peerPort) {
+            addresses.put(nodeId, "localhost:" + peerPort);
+            publishPeers();
+        }
+
+        void excludeNode(int nodeId, String address) {
+            addresses.remove(nodeId);
+            excludedAddresses.put(nodeId, address);
+            publishPeers();
+        }
+
+        private void publishPeers() {
+            PeerDirectory peers = new PeerDirectory(creationId, Map.copyOf(addresses), Map.copyOf(excludedAddresses));
+            CompletableFuture.runAsync(() -> transport.setPeers(peers), eventLoop)
+                    .join();
+        }
+
+        @Override
+        public void onExclusion() {
+            refusals.add("excluded");
+        }
+
+        @Override
+        public void onDuplicateProcess(String reason) {
+            refusals.add(reason);
         }
 
         @Override
@@ -183,6 +213,94 @@ class NettyTransportTest {
         assertSameContent(server.frames.take(), frame);
     }
 
+    @Test
+    void refusesACloneAndKeepsTheProcessAtTheAddress() throws Exception {
+        TestNode receiver = new TestNode("cluster", 1, null);
+        TestNode original = new TestNode("cluster", 0, null);
+        TestNode clone = new TestNode("cluster", 0, null);
+        receiver.setPort(0, original.port);
+        Transport.Frame frame = createFrame(200_000);
+        original.sendFrame(1, receiver.port, frame);
+        assertSameContent(receiver.frames.take(), frame);
+
+        clone.sendFrame(1, receiver.port, createFrame(1));
+        assertThat(clone.refusals.take())
+                .contains("another process runs as nodeId=0 at address=localhost:" + original.port);
+        receiver.sendFrame(0, original.port, frame);
+        assertSameContent(original.frames.take(), frame);
+        assertThat(receiver.frames).isEmpty();
+        assertThat(receiver.disconnectedNodeIds).isEmpty();
+    }
+
+    @Test
+    void refusesACloneWhileTheOriginalIsDown() throws Exception {
+        TestNode receiver = new TestNode("cluster", 1, null);
+        TestNode original = new TestNode("cluster", 0, null);
+        TestNode clone = new TestNode("cluster", 0, null);
+        receiver.setPort(0, original.port);
+        original.eventLoop.close();
+        assertFrameRefused(clone, receiver);
+        assertThat(clone.refusals).isEmpty();
+    }
+
+    @Test
+    void closesTheOpenConnectionOfANodeThatIsExcludedOrMoved() throws Exception {
+        TestNode receiver = new TestNode("cluster", 1, null);
+        TestNode excludedNode = new TestNode("cluster", 0, null);
+        TestNode movedNode = new TestNode("cluster", 2, null);
+        for (TestNode sender : List.of(excludedNode, movedNode)) {
+            receiver.setPort(sender.transport.config.nodeId(), sender.port);
+            sender.sendFrame(1, receiver.port, createFrame(1));
+            receiver.frames.take();
+        }
+        receiver.excludeNode(0, "");
+        receiver.setPort(2, new TestNode("cluster", 2, null).port);
+        assertThat(awaitRefusal(excludedNode, receiver)).isEqualTo("excluded");
+        assertThat(awaitRefusal(movedNode, receiver)).contains("another process runs as nodeId=2");
+        assertThat(receiver.frames).isEmpty();
+    }
+
+    @Test
+    void refusesAClusterThatWasCreatedSeparately() throws Exception {
+        TestNode receiver = new TestNode("cluster", 1, null);
+        TestNode sender = new TestNode("cluster", 0, null);
+        receiver.setPort(0, sender.port);
+        sender.creationId = 7;
+        assertFrameRefused(sender, receiver);
+    }
+
+    @Test
+    void refusesTheCertificateOfARemovedHostUnderEveryNodeId() throws Exception {
+        X509Bundle authority = createAuthority();
+        TransportConfig.Tls removedTls = createTls(authority, authority, "localhost", "removed.test");
+        TestNode receiver = new TestNode("cluster", 1, createTls(authority, authority));
+        TestNode member = new TestNode("cluster", 2, createTls(authority, authority));
+        receiver.setPort(2, member.port);
+        receiver.excludeNode(0, "Removed.Test:7400");
+        for (int nodeId : new int[] {0, 2, 3}) {
+            assertFrameRefused(new TestNode("cluster", nodeId, removedTls), receiver);
+        }
+        member.sendFrame(1, receiver.port, createFrame(100_000));
+        assertSameContent(receiver.frames.take(), createFrame(100_000));
+    }
+
+    private static void assertFrameRefused(TestNode sender, TestNode receiver) throws InterruptedException {
+        sender.sendFrame(1, receiver.port, createFrame(1));
+        assertThat(sender.disconnectedNodeIds.take()).isEqualTo(1);
+        assertThat(receiver.frames).isEmpty();
+    }
+
+    /** Waits until the connection closes, and then reconnects until {@code receiver} states its reason. */
+    private static String awaitRefusal(TestNode sender, TestNode receiver) throws InterruptedException {
+        assertThat(sender.disconnectedNodeIds.take()).isEqualTo(1);
+        String refusal;
+        do {
+            sender.sendFrame(1, receiver.port, createFrame(1));
+            refusal = sender.refusals.poll(20, TimeUnit.MILLISECONDS);
+        } while (refusal == null);
+        return refusal;
+    }
+
     private static X509Bundle createAuthority() throws Exception {
         return new CertificateBuilder()
                 .subject("CN=authority")
@@ -191,10 +309,14 @@ class NettyTransportTest {
     }
 
     private static TransportConfig.Tls createTls(X509Bundle issuer, X509Bundle trusted) throws Exception {
-        X509Bundle identity = new CertificateBuilder()
-                .subject("CN=node")
-                .addSanDnsName("localhost")
-                .buildIssuedBy(issuer);
+        return createTls(issuer, trusted, "localhost", "member.test");
+    }
+
+    private static TransportConfig.Tls createTls(X509Bundle issuer, X509Bundle trusted, String... hosts)
+            throws Exception {
+        CertificateBuilder builder = new CertificateBuilder().subject("CN=node");
+        List.of(hosts).forEach(builder::addSanDnsName);
+        X509Bundle identity = builder.buildIssuedBy(issuer);
         return new TransportConfig.Tls(
                 SslContextBuilder.forServer(identity.toKeyManagerFactory())
                         .trustManager(trusted.getCertificate())

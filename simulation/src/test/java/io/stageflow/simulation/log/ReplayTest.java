@@ -114,7 +114,7 @@ class ReplayTest {
             cluster.simulation.schedule(
                     Duration.ofMillis(700L * index),
                     () -> cluster.startCall(
-                            info.nodeId(), node -> node.getAdministration().joinNode(reweighted)));
+                            info.nodeId(), node -> node.getAdministration().updateNode(reweighted)));
         }
 
         assertThat(cluster.awaitElements("a", 20)).hasSize(20);

@@ -85,7 +85,10 @@ class MembershipTest {
         simulation.awaitResult(getAdministration(0).removeNode(5));
         simulation.runUntil(() -> !haltCauses.isEmpty(), TIMEOUT);
         assertThat(haltCauses).singleElement().isInstanceOf(NodeExcludedException.class);
-        assertRefused(getAdministration(0).joinNode(SimulatedCluster.createNodeInfo(5)), "new id");
+        assertThat(simulation
+                        .awaitResult(getAdministration(0).joinNode(SimulatedCluster.createNodeInfo(5)))
+                        .isExcluded(5))
+                .isTrue();
     }
 
     @Test

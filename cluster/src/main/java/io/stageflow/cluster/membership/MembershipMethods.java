@@ -1,0 +1,26 @@
+package io.stageflow.cluster.membership;
+
+import io.stageflow.cluster.membership.proto.MapKnowledge;
+import io.stageflow.cluster.membership.proto.MapRecord;
+import io.stageflow.cluster.membership.proto.MapRequest;
+import io.stageflow.cluster.membership.proto.NodeHeartbeat;
+import io.stageflow.cluster.rpc.RpcMethod;
+
+/** The methods with which nodes spread the cluster map. */
+final class MembershipMethods {
+    static final RpcMethod<NodeHeartbeat, NodeHeartbeat> HEARTBEAT =
+            new RpcMethod<>(1, "Heartbeat", NodeHeartbeat.parser(), NodeHeartbeat.parser());
+
+    /** The response has no map if the node has none. */
+    static final RpcMethod<MapRequest, MapKnowledge> FETCH_MAP =
+            new RpcMethod<>(2, "FetchMap", MapRequest.parser(), MapKnowledge.parser());
+
+    static final RpcMethod<MapKnowledge, MapRequest> STORE_KNOWLEDGE =
+            new RpcMethod<>(4, "StoreKnowledge", MapKnowledge.parser(), MapRequest.parser());
+
+    /** Takes the caller's founding map, and returns the map of the cluster. */
+    static final RpcMethod<MapRecord, MapKnowledge> CREATE_CLUSTER =
+            new RpcMethod<>(7, "CreateCluster", MapRecord.parser(), MapKnowledge.parser());
+
+    private MembershipMethods() {}
+}
