@@ -43,7 +43,7 @@ public final class ControlRoutes {
     void addRoutes(Settings settings) {
         AdminServer server = services.adminServer();
         addMapRoute("drain", node -> administration.drainNode(node.nodeId()));
-        addMapRoute("undrain", node -> administration.joinNode(node.withState(NodeInfo.State.ACTIVE)));
+        addMapRoute("undrain", node -> administration.undrainNode(node.nodeId()));
         addMapRoute("remove", this::removeNode);
         addMapRoute("declare-lost", node -> administration.declareLost(node.nodeId()));
         server.addRoute("POST", "/nodes/join", this::joinNode);

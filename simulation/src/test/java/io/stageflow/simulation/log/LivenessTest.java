@@ -8,7 +8,6 @@ import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.core.graph.BodyReclaimedException;
 import io.stageflow.core.graph.OverloadReason;
 import io.stageflow.core.graph.Upload;
-import io.stageflow.simulation.SimulatedCluster;
 import io.stageflow.simulation.SimulatedDisk;
 import io.stageflow.simulation.SimulatedMachine;
 import java.time.Duration;
@@ -132,7 +131,7 @@ class LivenessTest {
         cluster.sendRequests(0, List.of("a"), 30, 100);
         cluster.runCall(node -> node.getAdministration().drainNode(4));
         cluster.waitUntil(() -> !map.get().holdsData(4));
-        cluster.runCall(node -> node.getAdministration().joinNode(SimulatedCluster.createNodeInfo(4)));
+        cluster.runCall(node -> node.getAdministration().undrainNode(4));
         cluster.sendRequests(4, List.of("a"), 30, 100);
         cluster.machines.getMachine(4).cutPower();
         assertThat(map.get().listCopysets(4)).isNotEmpty().allMatch(copyset -> copyset.isMoveTarget(4));
