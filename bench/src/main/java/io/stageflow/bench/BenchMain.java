@@ -1,11 +1,14 @@
 package io.stageflow.bench;
 
 import io.stageflow.bench.cluster.ClusterMonitor;
+import io.stageflow.bench.cluster.ClusterOptions;
+import io.stageflow.bench.cluster.GeneratorGroup;
 import io.stageflow.bench.cluster.LocalCluster;
 import io.stageflow.bench.mix.CorpusMix;
 import io.stageflow.bench.mix.InboundMix;
 import io.stageflow.bench.mix.MessageMix;
 import io.stageflow.bench.report.Report;
+import io.stageflow.bench.report.Verdict;
 import io.stageflow.bench.scenario.BenchRun;
 import io.stageflow.bench.scenario.LoadOptions;
 import io.stageflow.bench.scenario.ReportMerger;
@@ -30,7 +33,7 @@ import picocli.CommandLine.Parameters;
         showDefaultValues = true,
         sortOptions = false,
         description =
-                "Applies load and faults to a cluster, checks every mailbox, and exits with 1 if a promise is broken.")
+                "Applies load and faults to a cluster, and checks its promises. Exits with 0 if the run passed, 1 if it failed and 3 if it is invalid.")
 public final class BenchMain implements Callable<Integer> {
     private enum MixName {
         INBOUND,
@@ -40,8 +43,8 @@ public final class BenchMain implements Callable<Integer> {
     @Parameters(paramLabel = "SCENARIO", arity = "0..1", description = "One of: ${COMPLETION-CANDIDATES}.")
     private @Nullable Scenario scenario;
 
-    @Option(names = "--nodes", paramLabel = "N", description = "Start a local cluster of this size.")
-    private int nodeCount = 5;
+    @CommandLine.Mixin
+    private final ClusterOptions clusterOptions = new ClusterOptions();
 
     @Option(
             names = "--cluster",
@@ -77,32 +80,6 @@ public final class BenchMain implements Callable<Integer> {
     @Option(names = "--json", paramLabel = "FILE", description = "Also write the figures to this file.")
     private @Nullable Path jsonFile;
 
-    @Option(
-            names = "--pin",
-            description = "Pin each local node to --node-cores CPUs and the generator to the rest (needs taskset).")
-    private boolean pinsCpus;
-
-    @Option(
-            names = "--cgroup",
-            paramLabel = "DIR",
-            description = "A writable cgroup with the cpu controller. Each local node gets a CPU quota below it.")
-    private @Nullable Path cgroup;
-
-    @Option(
-            names = "--node-cores",
-            paramLabel = "C",
-            description = "The quota of each node, with --cgroup. It may be a fraction.")
-    private double coresPerNode = 1;
-
-    @Option(
-            names = "--base-port",
-            paramLabel = "P",
-            description = "The first port of the local cluster; 0 picks free ports.")
-    private int basePort = 0;
-
-    @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting of the local nodes.")
-    private List<String> nodeSettings = new ArrayList<>();
-
     public static void main(String[] arguments) {
         System.exit(runCommand(arguments));
     }
@@ -137,26 +114,30 @@ public final class BenchMain implements Callable<Integer> {
             throw new IOException(
                     "scenario=" + scenario + " injects faults, so it starts its own cluster: omit --cluster");
         }
-        try (BenchRun run = new BenchRun(scenario, null, ClusterMonitor.open(clusterFile), mix, loadOptions)) {
+        try (BenchRun run = new BenchRun(
+                scenario, null, ClusterMonitor.open(clusterFile), new GeneratorGroup(), mix, loadOptions)) {
             return publishReport(scenario.runScenario(run));
         }
     }
 
     private int runOnLocalCluster(Scenario selected, MessageMix mix) throws IOException, InterruptedException {
-        List<String> options = new ArrayList<>(List.of("--base-port", String.valueOf(basePort)));
-        nodeSettings.forEach(setting -> options.addAll(List.of("--set", setting)));
-        try (LocalCluster cluster =
-                new LocalCluster(nodeCount, new LocalCluster.CpuAllowance(pinsCpus, cgroup, coresPerNode), options)) {
+        if (clusterOptions.hasHosts() && !selected.supportsHosts()) {
+            throw new IOException("scenario=" + selected + " runs on one machine: omit --hosts");
+        }
+        try (GeneratorGroup group = clusterOptions.joinGroup(loadOptions.getGeneratorIndex());
+                LocalCluster cluster = new LocalCluster(clusterOptions, loadOptions.getGeneratorIndex())) {
             int exitCode = 1;
             try {
-                System.out.println("Starting " + nodeCount + " nodes");
+                System.out.println("Starting " + clusterOptions.getNodeCount() + " nodes");
+                group.awaitMembers();
                 cluster.startNodes();
-                try (BenchRun run = new BenchRun(selected, cluster, cluster.openMonitor(), mix, loadOptions)) {
+                group.awaitMembers();
+                try (BenchRun run = new BenchRun(selected, cluster, cluster.openMonitor(), group, mix, loadOptions)) {
                     exitCode = publishReport(selected.runScenario(run));
                 }
                 return exitCode;
             } finally {
-                if (exitCode != 0) {
+                if (exitCode == Verdict.FAILED.exitCode) {
                     System.err.println("The nodes' logs and data remain in " + cluster.keepDirectory());
                 }
             }
@@ -173,7 +154,7 @@ public final class BenchMain implements Callable<Integer> {
         if (reportFile != null) {
             report.writeCharts(reportFile);
         }
-        return report.failures().isEmpty() ? 0 : 1;
+        return report.computeVerdict().exitCode;
     }
 
     private MessageMix createMix() throws IOException {

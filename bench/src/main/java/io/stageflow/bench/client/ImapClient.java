@@ -1,11 +1,14 @@
 package io.stageflow.bench.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -17,10 +20,17 @@ public final class ImapClient implements Closeable {
     private static final List<String> FOLDERS = List.of("INBOX", "Junk");
     private static final Pattern STATUS = Pattern.compile("\\* STATUS \"?(\\w+)\"? \\(MESSAGES [1-9]");
     private static final Pattern LITERAL = Pattern.compile("\\{(\\d+)}$");
+    private static final Pattern EXISTS = Pattern.compile("\\* (\\d+) EXISTS");
     private static final Pattern UID = Pattern.compile("UID (\\d+)");
 
     private final LineSocket socket = new LineSocket();
     private boolean isAuthenticated;
+    private LongConsumer completionListener = _ -> {};
+
+    /** {@code listener} receives the start of each command, as {@link System#nanoTime}, when the command ends. */
+    public void setCompletionListener(LongConsumer listener) {
+        completionListener = listener;
+    }
 
     public void connect(InetSocketAddress target) throws IOException {
         socket.connect(target);
@@ -38,6 +48,25 @@ public final class ImapClient implements Closeable {
         String login = "LOGIN \"" + address + "\" \"" + password + "\"";
         runCommands(isAuthenticated ? List.of("UNAUTHENTICATE", login) : List.of(login), (_, _) -> {});
         isAuthenticated = true;
+    }
+
+    /** Selects {@code folder} and returns its message count. */
+    public int selectFolder(String folder) throws IOException {
+        return Integer.parseInt(findGroup(EXISTS, String.join("\n", runCommand("SELECT " + folder))));
+    }
+
+    /** Returns the untagged responses without their literals. */
+    public List<String> runCommand(String command) throws IOException {
+        return runCommands(List.of(command), (_, _) -> {});
+    }
+
+    /** Returns the Message-ID headers of a range of sequence numbers in the selected folder. */
+    public String fetchMessageIds(int firstNumber, int lastNumber) throws IOException {
+        StringBuilder headers = new StringBuilder();
+        runCommands(
+                List.of("FETCH " + firstNumber + ":" + lastNumber + " BODY.PEEK[HEADER.FIELDS (Message-ID)]"),
+                (_, header) -> headers.append(new String(header, UTF_8)));
+        return headers.toString();
     }
 
     /** Returns those of INBOX and Junk that hold a message. */
@@ -58,7 +87,9 @@ public final class ImapClient implements Closeable {
      * Opens {@code folder} and passes each message's UID and {@code section}, or all of it for "", to {@code consumer}.
      */
     public void fetchMessages(String folder, String section, BiConsumer<Long, byte[]> consumer) throws IOException {
-        runCommands(List.of("EXAMINE " + folder, "UID FETCH 1:* (UID BODY.PEEK[" + section + "])"), consumer);
+        runCommands(
+                List.of("EXAMINE " + folder, "UID FETCH 1:* (UID BODY.PEEK[" + section + "])"),
+                (response, message) -> consumer.accept(Long.valueOf(findGroup(UID, response)), message));
     }
 
     /** Returns the matching UIDs of the open folder. */
@@ -75,8 +106,25 @@ public final class ImapClient implements Closeable {
         socket.close();
     }
 
-    /** Pipelines {@code commands} and returns the untagged responses that have no literal. */
-    private List<String> runCommands(List<String> commands, BiConsumer<Long, byte[]> messageConsumer)
+    private static String findGroup(Pattern pattern, String text) {
+        return pattern.matcher(text).results().findFirst().orElseThrow().group(1);
+    }
+
+    /**
+     * Pipelines {@code commands} and returns the untagged responses that have no literal. {@code literalConsumer}
+     * receives each other response with its last literal.
+     */
+    private List<String> runCommands(List<String> commands, BiConsumer<String, byte[]> literalConsumer)
+            throws IOException {
+        long startNanos = System.nanoTime();
+        try {
+            return exchangeCommands(commands, literalConsumer);
+        } finally {
+            completionListener.accept(startNanos);
+        }
+    }
+
+    private List<String> exchangeCommands(List<String> commands, BiConsumer<String, byte[]> literalConsumer)
             throws IOException {
         socket.write(IntStream.range(0, commands.size())
                 .mapToObj(index -> "t" + index + " " + commands.get(index) + "\r\n")
@@ -85,16 +133,15 @@ public final class ImapClient implements Closeable {
         int completedCount = 0;
         while (completedCount < commands.size()) {
             String line = socket.readLine();
-            Matcher literal = LITERAL.matcher(line);
-            if (literal.find()) {
-                byte[] message = socket.readBytes(Integer.parseInt(literal.group(1)));
-                messageConsumer.accept(
-                        Long.valueOf(UID.matcher(line + socket.readLine())
-                                .results()
-                                .findFirst()
-                                .orElseThrow()
-                                .group(1)),
-                        message);
+            byte[] lastLiteral = null;
+            for (Matcher literal = LITERAL.matcher(line); literal.find(); ) {
+                lastLiteral = socket.readBytes(Integer.parseInt(literal.group(1)));
+                String remainder = socket.readLine();
+                line += remainder;
+                literal.reset(remainder);
+            }
+            if (lastLiteral != null) {
+                literalConsumer.accept(line, lastLiteral);
             } else if (line.startsWith("*")) {
                 responses.add(line);
             } else if (!line.startsWith("t" + completedCount++ + " OK")) {

@@ -2,8 +2,8 @@ package io.stageflow.bench.cluster;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.HttpURLConnection;
 import java.net.URI;
-import java.net.URLConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -31,7 +31,7 @@ public record ClusterMonitor(ClusterFile cluster) {
     private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(10);
 
     /** The answer of one node to {@code GET /status}. */
-    public record NodeStatus(double cpuSeconds, Map<String, Double> metrics) {}
+    public record NodeStatus(boolean ready, double cpuSeconds, Map<String, Double> metrics) {}
 
     /** The statuses of the nodes that answered at one time. */
     public record Sample(long timeNanos, List<NodeStatus> statuses) {
@@ -88,6 +88,17 @@ public record ClusterMonitor(ClusterFile cluster) {
                         "raft_replicas{phase=catching_up}"));
     }
 
+    /** Asks the first node once to create the cluster. That has no effect until all founders answer. */
+    void requestCreation() {
+        try {
+            HttpURLConnection connection = openConnection(cluster.nodes().getFirst(), "/cluster/create");
+            connection.setRequestMethod("POST");
+            connection.getInputStream().close();
+        } catch (IOException _) {
+            // The caller repeats the request until the nodes are ready.
+        }
+    }
+
     public List<Integer> fetchFirstCopyset() throws IOException {
         return List.of(fetchJson(cluster.nodes().getFirst(), "/copysets", Integer[][].class)[0]);
     }
@@ -122,14 +133,18 @@ public record ClusterMonitor(ClusterFile cluster) {
         }
     }
 
-    private static <T> T fetchJson(ClusterFile.Node node, String path, Class<T> type) throws IOException {
-        URLConnection connection =
+    private static HttpURLConnection openConnection(ClusterFile.Node node, String path) throws IOException {
+        HttpURLConnection connection = (HttpURLConnection)
                 URI.create("http://" + node.http() + path).toURL().openConnection();
         connection.setConnectTimeout(HTTP_TIMEOUT_MILLIS);
         connection.setReadTimeout(HTTP_TIMEOUT_MILLIS);
         Optional.ofNullable(System.getenv("STAGEFLOW_ADMIN_TOKEN"))
                 .ifPresent(token -> connection.setRequestProperty("Authorization", "Bearer " + token));
-        try (InputStream body = connection.getInputStream()) {
+        return connection;
+    }
+
+    private static <T> T fetchJson(ClusterFile.Node node, String path, Class<T> type) throws IOException {
+        try (InputStream body = openConnection(node, path).getInputStream()) {
             return JSON.readValue(body.readAllBytes(), type);
         }
     }

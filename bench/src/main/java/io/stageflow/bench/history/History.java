@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -22,6 +24,7 @@ public final class History {
 
     private final String runName;
     private final int mailboxInterval;
+    private final Set<Integer> requiredMailboxes = ConcurrentHashMap.newKeySet();
     private final AtomicLong lastId = new AtomicLong();
     private final Queue<Transaction> transactions = new ConcurrentLinkedQueue<>();
 
@@ -39,12 +42,28 @@ public final class History {
     }
 
     public void addTransaction(Transaction transaction) {
-        if (IntStream.of(transaction.mailboxes()).anyMatch(this::isChecked)) {
+        if (isKept(transaction)) {
             transactions.add(transaction);
         }
     }
 
+    /** Has the check find {@code transaction}, which was added before, in {@code mailbox}, also outside the sample. */
+    public void requireCheck(Transaction transaction, int mailbox) {
+        requiredMailboxes.add(mailbox);
+        if (!isKept(transaction)) {
+            transactions.add(transaction);
+        }
+    }
+
+    private boolean isKept(Transaction transaction) {
+        return IntStream.of(transaction.mailboxes()).anyMatch(this::hasAllTransactions);
+    }
+
     boolean isChecked(int mailbox) {
+        return hasAllTransactions(mailbox) || requiredMailboxes.contains(mailbox);
+    }
+
+    public boolean hasAllTransactions(int mailbox) {
         return mailbox % mailboxInterval == 0;
     }
 

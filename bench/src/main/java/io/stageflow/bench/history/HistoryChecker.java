@@ -36,7 +36,24 @@ public final class HistoryChecker {
             long searchCount,
             long deliveredWithoutReplyCount,
             Map<Violation, Long> violations,
-            List<String> examples) {}
+            List<String> examples) {
+        public static Result combineResults(List<Result> results) {
+            Map<Violation, Long> violations = new EnumMap<>(Violation.class);
+            results.forEach(result ->
+                    result.violations.forEach((violation, count) -> violations.merge(violation, count, Long::sum)));
+            return new Result(
+                    results.stream().mapToLong(Result::deliveryCount).sum(),
+                    results.stream().mapToLong(Result::searchCount).sum(),
+                    results.stream()
+                            .mapToLong(Result::deliveredWithoutReplyCount)
+                            .sum(),
+                    violations,
+                    results.stream()
+                            .flatMap(result -> result.examples.stream())
+                            .limit(MAX_EXAMPLE_COUNT)
+                            .toList());
+        }
+    }
 
     private final Map<Long, Transaction> transactionsById = new HashMap<>();
     private final Map<Integer, List<Transaction>> transactionsByMailbox = new HashMap<>();

@@ -3,39 +3,22 @@ package io.stageflow.bench.history;
 import io.stageflow.bench.client.ImapClient;
 import io.stageflow.bench.cluster.ClusterFile;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Queue;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.stream.IntStream;
 
 /** Reads every mailbox of a {@link History} back over IMAP, from all nodes, and feeds a {@link HistoryChecker}. */
 public final class MailboxVerifier {
-    private static final int CONNECTION_COUNT = 128;
-    private static final int MAX_ATTEMPT_COUNT = 100;
-    private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
-    private final ClusterFile cluster;
     private final History history;
     private final int searchInterval;
     private final HistoryChecker checker;
-    private final Queue<Integer> remainingMailboxes;
 
-    private MailboxVerifier(ClusterFile cluster, History history, int searchInterval) {
-        this.cluster = cluster;
+    private MailboxVerifier(History history, int searchInterval) {
         this.history = history;
         this.searchInterval = searchInterval;
         this.checker = new HistoryChecker(history.listTransactions());
-        this.remainingMailboxes = new ConcurrentLinkedQueue<>(
-                checker.listMailboxes().stream().filter(history::isChecked).toList());
     }
 
     /**
@@ -44,42 +27,14 @@ public final class MailboxVerifier {
      */
     public static HistoryChecker.Result verifyHistory(ClusterFile cluster, History history, int searchInterval)
             throws IOException, InterruptedException {
-        MailboxVerifier verifier = new MailboxVerifier(cluster, history, searchInterval);
-        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-            List<Callable<Integer>> readers = IntStream.range(0, CONNECTION_COUNT)
-                    .<Callable<Integer>>mapToObj(index -> () -> {
-                        verifier.readMailboxes(index);
-                        return index;
-                    })
-                    .toList();
-            for (Future<Integer> reader : threads.invokeAll(readers)) {
-                reader.get();
-            }
-        } catch (ExecutionException exception) {
-            throw new IOException("Reading back failed: " + exception.getMessage(), exception);
-        }
+        MailboxVerifier verifier = new MailboxVerifier(history, searchInterval);
+        MailboxVisitor.visitMailboxes(
+                cluster,
+                verifier.checker.listMailboxes().stream()
+                        .filter(history::isChecked)
+                        .toList(),
+                verifier::readMailbox);
         return verifier.checker.getResult();
-    }
-
-    /** Moves to the next node after each failure. */
-    private void readMailboxes(int firstNodeNumber) throws IOException, InterruptedException {
-        Integer mailbox = remainingMailboxes.poll();
-        int failureCount = 0;
-        for (int nodeNumber = firstNodeNumber; mailbox != null; nodeNumber++) {
-            try (ImapClient client = new ImapClient()) {
-                client.connect(cluster.selectNode(nodeNumber).getImapAddress());
-                for (; mailbox != null; mailbox = remainingMailboxes.poll()) {
-                    readMailbox(client, mailbox);
-                    failureCount = 0;
-                }
-            } catch (IOException exception) {
-                if (++failureCount == MAX_ATTEMPT_COUNT) {
-                    throw new IOException(
-                            "mailbox=user" + mailbox + " stays unreadable: " + exception.getMessage(), exception);
-                }
-                Thread.sleep(RETRY_DELAY);
-            }
-        }
     }
 
     /** Returns the messages of {@code history} in {@code folder}, in UID order. */
@@ -96,10 +51,12 @@ public final class MailboxVerifier {
     }
 
     private void readMailbox(ImapClient client, int mailbox) throws IOException {
-        client.logIn(cluster.formatAddress(mailbox), cluster.imapPassword());
+
         List<List<History.StoredMessage>> folders = new ArrayList<>();
         for (String folder : client.listNonEmptyFolders()) {
             List<History.StoredMessage> messages = fetchFolder(client, folder, history);
+            messages.removeIf(message ->
+                    !history.hasAllTransactions(mailbox) && checker.findTransaction(message.transactionId()) == null);
             folders.add(messages);
             for (History.StoredMessage message : messages) {
                 Transaction transaction = checker.findTransaction(message.transactionId());

@@ -1,18 +1,12 @@
 package io.stageflow.bench.load;
 
 import io.netty.channel.EventLoop;
+import io.stageflow.bench.load.ConnectionPlanner.Plan;
 import io.stageflow.bench.load.LoadStatistics.Counter;
-import io.stageflow.bench.load.SenderConnection.Plan;
-import io.stageflow.bench.mix.MessageMix;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
-import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CountDownLatch;
@@ -26,42 +20,30 @@ import org.jspecify.annotations.Nullable;
 final class ArrivalSchedule {
     /** The mean time between the messages of one connection. With the rate, it sets the number of slots. */
     private static final double MESSAGE_GAP_SECONDS = 0.1;
-    /** Beyond it a sender stops retrying, which changes nothing for the servers: new messages replace the retries. */
-    private static final int MAX_RETRY_COUNT = 20_000;
 
-    private static final long RETRY_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
     private static final long MIN_TICK_NANOS = 2_000_000;
     private static final long MAX_TICK_NANOS = 20_000_000;
     /** A loop that is behind its schedule still has to serve its sockets. */
     private static final int MAX_ARRIVALS_PER_TICK = 256;
 
-    private record Retry(long dueNanos, long contentNumber) {}
-
     final EventLoop loop;
+    final ConnectionPlanner planner;
     private final LoadGenerator generator;
     private final SplittableRandom random;
     private final List<@Nullable SenderConnection> slots = new ArrayList<>();
     private final Set<SenderConnection> openConnections = new HashSet<>();
-    private final Queue<Retry> spamRetries = new ArrayDeque<>();
-    private final Queue<Retry> legitimateRetries = new ArrayDeque<>();
+
     private final CountDownLatch termination = new CountDownLatch(1);
-    private final long endContentNumber;
-    private long nextContentNumber;
+
     private double messagesPerSecond;
     private long arrivalNanos;
     private boolean isStopped;
 
-    ArrivalSchedule(
-            LoadGenerator generator,
-            EventLoop loop,
-            SplittableRandom random,
-            long firstContentNumber,
-            long endContentNumber) {
+    ArrivalSchedule(LoadGenerator generator, EventLoop loop, SplittableRandom random, ConnectionPlanner planner) {
         this.generator = generator;
         this.loop = loop;
         this.random = random;
-        this.nextContentNumber = firstContentNumber;
-        this.endContentNumber = endContentNumber;
+        this.planner = planner;
     }
 
     /**
@@ -107,13 +89,6 @@ final class ArrivalSchedule {
         signalIfTerminated();
     }
 
-    void addRetry(MessageMix.Sender sender, long contentNumber) {
-        Queue<Retry> retries = getRetries(sender);
-        if (retries.size() < MAX_RETRY_COUNT) {
-            retries.add(new Retry(System.nanoTime() + RETRY_DELAY_NANOS, contentNumber));
-        }
-    }
-
     private void signalIfTerminated() {
         if (isStopped && openConnections.isEmpty()) {
             termination.countDown();
@@ -142,8 +117,8 @@ final class ArrivalSchedule {
     private void assignArrival(int slot) {
         SenderConnection connection = slots.get(slot);
         if (connection == null) {
-            Plan plan = takePlan();
-            if (plan.contentNumbers().isEmpty()) {
+            Plan plan = planner.takePlan(arrivalNanos, slots.size());
+            if (plan.attempts().isEmpty()) {
                 return;
             }
             connection = openConnection(plan);
@@ -156,36 +131,12 @@ final class ArrivalSchedule {
     private @Nullable SenderConnection openConnection(Plan plan) {
         LoadGenerator.Target target = generator.targets.get(random.nextInt(generator.targets.size()));
         if (target.connectionCount().get() >= target.maxConnectionCount()) {
-            generator.countOutcome(target, Counter.UNANSWERED);
+            generator.countOutcome(Counter.UNANSWERED, generator.isHealthy(target.nodeId()));
             return null;
         }
         SenderConnection connection = new SenderConnection(generator, this, plan, target);
         connection.connect();
         return connection;
-    }
-
-    /** The mix decides every connection, and retries only fill it, so refusals do not change the offered mix. */
-    private Plan takePlan() {
-        MessageMix.Sender sender = generator.traffic.mix().drawSender(random);
-        Queue<Retry> retries = getRetries(sender);
-        LongList contentNumbers = new LongArrayList(sender.messageCount());
-        while (contentNumbers.size() < sender.messageCount()
-                && !retries.isEmpty()
-                && retries.element().dueNanos() <= arrivalNanos) {
-            contentNumbers.add(retries.remove().contentNumber());
-        }
-        // The last messages of a finite run still spread over all connections.
-        long newCount = Math.min(
-                sender.messageCount() - contentNumbers.size(),
-                Math.ceilDiv(endContentNumber - nextContentNumber, slots.size()));
-        for (long count = 0; count < newCount; count++) {
-            contentNumbers.add(nextContentNumber++);
-        }
-        return new Plan(sender, contentNumbers);
-    }
-
-    private Queue<Retry> getRetries(MessageMix.Sender sender) {
-        return sender.isSpam() ? spamRetries : legitimateRetries;
     }
 
     private void resizeSlots(int slotCount) {

@@ -1,17 +1,18 @@
 package io.stageflow.bench.load;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.stageflow.bench.client.ImapClient;
 import io.stageflow.bench.cluster.ClusterFile;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Measures the delivery latency of one accepted message by polling its mailbox over IMAP. The message carries no mark.
@@ -26,6 +27,8 @@ final class DeliveryProbe {
 
     private static final double HEDGE_DELAY_GROWTH = 1.6;
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
+    /** A sampled mailbox is rarely used, so the message is among its newest. That bounds the cost of a poll. */
+    private static final int MAX_FETCHED_COUNT = 16;
 
     private final ClusterFile cluster;
     private final int mailbox;
@@ -35,6 +38,7 @@ final class DeliveryProbe {
     private final CountDownLatch visible = new CountDownLatch(1);
     private final AtomicLong visibleNanos = new AtomicLong(Long.MAX_VALUE);
     private volatile long lastPollNanos;
+    private volatile String lastPollResult = "none";
 
     /** Call it when the message gets its 250. */
     DeliveryProbe(ClusterFile cluster, int mailbox, String messageId) {
@@ -69,6 +73,12 @@ final class DeliveryProbe {
         return new LoadStatistics.DeliverySample(acceptedEpochMillis, latencyNanos / 1_000);
     }
 
+    /** Returns null if the message was seen, and otherwise the result of the last poll. */
+    @Nullable
+    String describeTimeout() {
+        return visible.getCount() == 0 ? null : lastPollResult;
+    }
+
     /** Polls until the message is visible or the thread is interrupted, and moves on from a node that fails. */
     private void pollMailbox(int firstNodeNumber) {
         for (int nodeNumber = firstNodeNumber;
@@ -78,36 +88,41 @@ final class DeliveryProbe {
                 client.connect(cluster.selectNode(nodeNumber).getImapAddress());
                 client.logIn(cluster.formatAddress(mailbox), cluster.imapPassword());
                 long pollNanos = System.nanoTime();
-                while (!findMessage(client)) {
+                Map<String, Integer> checkedCountsByFolder = new HashMap<>();
+                while (!findMessage(client, checkedCountsByFolder)) {
+                    lastPollResult = "absent";
                     pollNanos = Math.max(System.nanoTime(), pollNanos + computePollIntervalNanos());
                     lastPollNanos = pollNanos;
                     LockSupport.parkNanos(pollNanos - System.nanoTime());
                 }
                 visible.countDown();
             } catch (IOException unavailableOrInterrupted) {
+                if (!Thread.currentThread().isInterrupted()) {
+                    lastPollResult = unavailableOrInterrupted.toString();
+                }
                 LockSupport.parkNanos(computePollIntervalNanos());
             }
         }
     }
 
     /** Returns whether the mailbox holds the message, and if so lowers {@code visibleNanos}. */
-    private boolean findMessage(ImapClient client) throws IOException {
-        List<String> folders = client.listNonEmptyFolders();
-        long listedNanos = System.nanoTime();
-        List<String> headers = new ArrayList<>();
-        for (String folder : folders) {
-            client.fetchMessages(
-                    folder, "HEADER.FIELDS (Message-ID)", (_, header) -> headers.add(new String(header, UTF_8)));
+    private boolean findMessage(ImapClient client, Map<String, Integer> checkedCountsByFolder) throws IOException {
+        for (String folder : client.listNonEmptyFolders()) {
+            int messageCount = client.selectFolder(folder);
+            long selectedNanos = System.nanoTime();
+            int checkedCount =
+                    Math.max(checkedCountsByFolder.getOrDefault(folder, 0), messageCount - MAX_FETCHED_COUNT);
+            if (messageCount > checkedCount
+                    && client.fetchMessageIds(checkedCount + 1, messageCount).contains(messageId)) {
+                visibleNanos.accumulateAndGet(selectedNanos, Math::min);
+                return true;
+            }
+            checkedCountsByFolder.put(folder, messageCount);
         }
-        boolean isFound = headers.stream().anyMatch(header -> header.contains(messageId));
-        if (isFound) {
-            // The listing already showed the message if the mailbox holds no other.
-            visibleNanos.accumulateAndGet(headers.size() == 1 ? listedNanos : System.nanoTime(), Math::min);
-        }
-        return isFound;
+        return false;
     }
 
     private long computePollIntervalNanos() {
-        return (System.nanoTime() - acceptedNanos) / 5 + 2_000_000;
+        return (System.nanoTime() - acceptedNanos) / 4 + 100_000_000;
     }
 }

@@ -6,7 +6,9 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.stageflow.bench.cluster.ClusterFile;
 import io.stageflow.bench.history.History;
+import io.stageflow.bench.history.Transaction;
 import io.stageflow.bench.load.LoadStatistics.Counter;
+import io.stageflow.bench.mix.MessageMix;
 import io.stageflow.bench.mix.RecipientSource;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -39,13 +41,14 @@ public final class LoadGenerator implements AutoCloseable {
     private final LoadStatistics statistics = new LoadStatistics();
     private final AtomicLong nextSampleNanos = new AtomicLong(System.nanoTime());
     private final EventLoopGroup loops;
+    private final MailReaders readers;
     private final List<ArrivalSchedule> schedules = new ArrayList<>();
     private final ExecutorService probeThreads = Executors.newVirtualThreadPerTaskExecutor();
     private final LongAdder completedCount = new LongAdder();
     private volatile Set<Integer> faultyNodeIds = Set.of();
     private volatile RecipientSource recipientSource;
     private volatile boolean isStopped;
-    private volatile int samplesPerSecond;
+    private volatile double samplesPerSecond;
 
     /** Prepares to send {@code messageCount} different messages. */
     public LoadGenerator(ClusterFile cluster, Traffic traffic, History history, long seed, long messageCount) {
@@ -70,26 +73,34 @@ public final class LoadGenerator implements AutoCloseable {
                     this,
                     loops.next(),
                     random.split(),
-                    firstNumber + count * index / loopCount,
-                    firstNumber + count * (index + 1) / loopCount));
+                    new ConnectionPlanner(
+                            traffic.mix(),
+                            random.split(),
+                            firstNumber + count * index / loopCount,
+                            firstNumber + count * (index + 1) / loopCount,
+                            count < MAX_MESSAGE_COUNT)));
         }
+        this.readers = new MailReaders(this, random.split());
     }
 
     /** Starts the load, or changes its rate at once. Retries count toward the rate. */
     public void setRate(double messagesPerSecond) {
-        schedules.forEach(schedule ->
-                schedule.loop.execute(() -> schedule.setRate(Math.max(1, messagesPerSecond) / schedules.size())));
+        schedules.forEach(schedule -> schedule.loop.execute(
+                () -> schedule.setRate(Math.max(1, traffic.rateShare() * messagesPerSecond) / schedules.size())));
+    }
+
+    /** Sets the rate, and starts as many IMAP sessions as belong to it. An overload adds no sessions. */
+    public void setOrdinaryRate(double messagesPerSecond) {
+        setRate(messagesPerSecond);
+        readers.setMessageRate(traffic.rateShare() * messagesPerSecond);
     }
 
     /** Starts measuring delivery latency, which costs the nodes some CPU. */
     public void enableDeliverySampling(int maxSamplesPerSecond) {
-        samplesPerSecond = maxSamplesPerSecond;
+        samplesPerSecond = traffic.rateShare() * maxSamplesPerSecond;
     }
 
-    /**
-     * While {@code nodeIds} is not empty, the statistics also cover the other nodes alone. Senders still choose any
-     * node.
-     */
+    /** The statistics of healthy nodes leave out {@code nodeIds}. Senders still choose any node. */
     public void setFaultyNodes(List<Integer> nodeIds) {
         faultyNodeIds = Set.copyOf(nodeIds);
     }
@@ -116,6 +127,7 @@ public final class LoadGenerator implements AutoCloseable {
     @Override
     public void close() throws InterruptedException {
         isStopped = true;
+        readers.close();
         schedules.forEach(schedule -> schedule.loop.execute(schedule::stop));
         for (ArrivalSchedule schedule : schedules) {
             schedule.awaitTermination();
@@ -132,24 +144,35 @@ public final class LoadGenerator implements AutoCloseable {
         return isStopped;
     }
 
-    /** Whether a fault is in progress on nodes other than {@code target}. */
-    boolean isBesideFault(Target target) {
-        Set<Integer> nodeIds = faultyNodeIds;
-        return !nodeIds.isEmpty() && !nodeIds.contains(target.nodeId());
+    boolean isHealthy(int nodeId) {
+        return !faultyNodeIds.contains(nodeId);
     }
 
-    void countOutcome(Target target, Counter outcome) {
+    void countOutcome(Counter outcome, boolean isNodeHealthy) {
         statistics.addCount(outcome, 1);
-        if (outcome == Counter.UNANSWERED && isBesideFault(target)) {
-            statistics.addCount(Counter.OTHER_NODES_UNANSWERED, 1);
+        if (isNodeHealthy) {
+            statistics.addCount(
+                    outcome == Counter.UNANSWERED ? Counter.HEALTHY_UNANSWERED : Counter.HEALTHY_ANSWERED, 1);
         }
     }
 
-    void completeMessage(int mailbox, long transactionId) {
+    void completeMessage(MessageMix.Sender sender, Transaction transaction) {
         completedCount.increment();
+        int mailbox = transaction.acceptedMailboxes()[0];
+        if (!sender.isSpam()) {
+            traffic.senderHistory().recordAcceptance(sender);
+            readers.recordDelivery(mailbox);
+        }
         if (samplesPerSecond > 0 && !isStopped && traffic.recipients().isRarelyUsed(mailbox) && claimSample()) {
-            DeliveryProbe probe = new DeliveryProbe(cluster, mailbox, history.formatMessageId(transactionId));
-            probeThreads.execute(() -> statistics.recordDelivery(probe.measureDelivery()));
+            DeliveryProbe probe = new DeliveryProbe(cluster, mailbox, history.formatMessageId(transaction.id()));
+            probeThreads.execute(() -> {
+                statistics.recordDelivery(probe.measureDelivery());
+                String result = probe.describeTimeout();
+                if (result != null) {
+                    System.out.println("A sampled delivery timed out: mailbox=user" + mailbox + " lastPoll=" + result);
+                    history.requireCheck(transaction, mailbox);
+                }
+            });
         }
     }
 
@@ -157,6 +180,6 @@ public final class LoadGenerator implements AutoCloseable {
         long dueNanos = nextSampleNanos.get();
         long nowNanos = System.nanoTime();
         return nowNanos >= dueNanos
-                && nextSampleNanos.compareAndSet(dueNanos, nowNanos + 1_000_000_000L / samplesPerSecond);
+                && nextSampleNanos.compareAndSet(dueNanos, nowNanos + (long) (1e9 / samplesPerSecond));
     }
 }

@@ -35,8 +35,21 @@ public final class LoadStatistics {
         REFUSED_CONNECTIONS,
         /** Attempts whose connection failed or timed out, or whose node already holds too many connections. */
         UNANSWERED,
-        /** The part of {@link #UNANSWERED} on nodes without a fault, while others have one. */
-        OTHER_NODES_UNANSWERED,
+        /** The attempts on nodes without a fault. */
+        HEALTHY_ANSWERED,
+        HEALTHY_UNANSWERED,
+        /** The first and second attempts of legitimate messages. */
+        FIRST_ATTEMPTS,
+        FIRST_ATTEMPTS_ACCEPTED,
+        SECOND_ATTEMPTS,
+        SECOND_ATTEMPTS_ACCEPTED,
+        /** The first attempts of senders whose legitimate mail was accepted before. */
+        GOOD_HISTORY_ATTEMPTS,
+        GOOD_HISTORY_ATTEMPTS_ACCEPTED,
+        /** Completed IMAP sessions of readers. */
+        SESSIONS,
+        /** Those that failed on a node without a fault. */
+        FAILED_SESSIONS,
         /** Attempts that the generator could not make, for lack of local ports. */
         NOT_OFFERED
     }
@@ -45,14 +58,16 @@ public final class LoadStatistics {
     public enum Latency {
         /** From the end of the body to the 250. */
         ACKNOWLEDGMENT,
-        /** The same on the nodes without a fault, while others have one. */
-        OTHER_NODES_ACKNOWLEDGMENT,
+        /** The same on the nodes without a fault. */
+        HEALTHY_ACKNOWLEDGMENT,
+        /** One command of a reader, on a node without a fault. */
+        IMAP_COMMAND,
         /** From the scheduled arrival to the 250. */
         SUBMISSION,
-        /**
-         * From the 250 until IMAP shows the message, on a sample. {@link #takeInterval} returns the samples that ended.
-         */
+        /** From the 250 until IMAP shows the message, on a sample. Only {@link Interval#fromDeliveries} has it. */
         DELIVERY,
+        /** The same for the samples that ended in the interval, whenever they began. */
+        COMPLETED_DELIVERY,
         /** From the scheduled arrival until the generator acted on it. */
         GENERATOR_LAG
     }
@@ -74,10 +89,14 @@ public final class LoadStatistics {
 
     /** An {@link Interval} as a report stores it, with compressed histograms in Base64. */
     public record EncodedInterval(double seconds, Map<Counter, Long> counts, Map<Latency, String> latencies) {
-        public Interval decode() throws DataFormatException {
+        public Interval decode() {
             Map<Latency, Histogram> histograms = new EnumMap<>(Latency.class);
             for (Map.Entry<Latency, String> entry : latencies.entrySet()) {
-                histograms.put(entry.getKey(), Histogram.fromString(entry.getValue()));
+                try {
+                    histograms.put(entry.getKey(), Histogram.fromString(entry.getValue()));
+                } catch (DataFormatException exception) {
+                    throw new IllegalArgumentException("Malformed histogram of latency=" + entry.getKey(), exception);
+                }
             }
             return new Interval(seconds, counts, histograms);
         }
@@ -93,6 +112,11 @@ public final class LoadStatistics {
 
         public double getRate(Counter counter) {
             return getCount(counter) / seconds;
+        }
+
+        /** Returns NaN if {@code total} has no count. */
+        public double getRatio(Counter part, Counter total) {
+            return (double) getCount(part) / getCount(total);
         }
 
         public Percentiles getLatency(Latency latency) {
@@ -111,13 +135,10 @@ public final class LoadStatistics {
             return total;
         }
 
-        /** Returns a copy whose delivery latencies are those of {@code samples}. */
-        public Interval withDeliveries(List<DeliverySample> samples) {
+        public static Interval fromDeliveries(List<DeliverySample> samples) {
             Histogram histogram = new Histogram(2);
             samples.forEach(sample -> histogram.recordValue(sample.latencyMicros()));
-            Map<Latency, Histogram> histograms = new EnumMap<>(latencies);
-            histograms.put(Latency.DELIVERY, histogram);
-            return new Interval(seconds, counts, histograms);
+            return new Interval(0, Map.of(), Map.of(Latency.DELIVERY, histogram));
         }
 
         public EncodedInterval encode() {
@@ -152,7 +173,7 @@ public final class LoadStatistics {
 
     void recordDelivery(DeliverySample sample) {
         deliverySamples.add(sample);
-        getRecorder(Latency.DELIVERY).recordValue(sample.latencyMicros());
+        getRecorder(Latency.COMPLETED_DELIVERY).recordValue(sample.latencyMicros());
     }
 
     /** Returns the samples that have ended, which are all of them once the generator is closed. */

@@ -4,6 +4,8 @@ import io.netty.channel.ChannelException;
 import io.stageflow.bench.client.SmtpClient;
 import io.stageflow.bench.history.History;
 import io.stageflow.bench.history.Transaction;
+import io.stageflow.bench.load.ConnectionPlanner.Attempt;
+import io.stageflow.bench.load.ConnectionPlanner.Plan;
 import io.stageflow.bench.load.LoadStatistics.Counter;
 import io.stageflow.bench.load.LoadStatistics.Latency;
 import io.stageflow.bench.mix.MessageMix;
@@ -12,8 +14,11 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * not accepted back for a retry. Owned by the schedule's event loop.
  */
 final class SenderConnection {
-    /** The messages that a sender has for one connection. */
-    record Plan(MessageMix.Sender sender, LongList contentNumbers) {}
+    /** One spam message in this many also names an unknown recipient. */
+    private static final int UNKNOWN_RECIPIENT_INTERVAL = 10;
 
     private static final int[] NO_MAILBOXES = {};
 
@@ -33,11 +38,14 @@ final class SenderConnection {
     private final LoadGenerator.Target target;
     private final long connectionId;
     private final LongList arrivalTimesNanos;
+    private final List<Attempt> retries = new ArrayList<>();
+    private final boolean hasGoodHistory;
+    private final boolean wasTargetHealthy;
     private @Nullable SmtpClient client;
     /** The outcome of all remaining messages, once the connection has failed or was refused. */
     private @Nullable Counter connectionFailure;
-    /** Records the transaction whose body awaits its reply. */
-    private @Nullable Consumer<Transaction.Outcome> outcomeRecorder;
+    /** Describes the transaction whose body awaits its reply. */
+    private @Nullable Function<Transaction.Outcome, Transaction> transactionFactory;
     /** The recipients of the attempt in progress. */
     private int[] mailboxes = NO_MAILBOXES;
 
@@ -53,7 +61,9 @@ final class SenderConnection {
         this.plan = plan;
         this.target = target;
         this.connectionId = generator.history.allocateId();
-        this.arrivalTimesNanos = new LongArrayList(plan.contentNumbers().size());
+        this.arrivalTimesNanos = new LongArrayList(plan.attempts().size());
+        this.hasGoodHistory = generator.traffic.senderHistory().hasGoodHistory(plan.sender());
+        this.wasTargetHealthy = generator.isHealthy(target.nodeId());
     }
 
     void connect() {
@@ -82,16 +92,15 @@ final class SenderConnection {
     /** Returns whether the plan has a further message. */
     boolean assignArrival(long timeNanos) {
         arrivalTimesNanos.add(timeNanos);
-        hasArrivals = arrivalTimesNanos.size() < plan.contentNumbers().size();
+        hasArrivals = arrivalTimesNanos.size() < plan.attempts().size();
         sendNextMessages();
         return hasArrivals;
     }
 
     void endArrivals() {
         hasArrivals = false;
-        plan.contentNumbers()
-                .subList(arrivalTimesNanos.size(), plan.contentNumbers().size())
-                .forEach(contentNumber -> schedule.addRetry(plan.sender(), contentNumber));
+        retries.addAll(plan.attempts()
+                .subList(arrivalTimesNanos.size(), plan.attempts().size()));
         sendNextMessages();
     }
 
@@ -112,7 +121,7 @@ final class SenderConnection {
 
     private void sendNextMessages() {
         while (!isWaitingForServer && startedCount < arrivalTimesNanos.size() && !generator.isStopped()) {
-            long contentNumber = plan.contentNumbers().getLong(startedCount++);
+            long contentNumber = plan.attempts().get(startedCount++).contentNumber();
             int sizeBytes = generator
                     .traffic
                     .mix()
@@ -125,6 +134,10 @@ final class SenderConnection {
             } else {
                 sendEnvelope(Objects.requireNonNull(client), contentNumber, sizeBytes);
             }
+        }
+        if (!isWaitingForServer && !hasArrivals && !retries.isEmpty()) {
+            schedule.planner.addRetry(plan.sender(), List.copyOf(retries), System.nanoTime());
+            retries.clear();
         }
         if (!isWaitingForServer && !hasArrivals && client != null) {
             isWaitingForServer = true;
@@ -139,7 +152,12 @@ final class SenderConnection {
             return;
         }
         isWaitingForServer = true;
-        openClient.sendEnvelope(declaredSizeBytes, mailboxes, generator.cluster.domain(), accepted -> {
+        int[] recipients = mailboxes;
+        if (plan.sender().isSpam() && contentNumber % UNKNOWN_RECIPIENT_INTERVAL == 0) {
+            recipients = Arrays.copyOf(mailboxes, mailboxes.length + 1);
+            recipients[mailboxes.length] = generator.cluster.mailboxCount() + mailboxes[0];
+        }
+        openClient.sendEnvelope(declaredSizeBytes, recipients, generator.cluster.domain(), accepted -> {
             if (accepted.length > 0) {
                 sendBody(openClient, contentNumber, accepted);
             } else {
@@ -160,13 +178,14 @@ final class SenderConnection {
         int sizeBytes = header.length + content.bytes().length;
         int checksum = History.computeChecksum(header, content.bytes());
         String bodyWord = content.bodyWord();
-        outcomeRecorder = outcome -> generator.history.addTransaction(
-                new Transaction(id, connectionId, outcome, mailboxes, accepted, sizeBytes, checksum, bodyWord));
+        transactionFactory = outcome ->
+                new Transaction(id, connectionId, outcome, mailboxes, accepted, sizeBytes, checksum, bodyWord);
         openClient.sendBody(header, content.stuffedBytes(), code -> {
-            recordOutcome(code == 250 ? Transaction.Outcome.ACCEPTED : Transaction.Outcome.REFUSED);
+            Transaction transaction =
+                    recordOutcome(code == 250 ? Transaction.Outcome.ACCEPTED : Transaction.Outcome.REFUSED);
             if (code == 250) {
                 recordAcceptance(openClient.getBodyEndNanos(), sizeBytes);
-                generator.completeMessage(accepted[0], id);
+                generator.completeMessage(plan.sender(), Objects.requireNonNull(transaction));
                 finishMessage(Counter.ACCEPTED, accepted);
             } else {
                 finishMessage(Counter.REFUSED, NO_MAILBOXES);
@@ -177,29 +196,48 @@ final class SenderConnection {
 
     private void recordAcceptance(long bodyEndNanos, int sizeBytes) {
         statistics.recordSince(Latency.ACKNOWLEDGMENT, bodyEndNanos);
-        if (generator.isBesideFault(target)) {
-            statistics.recordSince(Latency.OTHER_NODES_ACKNOWLEDGMENT, bodyEndNanos);
+        if (isTargetHealthy()) {
+            statistics.recordSince(Latency.HEALTHY_ACKNOWLEDGMENT, bodyEndNanos);
         }
         statistics.recordSince(Latency.SUBMISSION, arrivalTimesNanos.getLong(finishedCount));
         statistics.addCount(Counter.ACCEPTED_BYTES, sizeBytes);
         statistics.addCount(Counter.ACCEPTED_SPAM, plan.sender().isSpam() ? 1 : 0);
     }
 
-    private void recordOutcome(Transaction.Outcome outcome) {
-        if (outcomeRecorder != null) {
-            outcomeRecorder.accept(outcome);
-            outcomeRecorder = null;
+    private @Nullable Transaction recordOutcome(Transaction.Outcome outcome) {
+        if (transactionFactory == null) {
+            return null;
         }
+        Transaction transaction = transactionFactory.apply(outcome);
+        transactionFactory = null;
+        generator.history.addTransaction(transaction);
+        return transaction;
     }
 
     private void finishMessage(Counter outcome, int[] accepted) {
         generator.getRecipientSource().recordOutcome(mailboxes, accepted);
         mailboxes = NO_MAILBOXES;
-        generator.countOutcome(target, outcome);
-        long contentNumber = plan.contentNumbers().getLong(finishedCount++);
-        if (outcome != Counter.ACCEPTED) {
-            schedule.addRetry(plan.sender(), contentNumber);
+        generator.countOutcome(outcome, isTargetHealthy());
+        Attempt attempt = plan.attempts().get(finishedCount++);
+        int acceptedCount = outcome == Counter.ACCEPTED ? 1 : 0;
+        if (acceptedCount == 0) {
+            retries.add(new Attempt(attempt.contentNumber(), attempt.attemptNumber() + 1));
         }
+        if (plan.sender().isSpam() || attempt.attemptNumber() > 2) {
+            return;
+        }
+        boolean isFirst = attempt.attemptNumber() == 1;
+        statistics.addCount(isFirst ? Counter.FIRST_ATTEMPTS : Counter.SECOND_ATTEMPTS, 1);
+        statistics.addCount(
+                isFirst ? Counter.FIRST_ATTEMPTS_ACCEPTED : Counter.SECOND_ATTEMPTS_ACCEPTED, acceptedCount);
+        if (isFirst && hasGoodHistory) {
+            statistics.addCount(Counter.GOOD_HISTORY_ATTEMPTS, 1);
+            statistics.addCount(Counter.GOOD_HISTORY_ATTEMPTS_ACCEPTED, acceptedCount);
+        }
+    }
+
+    private boolean isTargetHealthy() {
+        return wasTargetHealthy && generator.isHealthy(target.nodeId());
     }
 
     private void handleFailure(Throwable cause) {
@@ -223,16 +261,11 @@ final class SenderConnection {
         schedule.removeConnection(this);
     }
 
-    /** Eight senders share each /24 network of 127.0.0.0/8. */
     private InetAddress createSourceAddress() {
-        int network = 256 + plan.sender().sourceIndex() / 8;
+        int address = plan.sender().address();
         try {
-            return InetAddress.getByAddress(new byte[] {
-                127,
-                (byte) (network >> 8),
-                (byte) network,
-                (byte) (1 + plan.sender().sourceIndex() % 8)
-            });
+            return InetAddress.getByAddress(
+                    new byte[] {127, (byte) (address >> 16), (byte) (address >> 8), (byte) address});
         } catch (UnknownHostException exception) {
             throw new UncheckedIOException(exception);
         }

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 
 /** Real mail, replayed in a shuffled order on long connections without TLS. */
 public final class CorpusMix implements MessageMix {
-    private static final int SOURCE_COUNT = 2_000;
+
     private static final Pattern MBOX_SEPARATOR = Pattern.compile("(?<=\\n\\r?\\n)(?=From )");
     private static final Pattern MESSAGE_ID = Pattern.compile("(?imd)^(?=Message-ID:)");
     private static final Pattern ENCODED_BODY =
@@ -65,7 +65,8 @@ public final class CorpusMix implements MessageMix {
 
     @Override
     public Sender drawSender(SplittableRandom random) {
-        return new Sender(random.nextInt(SOURCE_COUNT), false, false, random.nextInt(200, 1_000));
+        return new Sender(
+                SenderKind.LARGE, SenderKind.LARGE.drawAddress(random, () -> 0), false, random.nextInt(200, 1_000));
     }
 
     @Override

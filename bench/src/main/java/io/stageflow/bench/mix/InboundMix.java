@@ -2,6 +2,7 @@ package io.stageflow.bench.mix;
 
 import java.util.Base64;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Synthetic traffic of a public mail exchanger: 50% spam, 35% personal and transactional mail and 15% HTML newsletters,
@@ -10,10 +11,11 @@ import java.util.SplittableRandom;
  * @param sizeFactor scales 19 in 20 messages; 1 except in a warm-up
  */
 public record InboundMix(long seed, double spamShare, double sizeFactor) implements MessageMix {
-    private static final int LEGITIMATE_SOURCE_COUNT = 2_000;
-    private static final int KNOWN_SPAM_SOURCE_COUNT = 10_000;
-    /** A third of the spam comes from this many sources, so that each is usually new. */
-    private static final int RARE_SPAM_SOURCE_COUNT = 500_000;
+    /** Shared by all mixes of a process, so that no address is new twice. */
+    private static final AtomicLong NEW_SENDER_NUMBER = new AtomicLong(new SplittableRandom().nextInt());
+
+    /** This share of spam reads like personal mail, so the scorer misses it. */
+    private static final double UNDETECTED_SPAM_SHARE = 0.05;
 
     private static final int MAX_MESSAGES_PER_CONNECTION = 200;
     /** The mean of a legitimate connection's log-uniform message count. */
@@ -39,13 +41,13 @@ public record InboundMix(long seed, double spamShare, double sizeFactor) impleme
 
     @Override
     public Sender drawSender(SplittableRandom random) {
-        if (random.nextDouble(spamShare + (1 - spamShare) / MEAN_MESSAGES_PER_CONNECTION) < spamShare) {
-            int sourceCount = random.nextInt(3) == 0 ? RARE_SPAM_SOURCE_COUNT : KNOWN_SPAM_SOURCE_COUNT;
-            return new Sender(
-                    LEGITIMATE_SOURCE_COUNT + random.nextInt(sourceCount), true, random.nextDouble() < 0.2, 1);
-        }
-        return new Sender(random.nextInt(LEGITIMATE_SOURCE_COUNT), false, random.nextDouble() < 0.9, (int)
-                Math.pow(MAX_MESSAGES_PER_CONNECTION + 1, random.nextDouble()));
+        boolean isSpam = random.nextDouble(spamShare + (1 - spamShare) / MEAN_MESSAGES_PER_CONNECTION) < spamShare;
+        SenderKind kind = SenderKind.drawKind(random, isSpam);
+        return new Sender(
+                kind,
+                kind.drawAddress(random, NEW_SENDER_NUMBER::incrementAndGet),
+                random.nextDouble() < (isSpam ? 0.2 : 0.9),
+                isSpam ? 1 : (int) Math.pow(MAX_MESSAGES_PER_CONNECTION + 1, random.nextDouble()));
     }
 
     @Override
@@ -56,7 +58,7 @@ public record InboundMix(long seed, double spamShare, double sizeFactor) impleme
         String domain = text.drawWord() + ".example";
         String bodyWord = "ref" + text.drawIdentifier(12);
         appendHeader(text, random, domain, isSpam ? random.nextInt(2, 6) : random.nextInt(4, 12));
-        if (isSpam) {
+        if (isSpam && shape.isHtml()) {
             text.appendText("Content-Type: text/html\r\n\r\n<html><body><font color=red> " + bodyWord
                     + " FREE OFFER!!! Click here to order now,\r\n"
                     + "100% guaranteed, save money. To be removed from our mailing list click below.</font>\r\n");
@@ -119,7 +121,8 @@ public record InboundMix(long seed, double spamShare, double sizeFactor) impleme
     private Shape drawShape(SplittableRandom random, boolean isSpam) {
         double factor = random.nextInt(20) == 0 ? 1 : sizeFactor;
         if (isSpam) {
-            return new Shape(true, drawSizeBytes(random, factor * 2_500, 0.7), 0);
+            return new Shape(
+                    random.nextDouble() >= UNDETECTED_SPAM_SHARE, drawSizeBytes(random, factor * 2_500, 0.7), 0);
         }
         if (random.nextDouble() < 0.3) {
             return new Shape(true, drawSizeBytes(random, factor * 35_000, 0.5), 0);

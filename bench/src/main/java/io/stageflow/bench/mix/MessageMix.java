@@ -8,9 +8,18 @@ public interface MessageMix {
     /**
      * What one sender does on one connection.
      *
-     * @param sourceIndex selects the sender's address
+     * @param address the low 24 bits of the sender's address in 127.0.0.0/8
      */
-    record Sender(int sourceIndex, boolean isSpam, boolean usesTls, int messageCount) {}
+    record Sender(SenderKind kind, int address, boolean usesTls, int messageCount) {
+        public boolean isSpam() {
+            return kind.isSpam();
+        }
+
+        /** Returns the connection on which this sender repeats {@code retryCount} messages. */
+        public Sender drawRetry(SplittableRandom random, int retryCount) {
+            return new Sender(kind, kind.drawRetryAddress(random, address), usesTls, retryCount);
+        }
+    }
 
     /**
      * A message without a Message-ID, with CRLF line ends.

@@ -10,17 +10,20 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The outcome of a scenario.
  *
- * @param failures the broken promises, and the reasons for which the run is invalid
+ * @param failures the broken promises
+ * @param invalidReasons the reasons for which the run is invalid
  */
 public record Report(
         String scenario,
         List<Integer> monitoredNodeIds,
         Map<String, Object> figures,
         List<String> failures,
+        List<String> invalidReasons,
         List<TimelinePoint> timeline,
         Map<String, LoadStatistics.EncodedInterval> totalsByPhase) {
     public static final String CHECK_INTERVAL_FIGURE = "checked_one_mailbox_in";
@@ -31,6 +34,7 @@ public record Report(
                 scenario,
                 monitoredNodeIds,
                 new LinkedHashMap<>(),
+                new ArrayList<>(),
                 new ArrayList<>(),
                 new ArrayList<>(),
                 new LinkedHashMap<>());
@@ -53,14 +57,27 @@ public record Report(
         }
     }
 
+    public void requireValid(boolean condition, String reason) {
+        if (!condition) {
+            invalidReasons.add(reason);
+        }
+    }
+
+    public Verdict computeVerdict() {
+        return !failures.isEmpty() ? Verdict.FAILED : invalidReasons.isEmpty() ? Verdict.PASSED : Verdict.INVALID;
+    }
+
     public String formatText() {
         String scope = figures.get(CHECK_INTERVAL_FIGURE) instanceof Integer interval && interval > 1
                 ? " on a sample of 1 in " + interval + " mailboxes"
                 : "";
-        String verdict = failures.isEmpty()
+        String verdict = computeVerdict() == Verdict.PASSED
                 ? "PASSED" + scope
                         + ": every accepted message is in its mailboxes once, in connection order and byte for byte\n"
-                : failures.stream().map(failure -> "FAILED: " + failure + "\n").collect(Collectors.joining());
+                : Stream.concat(
+                                failures.stream().map(failure -> "FAILED: " + failure + "\n"),
+                                invalidReasons.stream().map(reason -> "INVALID: " + reason + "\n"))
+                        .collect(Collectors.joining());
         return verdict + formatFigures();
     }
 

@@ -43,7 +43,7 @@ public record TimelinePoint(
     }
 
     /** With shared nodes, both points subtract the same growth of the backlog, so the sum subtracts it once. */
-    private TimelinePoint mergeWith(TimelinePoint other, boolean areNodesShared) {
+    public TimelinePoint mergeWith(TimelinePoint other, boolean areNodesShared) {
         return new TimelinePoint(
                 epochSecond,
                 phase,

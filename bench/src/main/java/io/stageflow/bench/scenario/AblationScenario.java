@@ -19,9 +19,10 @@ final class AblationScenario {
     private AblationScenario() {}
 
     static void runScenario(BenchRun run, Duration duration) throws IOException, InterruptedException {
-        double peak = PeakScenario.findPeak(run);
+        PeakSearch.Measurement firstPeak = PeakScenario.measureFirstPeak(run);
+        double peak = firstPeak.messagesPerSecond();
         List<ClusterFile.Node> nodes = run.monitor.cluster().nodes();
-        List<Integer> slowNodeIds = List.of(nodes.getLast().id());
+        List<Integer> slowNodeIds = List.of(run.listNodeIds().getLast());
         Traffic unevenTraffic = run.traffic.withEntryNodes(nodes.subList(0, Math.ceilDiv(nodes.size(), 4)));
         runPhase(run, "fault_free", duration, run.traffic, HIGH_LOAD_FACTOR * peak, List.of());
         runPhase(run, "uneven_entry", duration, unevenTraffic, HIGH_LOAD_FACTOR * peak, List.of());
@@ -29,11 +30,12 @@ final class AblationScenario {
                 LoadGenerator flood = run.createGenerator(
                         run.traffic.withRecipients(new Recipients(1, run.options.seed)), Long.MAX_VALUE)) {
             flood.setRate(FLOOD_LOAD_FACTOR * peak);
-            run.observePhase("flood", duration, ordinary, flood).reportTo(run);
+            run.reportPhase(run.observePhase("flood", duration, ordinary, flood));
         }
-        run.monitor.waitUntilDrained();
+        var _ = run.waitUntilDrained();
         runPhase(run, "slow_node", duration, run.traffic, HIGH_LOAD_FACTOR * peak, slowNodeIds);
         runPhase(run, "slow_node_surge", duration, run.traffic, run.options.overloadFactor * peak, slowNodeIds);
+        PeakScenario.measureSecondPeak(run, firstPeak);
     }
 
     private static void runPhase(
@@ -45,7 +47,7 @@ final class AblationScenario {
                     ? run.observePhase(name, duration, generator)
                     : run.observePhase(
                             name, () -> SlowNodeScenarios.slowDownNodes(run, slowNodeIds, duration), generator);
-            phase.reportTo(run);
+            run.reportPhase(phase);
         }
     }
 }

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.SplittableRandom;
 
 /** Scenarios that check the promises while nodes fail. */
@@ -63,7 +64,7 @@ final class DeliveryScenarios {
         run.waitUntilStartTime();
         try (LoadGenerator generator = run.createGenerator(run.traffic, Long.MAX_VALUE)) {
             generator.setRecipientSource(sweep);
-            generator.enableDeliverySampling(run.options.samplesPerSecond);
+            generator.enableDeliverySampling(Objects.requireNonNullElse(options.samplesPerSecond, 1));
             generator.setRate(run.getModerateRate());
             long deadlineNanos = System.nanoTime() + timeout.toNanos();
             BenchRun.Activity waitUntilAccepted = () -> {
@@ -71,7 +72,7 @@ final class DeliveryScenarios {
                     Thread.sleep(100);
                 }
             };
-            run.observePhase("sweep", waitUntilAccepted, generator).reportTo(run);
+            run.reportPhase(run.observePhase("sweep", waitUntilAccepted, generator));
         }
         run.report.figures().put("accepted_mailboxes", sweep.getAcceptedCount());
         run.requireThat(
@@ -107,35 +108,37 @@ final class DeliveryScenarios {
     }
 
     static void runFailover(BenchRun run, Duration outage) throws IOException, InterruptedException {
-        try (LoadGenerator generator = run.startLoad(run.traffic, FAILOVER_LOAD_FACTOR * PeakScenario.findPeak(run))) {
-            run.observePhase("fault_free", outage, generator).reportTo(run);
+        PeakSearch.Measurement peak = PeakScenario.measureFirstPeak(run);
+        try (LoadGenerator generator = run.startLoad(run.traffic, FAILOVER_LOAD_FACTOR * peak.messagesPerSecond())) {
+            run.reportPhase(run.observePhase("fault_free", outage, generator));
             for (int nodeId :
                     run.listNodeIds().stream().limit(MAX_FAILOVER_COUNT).toList()) {
-                observeFault(run, generator, NodeFaults.Kind.KILL, nodeId, outage)
-                        .reportTo(run);
+                run.reportPhase(observeFault(run, generator, NodeFaults.Kind.KILL, nodeId, outage));
             }
         }
+        PeakScenario.measureSecondPeak(run, peak);
     }
 
     /** Kills the last node and declares it lost. The cost of the repair is relative to the phase before it. */
     static void runRepair(BenchRun run, Duration outage) throws IOException, InterruptedException {
         int nodeId = run.listNodeIds().getLast();
-        try (LoadGenerator generator = run.startLoad(run.traffic, FAILOVER_LOAD_FACTOR * PeakScenario.findPeak(run))) {
-            run.observePhase("fault_free", outage.dividedBy(2), generator).reportTo(run);
+        try (LoadGenerator generator = run.startLoad(
+                run.traffic,
+                FAILOVER_LOAD_FACTOR * PeakScenario.measureFirstPeak(run).messagesPerSecond())) {
+            run.reportPhase(run.observePhase("fault_free", outage.dividedBy(2), generator));
             generator.setFaultyNodes(List.of(nodeId));
             run.getLocalCluster().killNodes(List.of(nodeId));
-            run.observePhase("takeover", outage.dividedBy(2), generator).reportTo(run);
-            Phase down = run.observePhase("one_node_down", outage, generator).reportTo(run);
+            run.reportPhase(run.observePhase("takeover", outage.dividedBy(2), generator));
+            Phase down = run.reportPhase(run.observePhase("one_node_down", outage, generator));
             double startBytes = sumCopiedBytes(run);
-            Phase repair = run.observePhase(
-                            "repair",
-                            () -> {
-                                run.getLocalCluster().declareLost(nodeId);
-                                run.monitor.waitUntilZero(
-                                        run.listNodeIds().size() - 1, List.of("membership_unsettled_copysets"));
-                            },
-                            generator)
-                    .reportTo(run);
+            Phase repair = run.reportPhase(run.observePhase(
+                    "repair",
+                    () -> {
+                        run.getLocalCluster().declareLost(nodeId);
+                        run.monitor.waitUntilZero(
+                                run.listNodeIds().size() - 1, List.of("membership_unsettled_copysets"));
+                    },
+                    generator));
             run.addFigure("repair.seconds", repair.getTotal().seconds());
             run.addFigure(
                     "repair.megabytes_per_second",
@@ -147,7 +150,7 @@ final class DeliveryScenarios {
     /** Leaves out the messages for the killed node, whose share varies between phases. */
     private static double computeDeliveredShare(Phase phase) {
         LoadStatistics.Interval total = phase.getTotal();
-        double killedNodeRate = total.getRate(Counter.UNANSWERED) - total.getRate(Counter.OTHER_NODES_UNANSWERED);
+        double killedNodeRate = total.getRate(Counter.UNANSWERED) - total.getRate(Counter.HEALTHY_UNANSWERED);
         return phase.getGoodput() / (total.getRate(Counter.OFFERED) - killedNodeRate);
     }
 
@@ -169,7 +172,7 @@ final class DeliveryScenarios {
                             run,
                             generator,
                             kind,
-                            run.monitor.cluster().selectNode(random.nextInt()).id(),
+                            Math.floorMod(random.nextInt(), run.listNodeIds().size()),
                             outage);
                 }
             }

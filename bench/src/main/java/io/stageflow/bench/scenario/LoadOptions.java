@@ -21,7 +21,7 @@ public final class LoadOptions {
     @Option(
             names = "--peak",
             paramLabel = "RATE",
-            description = "Skip measuring the peak and assume this one. For experiments only.")
+            description = "Skip measuring the peak and assume this one, which makes the run invalid.")
     @Nullable
     Double assumedPeak;
 
@@ -50,8 +50,10 @@ public final class LoadOptions {
     @Option(
             names = "--samples-per-second",
             paramLabel = "N",
-            description = "Measure the delivery latency of at most this many messages per second.")
-    int samplesPerSecond = 25;
+            description =
+                    "Measure the delivery latency of at most this many messages per second. The default is one per node.")
+    @Nullable
+    Integer samplesPerSecond;
 
     @Option(names = "--overload", paramLabel = "FACTOR", description = "The overload as a multiple of the peak.")
     double overloadFactor = 10;
@@ -69,10 +71,15 @@ public final class LoadOptions {
     int cycleCount = 1;
 
     @Option(
-            names = "--recovery",
-            paramLabel = "D",
-            description = "In `surge`: how long half of peak follows the last step.")
-    Duration recoveryDuration = Duration.ofSeconds(10);
+            names = "--external-fault",
+            paramLabel = "NAME",
+            split = ",",
+            description =
+                    "In `stragglers`: add a phase for a fault that you apply to the slow nodes, such as a slow disk.")
+    List<String> externalFaults = new ArrayList<>();
+
+    @Option(names = "--cold", description = "In `carabao-day`: apply the load to nodes that have just started.")
+    boolean startsCold;
 
     @Option(
             names = "--entry-share",
@@ -101,7 +108,7 @@ public final class LoadOptions {
     @Option(
             names = "--start-at",
             paramLabel = "EPOCH_SECONDS",
-            description = "In `load` and `sweep`: wait until this time, to start generators together.")
+            description = "In `load`, `sweep` and `stragglers`: start the load at this time.")
     long startEpochSeconds;
 
     @Option(
@@ -110,19 +117,15 @@ public final class LoadOptions {
             description = "Load the nodes for this long, without CPU limits, before measuring the peak.")
     Duration warmUp = Duration.ofSeconds(90);
 
-    @Option(
-            names = "--skip-warm-up-check",
-            description = "Do not read the warm-up's messages back. For experiments only.")
-    boolean skipsWarmUpCheck;
-
     @Option(names = "--seconds-per-line", paramLabel = "N", description = "Print the progress of one second in N.")
     int secondsPerLine = 1;
 
-    @Option(
-            names = "--check-one-in",
-            paramLabel = "N",
-            description = "Read back only one mailbox in N. For experiments only.")
+    @Option(names = "--check-one-in", paramLabel = "N", description = "Read back only one mailbox in N.")
     int mailboxCheckInterval = 1;
+
+    public int getGeneratorIndex() {
+        return generatorIndex;
+    }
 
     public long getSeed() {
         return seed;

@@ -6,11 +6,14 @@ import io.stageflow.bench.mix.InboundMix;
 import io.stageflow.bench.mix.Recipients;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Scenarios that change the load and inject no fault, so they run against any cluster. */
 final class OverloadScenarios {
     private static final Duration NORMAL_DURATION = Duration.ofSeconds(10);
+    private static final Duration RECOVERY_STEP_DURATION = Duration.ofSeconds(5);
+    private static final Duration MAX_INDEXING_DURATION = Duration.ofMinutes(5);
 
     private OverloadScenarios() {}
 
@@ -25,60 +28,97 @@ final class OverloadScenarios {
                 if (index < run.options.spamRates.size()) {
                     spam.setRate(run.options.spamRates.get(index));
                 }
-                run.observePhase(
-                                "load_" + (index + 1),
-                                index < run.options.phaseDurations.size()
-                                        ? run.options.phaseDurations.get(index)
-                                        : duration,
-                                generator,
-                                spam)
-                        .reportTo(run);
+                run.reportPhase(run.observePhase(
+                        "load_" + (index + 1),
+                        index < run.options.phaseDurations.size() ? run.options.phaseDurations.get(index) : duration,
+                        generator,
+                        spam));
             }
         }
     }
 
     static void runSurge(BenchRun run, Duration duration) throws IOException, InterruptedException {
-        double peak = PeakScenario.findPeak(run);
+        PeakSearch.Measurement firstPeak = PeakScenario.measureFirstPeak(run);
+        double peak = firstPeak.messagesPerSecond();
         try (LoadGenerator generator = run.startLoad(run.traffic, peak / 2)) {
             run.observePhase("before", NORMAL_DURATION, generator);
             for (int cycle = 1; cycle <= run.options.cycleCount; cycle++) {
                 generator.setRate(peak * run.options.overloadFactor);
-                run.observePhase("surge_" + cycle, duration, generator).reportTo(run);
+                run.reportPhase(
+                        run.observePhase("surge_" + cycle, duration, generator),
+                        PhaseReport.GoodputRule.forOverload(1));
                 generator.setRate(peak / 2);
-                run.observePhase(
-                                "after_" + cycle,
-                                cycle < run.options.cycleCount ? duration : run.options.recoveryDuration,
-                                generator)
-                        .reportTo(run);
+                if (cycle < run.options.cycleCount) {
+                    run.reportPhase(run.observePhase("after_" + cycle, duration, generator));
+                }
             }
+            observeRecovery(run, generator);
         }
+        PeakScenario.measureSecondPeak(run, firstPeak);
+    }
+
+    /** Observes the ordinary load that follows an overload, until all mail of the overload is indexed. */
+    static void observeRecovery(BenchRun run, LoadGenerator generator) throws IOException, InterruptedException {
+        List<Phase> steps = new ArrayList<>(List.of(run.observePhase("recovery", NORMAL_DURATION, generator)));
+        Phase recovery = steps.getFirst();
+        while (hasOlderBacklog(recovery) && recovery.getTotal().seconds() < MAX_INDEXING_DURATION.toSeconds() - 1) {
+            steps.add(run.observePhase("recovery", RECOVERY_STEP_DURATION, generator));
+            recovery = Phase.concatenate(steps);
+        }
+        run.reportPhase(recovery);
+        run.addFigure("recovery.seconds", recovery.getTotal().seconds());
+        run.requireThat(!hasOlderBacklog(recovery), "Indexing is incomplete 5 minutes after the overload");
+    }
+
+    private static boolean hasOlderBacklog(Phase phase) {
+        return phase.points().getLast().oldestUnindexedSeconds()
+                > phase.getTotal().seconds();
     }
 
     static void runStorm(BenchRun run, Duration duration) throws IOException, InterruptedException {
-        addExcessTraffic(run, "storm", duration, createInboundTraffic(run, 0), createInboundTraffic(run, 1));
+        addExcessTraffic(
+                run,
+                "storm",
+                duration,
+                createInboundTraffic(run, 0),
+                createInboundTraffic(run, 1),
+                PhaseReport.GoodputRule.forOverload(1));
     }
 
     static void runFlood(BenchRun run, Duration duration) throws IOException, InterruptedException {
         addExcessTraffic(
-                run, "flood", duration, run.traffic, run.traffic.withRecipients(new Recipients(1, run.options.seed)));
+                run,
+                "flood",
+                duration,
+                run.traffic,
+                run.traffic.withRecipients(new Recipients(1, run.options.seed)),
+                PhaseReport.GoodputRule.NONE);
     }
 
     /** Keeps {@code ordinaryTraffic} at half of peak, while {@code excessTraffic} raises the total to the overload. */
     private static void addExcessTraffic(
-            BenchRun run, String name, Duration duration, Traffic ordinaryTraffic, Traffic excessTraffic)
+            BenchRun run,
+            String name,
+            Duration duration,
+            Traffic ordinaryTraffic,
+            Traffic excessTraffic,
+            PhaseReport.GoodputRule rule)
             throws IOException, InterruptedException {
-        double peak = PeakScenario.findPeak(run);
-        try (LoadGenerator ordinary = run.startLoad(ordinaryTraffic, peak / 2)) {
-            run.observePhase("before", NORMAL_DURATION, ordinary);
-            try (LoadGenerator excess = run.startLoad(excessTraffic, peak * (run.options.overloadFactor - 0.5))) {
-                run.observePhase(name, duration, ordinary, excess).reportTo(run);
-                excess.setRate(0);
-                run.observePhase("after", NORMAL_DURATION, ordinary, excess);
-            }
+        PeakSearch.Measurement firstPeak = PeakScenario.measureFirstPeak(run);
+        double peak = firstPeak.messagesPerSecond();
+        try (LoadGenerator ordinary = run.startLoad(ordinaryTraffic, peak / 2);
+                LoadGenerator excess = run.createGenerator(excessTraffic, Long.MAX_VALUE)) {
+            run.observePhase("before", NORMAL_DURATION, ordinary, excess);
+            excess.setRate(peak * (run.options.overloadFactor - 0.5));
+            run.reportPhase(run.observePhase(name, duration, ordinary, excess), rule);
         }
+        try (LoadGenerator generator = run.startLoad(run.traffic, peak / 2)) {
+            observeRecovery(run, generator);
+        }
+        PeakScenario.measureSecondPeak(run, firstPeak);
     }
 
-    private static Traffic createInboundTraffic(BenchRun run, double spamShare) {
+    static Traffic createInboundTraffic(BenchRun run, double spamShare) {
         return run.traffic.withMix(new InboundMix(run.options.seed, spamShare, 1));
     }
 }

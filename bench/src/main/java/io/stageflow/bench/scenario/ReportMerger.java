@@ -13,7 +13,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.zip.DataFormatException;
 
 /** Combines the JSON reports of generators that ran at the same time. Each has checked its own history. */
 public final class ReportMerger {
@@ -35,13 +34,9 @@ public final class ReportMerger {
                     .addAll(report.timeline());
             for (Map.Entry<String, EncodedInterval> total :
                     report.totalsByPhase().entrySet()) {
-                try {
-                    totalsByPhase
-                            .computeIfAbsent(total.getKey(), _ -> new ArrayList<>())
-                            .add(total.getValue().decode());
-                } catch (DataFormatException exception) {
-                    throw new IOException("file=" + file + " has a malformed histogram", exception);
-                }
+                totalsByPhase
+                        .computeIfAbsent(total.getKey(), _ -> new ArrayList<>())
+                        .add(total.getValue().decode());
             }
         }
         List<Integer> nodeIds =
@@ -57,16 +52,17 @@ public final class ReportMerger {
                                         TimelinePoint.mergeTimelines(points, /* areNodesShared= */ true).stream())
                                 .toList(),
                         /* areNodesShared= */ false));
-        if (options.assumedPeak != null) {
-            merged.addFigure(Report.PEAK_FIGURE, options.assumedPeak);
-        }
-        totalsByPhase.forEach((name, totals) -> new Phase(
-                        name,
-                        merged.timeline().stream()
-                                .filter(point -> point.phase().equals(name))
-                                .toList(),
-                        List.of(Interval.combine(totals, totals.getFirst().seconds())))
-                .reportTo(merged));
+        merged.requireValid(options.assumedPeak == null, PeakScenario.ASSUMED_PEAK_REASON);
+        reports.forEach(report -> merged.invalidReasons().addAll(report.invalidReasons()));
+        List<PhaseReport> phases = new ArrayList<>();
+        totalsByPhase.forEach((name, totals) -> {
+            Interval total = Interval.combine(totals, totals.getFirst().seconds());
+            List<TimelinePoint> points = merged.timeline().stream()
+                    .filter(point -> point.phase().equals(name))
+                    .toList();
+            phases.add(new PhaseReport(new Phase(name, points, List.of(total)), total, PhaseReport.GoodputRule.NONE));
+        });
+        PhaseReport.reportPhases(phases, merged);
         merged.figures()
                 .put(
                         Report.CHECK_INTERVAL_FIGURE,

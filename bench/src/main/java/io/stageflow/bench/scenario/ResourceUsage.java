@@ -15,29 +15,39 @@ record ResourceUsage(
         double sentBytes) {
     static ResourceUsage measure(BenchRun run, LoadGenerator generator) throws IOException {
         ClusterMonitor.Sample sample = run.monitor.takeSample();
-        if (sample.statuses().size() < run.listNodeIds().size()) {
+        if (sample.statuses().size() < run.monitor.cluster().nodes().size()) {
             throw new IOException(
                     "Only nodeCount=" + sample.statuses().size() + " answered while the peak was measured");
         }
-        return new ResourceUsage(
-                System.nanoTime() / 1e9,
+        ResourceUsage local = new ResourceUsage(
+                System.currentTimeMillis() / 1e3 / run.group.getSize(),
                 (double) generator.getCompletedCount() - sample.sumMetric(ClusterMonitor.UNDELIVERED),
                 sample.sumMetric(ClusterMonitor.INDEX_BACKLOG),
                 sample.sumCpuSeconds(),
                 run.sumCompilerSeconds(),
                 run.sumWrittenBytes(),
                 sample.sumMetric(ClusterMonitor.SENT_BYTES));
+        return run.group.combineValues(
+                local,
+                ResourceUsage.class,
+                usages -> usages.stream()
+                        .reduce((sum, usage) -> sum.addUsage(usage, 1))
+                        .orElseThrow());
     }
 
     ResourceUsage subtract(ResourceUsage earlier) {
+        return addUsage(earlier, -1);
+    }
+
+    private ResourceUsage addUsage(ResourceUsage other, int factor) {
         return new ResourceUsage(
-                seconds - earlier.seconds,
-                deliveredCount - earlier.deliveredCount,
-                indexBacklog - earlier.indexBacklog,
-                cpuSeconds - earlier.cpuSeconds,
-                compilerSeconds - earlier.compilerSeconds,
-                writtenBytes - earlier.writtenBytes,
-                sentBytes - earlier.sentBytes);
+                seconds + factor * other.seconds,
+                deliveredCount + factor * other.deliveredCount,
+                indexBacklog + factor * other.indexBacklog,
+                cpuSeconds + factor * other.cpuSeconds,
+                compilerSeconds + factor * other.compilerSeconds,
+                writtenBytes + factor * other.writtenBytes,
+                sentBytes + factor * other.sentBytes);
     }
 
     double getCompilerShare() {

@@ -1,6 +1,7 @@
 package io.stageflow.bench.scenario;
 
 import io.stageflow.bench.cluster.ClusterMonitor;
+import io.stageflow.bench.load.LoadStatistics;
 import io.stageflow.bench.report.Report;
 import java.io.IOException;
 import java.time.Duration;
@@ -14,10 +15,11 @@ public enum Scenario {
     PEAK(30, 100),
     LOAD(30, 100),
     SURGE(120, 100),
-    STORM(120, 100),
+    STORM(600, 100),
     FLOOD(60, 1_000),
     STRAGGLERS(60, 100),
     BAD_DAY(600, 100),
+    CARABAO_DAY(180, 100),
     ABLATION(15, 100),
     FAILOVER(10, 100),
     REPAIR(20, 100),
@@ -41,7 +43,13 @@ public enum Scenario {
 
     /** Whether the scenario needs processes that the benchmark started. */
     public boolean injectsFaults() {
-        return Set.of(STRAGGLERS, BAD_DAY, ABLATION, FAILOVER, REPAIR, FAULTS, KILL_ALL, KILL_ONE)
+        return Set.of(STRAGGLERS, BAD_DAY, CARABAO_DAY, ABLATION, FAILOVER, REPAIR, FAULTS, KILL_ALL, KILL_ONE)
+                .contains(this);
+    }
+
+    /** Whether the scenario can run with a generator on each of several machines. */
+    public boolean supportsHosts() {
+        return Set.of(DEMO, PEAK, LOAD, SURGE, STORM, FLOOD, STRAGGLERS, BAD_DAY, CARABAO_DAY, FAILOVER, FAULTS)
                 .contains(this);
     }
 
@@ -61,6 +69,7 @@ public enum Scenario {
             case FLOOD -> OverloadScenarios.runFlood(run, duration);
             case STRAGGLERS -> SlowNodeScenarios.runStragglers(run, duration);
             case BAD_DAY -> SlowNodeScenarios.runBadDay(run, duration);
+            case CARABAO_DAY -> CarabaoDayScenario.runScenario(run, duration);
             case ABLATION -> AblationScenario.runScenario(run, duration);
             case FAILOVER -> DeliveryScenarios.runFailover(run, duration);
             case REPAIR -> DeliveryScenarios.runRepair(run, duration);
@@ -70,19 +79,20 @@ public enum Scenario {
             case KILL_ALL -> DeliveryScenarios.runKillAll(run, duration);
             case KILL_ONE -> DeliveryScenarios.runKillOne(run, duration);
         }
-        long loadEndNanos = System.nanoTime();
-        run.reportDeliveries();
-        run.reportFreeDisk();
-        run.report.formatFigures().lines().forEach(line -> System.out.println("unchecked: " + line));
-        // In `load`, a fault from elsewhere may have destroyed nodes.
-        int nodeCount = this == LOAD ? 1 : run.listNodeIds().size() - (this == REPAIR ? 1 : 0);
-        run.addFigure(
-                "drain_seconds",
-                (run.monitor.waitUntilZero(nodeCount, ClusterMonitor.BACKLOGS).timeNanos() - loadEndNanos) / 1e9);
+        run.finishReport();
         run.removeCpuLimits();
+        // In `load`, a fault from elsewhere may have destroyed nodes.
+        run.monitor.waitUntilZero(
+                this == LOAD ? 1 : run.monitor.cluster().nodes().size() - (this == REPAIR ? 1 : 0),
+                ClusterMonitor.BACKLOGS);
+        run.group.awaitMembers();
+        int failureCount = run.report.failures().size();
         run.verifyMailboxes(searchInterval);
-        if (!run.report.failures().isEmpty()) {
-            run.report.figures().replace(BAD_DAY_FIGURE, 0.0);
+        boolean isDeliveryLate =
+                run.report.figures().get("bad_day.delivery") instanceof LoadStatistics.Percentiles delivery
+                        && delivery.p99Millis() > PhaseReport.MAX_DELIVERY_P99_MILLIS;
+        if (isDeliveryLate || run.report.failures().size() > failureCount) {
+            run.report.figures().replaceAll((name, value) -> name.startsWith(BAD_DAY_FIGURE) ? (Object) 0.0 : value);
         }
         return run.report;
     }

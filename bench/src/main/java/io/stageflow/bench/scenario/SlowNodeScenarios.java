@@ -1,8 +1,10 @@
 package io.stageflow.bench.scenario;
 
+import io.stageflow.bench.cluster.CpuAllowance;
 import io.stageflow.bench.cluster.NodeFaults;
 import io.stageflow.bench.load.LoadGenerator;
-import io.stageflow.bench.report.TimelinePoint;
+import io.stageflow.bench.load.LoadStatistics;
+import io.stageflow.bench.load.LoadStatistics.Counter;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,63 +28,104 @@ final class SlowNodeScenarios {
         List<Integer> slowNodeIds = selectSlowNodes(run, 1);
         NodeFaults faults = run.createFaults();
         Map<String, BenchRun.Activity> activities = new LinkedHashMap<>();
-        if (run.getLocalCluster().hasCpuQuotas()) {
+        // They come first, so that their times follow from --start-at alone.
+        run.options.externalFaults.forEach(name -> activities.put(name, () -> Thread.sleep(duration.minusMillis(900))));
+        if (run.getLocalCluster().allowance.hasQuotas()) {
             activities.put("slow_cpu", () -> slowDownNodes(run, slowNodeIds, duration));
         }
         activities.put("short_pauses", () -> faults.pauseRepeatedly(slowNodeIds, duration));
         activities.put("long_pause", () -> faults.pauseNodes(slowNodeIds, duration));
-        try (LoadGenerator generator =
-                run.startLoad(run.traffic, run.options.stragglerLoadFactor * PeakScenario.findPeak(run))) {
+        PeakSearch.Measurement peak = PeakScenario.measureFirstPeak(run);
+        run.waitUntilStartTime();
+        try (LoadGenerator generator = run.startLoad(run.traffic, peak.messagesPerSecond())) {
+            generator.setRate(run.options.stragglerLoadFactor * peak.messagesPerSecond());
+            generator.setFaultyNodes(slowNodeIds);
             for (Map.Entry<String, BenchRun.Activity> activity : activities.entrySet()) {
-                run.observePhase("before_" + activity.getKey(), RECOVERY_DURATION, generator)
-                        .reportTo(run);
-                generator.setFaultyNodes(slowNodeIds);
-                run.observePhase(activity.getKey(), activity.getValue(), generator)
-                        .reportTo(run);
-                generator.setFaultyNodes(List.of());
-                double speed = activity.getKey().equals("slow_cpu") ? SLOW_SPEED : 0;
-                run.addFigure(
-                        activity.getKey() + ".own_share",
-                        1 - slowNodeIds.size() * (1 - speed) / run.listNodeIds().size());
+                String name = activity.getKey();
+                run.observePhase("before_" + name, RECOVERY_DURATION, generator);
+                double ownShare = reportOwnShare(run, name, slowNodeIds, name.equals("slow_cpu") ? SLOW_SPEED : 0);
+                run.reportPhase(
+                        run.observePhase(name, activity.getValue(), generator),
+                        PhaseReport.GoodputRule.forStragglers(ownShare, duration));
             }
-            run.observePhase("fault_free", RECOVERY_DURATION, generator);
+            generator.setOrdinaryRate(peak.messagesPerSecond() / 2);
+            OverloadScenarios.observeRecovery(run, generator);
         }
+        PeakScenario.measureSecondPeak(run, peak);
     }
 
     static void runBadDay(BenchRun run, Duration duration) throws IOException, InterruptedException {
         List<Integer> slowNodeIds =
                 selectSlowNodes(run, run.listNodeIds().size() < MIN_NODE_COUNT_FOR_SLOW_PAIR ? 1 : 2);
-        double peak = PeakScenario.findPeak(run);
-        try (LoadGenerator generator = run.startLoad(run.traffic, peak / 2)) {
+        PeakSearch.Measurement peak = PeakScenario.measureFirstPeak(run);
+        Phase phase;
+        try (LoadGenerator generator = run.startLoad(run.traffic, peak.messagesPerSecond() / 2)) {
             run.observePhase("before", RECOVERY_DURATION, generator);
-            generator.setRate(peak * run.options.overloadFactor);
+            generator.setRate(peak.messagesPerSecond() * run.options.overloadFactor);
             generator.setFaultyNodes(slowNodeIds);
-            List<TimelinePoint> lastThird = run.observePhase(
-                            "bad_day", () -> slowDownNodes(run, slowNodeIds, duration), generator)
-                    .reportTo(run)
-                    .getLastThird();
-            generator.setRate(peak / 2);
-            run.observePhase("after", RECOVERY_DURATION, generator);
-            run.getAllottedCores()
-                    .ifPresent(coreCount ->
-                            run.addFigure(Scenario.BAD_DAY_FIGURE, Phase.computeIndexedGoodput(lastThird) / coreCount));
+            phase = run.reportPhase(
+                    run.observePhase("bad_day", () -> slowDownNodes(run, slowNodeIds, duration), generator),
+                    PhaseReport.GoodputRule.forOverload(
+                            reportOwnShare(run, "bad_day", slowNodeIds, getSlowSpeed(run))));
+            generator.setRate(peak.messagesPerSecond() / 2);
+            OverloadScenarios.observeRecovery(run, generator);
         }
+        PeakScenario.measureSecondPeak(run, peak);
+        reportGoodputPerCore(run, phase, peak);
+    }
+
+    /** Charges the index backlog and the postponed mailbox writes at the CPU cost of completing them. */
+    private static void reportGoodputPerCore(BenchRun run, Phase phase, PeakSearch.Measurement peak)
+            throws IOException, InterruptedException {
+        LoadStatistics.Interval total = phase.getTotal();
+        double messageCount = phase.getGoodput() * total.seconds();
+        double backlogGrowth = phase.points().getLast().indexBacklog()
+                - phase.points().getFirst().indexBacklog();
+        double postponedSeconds = Math.max(0, backlogGrowth)
+                        * peak.indexSecondsPerByte()
+                        * total.getRatio(Counter.ACCEPTED_BYTES, Counter.ACCEPTED)
+                + messageCount * PostponedWrites.measureSecondsPerMessage(run);
+        double goodputPerCore = messageCount / (run.getAllottedCores() * total.seconds() + postponedSeconds);
+        run.addFigure("bad_day.postponed_core_seconds", postponedSeconds);
+        run.addFigure(
+                Scenario.BAD_DAY_FIGURE,
+                goodputPerCore * (1 - total.getRatio(Counter.ACCEPTED_SPAM, Counter.ACCEPTED)));
+        run.addFigure(Scenario.BAD_DAY_FIGURE + "_with_spam", goodputPerCore);
+    }
+
+    /** Returns the speed of a node under {@link #slowDownNodes}, as it counts toward the own share. */
+    static double getSlowSpeed(BenchRun run) {
+        return run.getLocalCluster().allowance.hasQuotas() ? SLOW_SPEED : 0;
+    }
+
+    static double reportOwnShare(BenchRun run, String phaseName, List<Integer> slowNodeIds, double speed) {
+        CpuAllowance allowance = run.getLocalCluster().allowance;
+        double ownShare = 1
+                - (1 - speed)
+                        * slowNodeIds.stream()
+                                .mapToDouble(allowance::getNodeSpeed)
+                                .sum()
+                        / run.listNodeIds().stream()
+                                .mapToDouble(allowance::getNodeSpeed)
+                                .sum();
+        run.addFigure(phaseName + ".own_share", ownShare);
+        return ownShare;
     }
 
     /** Without CPU quotas, short pauses take the same share of the nodes' time. */
     static void slowDownNodes(BenchRun run, List<Integer> nodeIds, Duration duration)
             throws IOException, InterruptedException {
-        if (run.getLocalCluster().hasCpuQuotas()) {
-            run.getLocalCluster().setCpuSpeed(nodeIds, SLOW_SPEED);
+        if (run.getLocalCluster().allowance.hasQuotas()) {
+            run.getLocalCluster().allowance.setSpeed(nodeIds, SLOW_SPEED);
             Thread.sleep(duration);
-            run.getLocalCluster().setCpuSpeed(nodeIds, 1);
+            run.getLocalCluster().allowance.setSpeed(nodeIds, 1);
         } else {
             run.createFaults().pauseRepeatedly(nodeIds, duration);
         }
     }
 
     /** The first {@code sharedCount} slow nodes are members of one copyset, and the others are random. */
-    private static List<Integer> selectSlowNodes(BenchRun run, int sharedCount) throws IOException {
+    static List<Integer> selectSlowNodes(BenchRun run, int sharedCount) throws IOException {
         List<Integer> nodeIds = new ArrayList<>(run.listNodeIds());
         Collections.shuffle(nodeIds, new SplittableRandom(run.options.seed));
         long slowCount = Math.max(sharedCount, Math.round(SLOW_NODE_SHARE * nodeIds.size()));
@@ -91,6 +134,7 @@ final class SlowNodeScenarios {
         }
         List<Integer> slowNodeIds = nodeIds.stream().distinct().limit(slowCount).toList();
         run.report.figures().put("slow_node_ids", slowNodeIds);
+        System.out.println("slow_node_ids " + slowNodeIds);
         return slowNodeIds;
     }
 }

@@ -40,7 +40,7 @@ class ReportMergerTest {
         report.timeline().add(new TimelinePoint(1, "load", 50, 50, 40, 0, 0, 0, 0, 0, 7, 0, 0, 0.5, 0));
         Interval total = new LoadStatistics().takeInterval();
         Objects.requireNonNull(total.latencies().get(Latency.DELIVERY)).recordValue(deliveryMicros);
-        new Phase("load", report.timeline(), List.of(total)).reportTo(report);
+        report.totalsByPhase().put("load", total.encode());
         return Files.write(file, ClusterMonitor.JSON.writeValueAsBytes(report));
     }
 }

@@ -1,0 +1,138 @@
+package io.stageflow.bench.cluster;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Limits the CPU of this machine's nodes, by affinity, by quota or both. Without either, it does nothing. */
+public final class CpuAllowance {
+    private static final int MAX_PIN_ATTEMPT_COUNT = 5;
+
+    private final LocalCluster cluster;
+    private final ClusterOptions options;
+    private final @Nullable CpuQuotas quotas;
+    private final List<String> allowedCpus = ProcFiles.listAllowedCpus();
+    private final int hostCount;
+    private final int nodeCpuCount;
+    private boolean isApplied;
+
+    CpuAllowance(LocalCluster cluster, ClusterOptions options) throws IOException {
+        this.cluster = cluster;
+        this.options = options;
+        hostCount = Math.max(1, options.hosts.size());
+        nodeCpuCount = (int) Math.ceil(options.coresPerNode * options.getNodeCount() / hostCount);
+        if (options.pinsCpus && allowedCpus.size() <= nodeCpuCount) {
+            throw new IOException("Pinning needs a CPU for the generator, but cpuCount=%d and nodeCpuCount=%d"
+                    .formatted(allowedCpus.size(), nodeCpuCount));
+        }
+        if (options.oddNodeSpeed != 1 && options.cgroup == null) {
+            throw new IOException("--odd-node-speed needs --cgroup");
+        }
+        quotas = options.cgroup == null ? null : new CpuQuotas(options.cgroup);
+    }
+
+    public boolean hasQuotas() {
+        return quotas != null;
+    }
+
+    /** Returns the fault-free speed of a node, relative to the fastest. */
+    public double getNodeSpeed(int nodeId) {
+        return nodeId % 2 == 0 ? 1 : options.oddNodeSpeed;
+    }
+
+    /** Returns the cores of the nodes on all machines, or NaN if they share the CPUs freely. */
+    public double getCoreCount() {
+        return hasQuotas() || options.pinsCpus
+                ? options.coresPerNode
+                        * IntStream.range(0, options.getNodeCount())
+                                .mapToDouble(this::getNodeSpeed)
+                                .sum()
+                : Double.NaN;
+    }
+
+    public void applyLimits() throws IOException {
+        isApplied = true;
+        for (ClusterFile.Node node : cluster.listNodes()) {
+            limitNode(node, 1);
+        }
+        pinProcess(ProcessHandle.current().pid(), getSpareCpus());
+    }
+
+    /** Gives every node all CPUs again, for work that is not measured. */
+    public void removeLimits() throws IOException {
+        isApplied = false;
+        for (ClusterFile.Node node : cluster.listNodes()) {
+            pinProcess(node.pid(), allowedCpus);
+            setQuota(node, allowedCpus.size());
+        }
+    }
+
+    /** Gives the nodes {@code speed} times their allowance, if the limits apply. Any speed but 1 needs quotas. */
+    public void setSpeed(List<Integer> nodeIds, double speed) throws IOException {
+        if (isApplied) {
+            for (ClusterFile.Node node : cluster.findNodes(nodeIds)) {
+                limitNode(node, speed);
+            }
+        }
+    }
+
+    /** Lets the JIT compilers of nodes that are pinned to whole CPUs use the spare CPUs, outside the quota. */
+    public void limitAllButCompilers() throws IOException {
+        if (!options.pinsCpus || options.coresPerNode % 1 != 0 || options.oddNodeSpeed != 1) {
+            return;
+        }
+        applyLimits();
+        for (ClusterFile.Node node : cluster.listNodes()) {
+            setQuota(node, allowedCpus.size());
+        }
+        for (Path thread : new ProcFiles(cluster.openMonitor().cluster()).listCompilerThreads()) {
+            Commands.runCommand(List.of(
+                    "taskset",
+                    "-pc",
+                    String.join(",", getSpareCpus()),
+                    thread.getFileName().toString()));
+        }
+    }
+
+    /** Call it after the processes have ended. */
+    void deleteCgroups() throws IOException {
+        if (quotas != null) {
+            quotas.deleteCgroups();
+        }
+    }
+
+    private List<String> getSpareCpus() {
+        return allowedCpus.stream().skip(nodeCpuCount).toList();
+    }
+
+    private void limitNode(ClusterFile.Node node, double speed) throws IOException {
+        if (options.pinsCpus) {
+            int index = node.id() / hostCount;
+            pinProcess(node.pid(), allowedCpus.subList((int) (index * options.coresPerNode), (int)
+                    Math.ceil((index + 1) * options.coresPerNode)));
+        }
+        setQuota(node, options.coresPerNode * getNodeSpeed(node.id()) * speed);
+    }
+
+    private void setQuota(ClusterFile.Node node, double coreCount) throws IOException {
+        if (quotas != null) {
+            quotas.setQuota(node, coreCount);
+        }
+    }
+
+    private void pinProcess(long pid, List<String> cpus) throws IOException {
+        // taskset fails when one of the process's threads ends while it runs.
+        for (int attempt = 1; options.pinsCpus; attempt++) {
+            try {
+                Commands.runCommand(List.of("taskset", "-apc", String.join(",", cpus), String.valueOf(pid)));
+                return;
+            } catch (IOException exception) {
+                if (attempt == MAX_PIN_ATTEMPT_COUNT) {
+                    throw exception;
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,71 @@
+package io.stageflow.bench.scenario;
+
+import io.stageflow.bench.history.MailboxVisitor;
+import io.stageflow.bench.history.Transaction;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Measures the mailbox writes that the nodes postpone until a mailbox next changes. It changes a subscription in each
+ * of a sample of mailboxes twice, in alternating rounds. Only the first change has postponed writes to complete, so the
+ * difference in CPU time is their cost.
+ */
+final class PostponedWrites {
+    private static final int ROUND_COUNT = 7;
+    private static final int MAILBOXES_PER_ROUND_AND_NODE = 600;
+
+    private PostponedWrites() {}
+
+    /** Returns the CPU time that is still due per accepted message of the run. Call it without load. */
+    static double measureSecondsPerMessage(BenchRun run) throws IOException, InterruptedException {
+        run.removeCpuLimits();
+        var _ = run.waitUntilDrained();
+        List<Integer> mailboxes = run.history.listTransactions().stream()
+                .filter(transaction -> transaction.outcome() == Transaction.Outcome.ACCEPTED)
+                .flatMapToInt(transaction -> IntStream.of(transaction.acceptedMailboxes()))
+                .filter(run.history::hasAllTransactions)
+                .distinct()
+                .boxed()
+                .collect(Collectors.toCollection(ArrayList::new));
+        Collections.shuffle(mailboxes, new SplittableRandom(run.options.seed));
+        int roundSize = Math.min(
+                mailboxes.size() / ROUND_COUNT,
+                MAILBOXES_PER_ROUND_AND_NODE * run.monitor.cluster().nodes().size());
+        double[] secondsByRound = new double[ROUND_COUNT];
+        for (int round = 0; round < ROUND_COUNT; round++) {
+            List<Integer> sample = mailboxes.subList(round * roundSize, (round + 1) * roundSize);
+            secondsByRound[round] =
+                    measureCommand(run, sample, "UNSUBSCRIBE Junk") - measureCommand(run, sample, "SUBSCRIBE Junk");
+        }
+        // The median leaves out the rounds that met a compaction or cold code.
+        Arrays.sort(secondsByRound);
+        double secondsPerMailbox =
+                Math.max(0, secondsByRound[ROUND_COUNT / 2]) / run.group.reduceNumbers(roundSize, Double::sum);
+        double secondsPerMessage = secondsPerMailbox
+                * run.group.reduceNumbers(mailboxes.size(), Double::sum)
+                * Math.max(1, run.options.mailboxCheckInterval)
+                / run.group.reduceNumbers((double) run.countAcceptedMessages(), Double::sum);
+        run.addFigure("postponed_write_micros_per_message", 1e6 * secondsPerMessage);
+        return secondsPerMessage;
+    }
+
+    /** Returns the nodes' CPU time, without their JIT compilers, for {@code command} in each of {@code mailboxes}. */
+    private static double measureCommand(BenchRun run, List<Integer> mailboxes, String command)
+            throws IOException, InterruptedException {
+        double startSeconds = readCpuSeconds(run);
+        MailboxVisitor.visitMailboxes(run.monitor.cluster(), mailboxes, (client, _) -> client.runCommand(command));
+        run.group.awaitMembers();
+        return run.group.reduceNumbers(readCpuSeconds(run) - startSeconds, Double::sum);
+    }
+
+    private static double readCpuSeconds(BenchRun run) throws IOException {
+        double compilerSeconds = run.sumCompilerSeconds();
+        return run.monitor.takeSample().sumCpuSeconds() - (Double.isNaN(compilerSeconds) ? 0 : compilerSeconds);
+    }
+}
