@@ -17,7 +17,8 @@ import io.stageflow.mail.proto.StoredMessage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
@@ -39,9 +40,9 @@ final class AppendCommand {
         MailboxClient client = new MailboxClient(context.runtime().getKeyedClient(), account.mailbox());
         String folderName = reader.readFolderName();
         FlagSet flags = reader.peekCharacter() == '(' ? reader.readFlags() : FlagSet.getDefaultInstance();
-        long epochSeconds = reader.peekCharacter() == '"'
-                ? ImapSyntax.parseEpochSeconds(reader.readString())
-                : Instant.now().getEpochSecond();
+        OffsetDateTime date = reader.peekCharacter() == '"'
+                ? ImapSyntax.parseDateTime(reader.readString())
+                : OffsetDateTime.now(ZoneOffset.UTC);
         long sizeBytes = reader.peekLiteralLength();
         if (sizeBytes == 0 || sizeBytes > context.settings().maxMessageSizeBytes()) {
             throw ImapException.createNo((sizeBytes == 0 ? "" : "[TOOBIG] ") + "A message has 1 to "
@@ -77,7 +78,8 @@ final class AppendCommand {
                 .getMessageBuilder()
                 .setAppendId(appendId)
                 .setSizeBytes(sizeBytes)
-                .setReceivedEpochSeconds(epochSeconds);
+                .setReceivedEpochSeconds(date.toEpochSecond())
+                .setUtcOffsetSeconds(date.getOffset().getTotalSeconds());
         // The message may appear despite a failure, so the IOException ends the connection without a NO (I3).
         String queueId =
                 MessageUploads.awaitCompletion(MessageUploads.commitMessage(upload, account.mailbox(), command));

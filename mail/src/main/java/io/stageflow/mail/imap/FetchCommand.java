@@ -222,7 +222,7 @@ final class FetchCommand {
         switch (name) {
             case "UID" -> connection.writeText(Long.toString(message.getUid()));
             case "FLAGS" -> connection.writeText(folder.formatFlags(state, message));
-            case "INTERNALDATE" -> connection.writeText(ImapSyntax.formatDateTime(message.getReceivedEpochSeconds()));
+            case "INTERNALDATE" -> connection.writeText(ImapSyntax.formatInternalDate(message));
             case "RFC822.SIZE" -> connection.writeText(Long.toString(message.getSizeBytes()));
             default -> StructureFormatter.writeItem(name, Objects.requireNonNull(response.message()), connection);
         }

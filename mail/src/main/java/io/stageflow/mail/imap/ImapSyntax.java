@@ -1,11 +1,15 @@
 package io.stageflow.mail.imap;
 
 import io.stageflow.core.util.SequenceSet;
+import io.stageflow.mail.proto.StoredMessage;
 import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
-import java.time.temporal.ChronoField;
+import java.time.temporal.TemporalQuery;
 import java.util.Locale;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -14,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Formats the values of responses, and parses dates. */
 final class ImapSyntax {
     private static final DateTimeFormatter DATE_TIME =
-            DateTimeFormatter.ofPattern("dd-MMM-uuuu HH:mm:ss Z", Locale.ROOT).withZone(ZoneOffset.UTC);
+            DateTimeFormatter.ofPattern("dd-MMM-uuuu HH:mm:ss Z", Locale.ROOT);
 
     private ImapSyntax() {}
 
@@ -38,26 +42,29 @@ final class ImapSyntax {
                 .collect(Collectors.joining(","));
     }
 
-    static String formatDateTime(long epochSeconds) {
-        return '"' + DATE_TIME.format(java.time.Instant.ofEpochSecond(epochSeconds)) + '"';
+    static String formatInternalDate(StoredMessage message) {
+        ZoneOffset offset = ZoneOffset.ofTotalSeconds(message.getUtcOffsetSeconds());
+        return '"'
+                + DATE_TIME.format(
+                        Instant.ofEpochSecond(message.getReceivedEpochSeconds()).atOffset(offset))
+                + '"';
     }
 
-    static long parseEpochSeconds(String text) {
-        return parseField(text, "d-MMM-uuuu HH:mm:ss Z", ChronoField.INSTANT_SECONDS);
+    static OffsetDateTime parseDateTime(String text) {
+        return parseDate(text, "d-MMM-uuuu HH:mm:ss Z", OffsetDateTime::from);
     }
 
     static long parseEpochDay(String text) {
-        return parseField(text, "d-MMM-uuuu", ChronoField.EPOCH_DAY);
+        return parseDate(text, "d-MMM-uuuu", LocalDate::from).toEpochDay();
     }
 
-    private static long parseField(String text, String pattern, ChronoField field) {
+    private static <T> T parseDate(String text, String pattern, TemporalQuery<T> query) {
         try {
             return new DateTimeFormatterBuilder()
                     .parseCaseInsensitive()
                     .appendPattern(pattern)
                     .toFormatter(Locale.ROOT)
-                    .parse(text.strip())
-                    .getLong(field);
+                    .parse(text.strip(), query);
         } catch (DateTimeException _) {
             throw ImapException.createBad("Expected a date of the form " + pattern);
         }

@@ -103,7 +103,8 @@ public final class MailboxStage implements KeyedStage<Delivery> {
         return new MailSearch.Candidate(
                 message.getSequence(),
                 getBodyReference(message),
-                message.getHeaderPrefix().toByteArray());
+                message.getHeaderPrefix().toByteArray(),
+                message.getSizeBytes());
     }
 
     private static byte[] buildReply(Consumer<MailboxReply.Builder> operation) {

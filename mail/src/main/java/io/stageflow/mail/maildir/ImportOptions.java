@@ -1,7 +1,5 @@
 package io.stageflow.mail.maildir;
 
-import java.util.Locale;
-
 /**
  * The options of an import.
  *
@@ -15,10 +13,6 @@ public record ImportOptions(UidValidity uidValidity, boolean assumesExpunges) {
         /** NEW for an export, whose mailbox may have received more mail, and otherwise KEEP. */
         AUTO,
         KEEP,
-        NEW;
-
-        public static UidValidity parseName(String name) {
-            return valueOf(name.toUpperCase(Locale.ROOT));
-        }
+        NEW
     }
 }

@@ -29,7 +29,6 @@ import org.apache.lucene.index.TieredMergePolicy;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.store.AlreadyClosedException;
 import org.apache.lucene.store.Directory;
-import org.apache.lucene.store.NIOFSDirectory;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -88,7 +87,7 @@ final class CommittedIndex implements Closeable {
         }
     }
 
-    private final Directory directory;
+    private final IndexDirectory directory;
     private final BackgroundMergeScheduler mergeScheduler = new BackgroundMergeScheduler();
     private final IndexCoverage recoveredCoverage;
     private final IndexWriter writer;
@@ -96,9 +95,9 @@ final class CommittedIndex implements Closeable {
 
     /** Opens the index in {@code path}, or an empty one if that is corrupt or has another version. */
     CommittedIndex(Path path) throws IOException {
-        // Verifying mapped files would make the whole index count as resident memory.
-        try (Directory unmapped = new NIOFSDirectory(path)) {
-            recoveredCoverage = recoverCoverage(unmapped);
+        // Damage that the recovery finds must not mark the new index as failed.
+        try (Directory recovered = new IndexDirectory(path)) {
+            recoveredCoverage = recoverCoverage(recovered);
         }
         directory = new IndexDirectory(path);
         writer = new IndexWriter(
@@ -108,7 +107,7 @@ final class CommittedIndex implements Closeable {
                         .setCommitOnClose(false)
                         .setMaxFullFlushMergeWaitMillis(0)
                         .setMergeScheduler(mergeScheduler)
-                        .setMergePolicy(createMergePolicy(path)));
+                        .setMergePolicy(SharedContent.wrapMergePolicy(createMergePolicy(path))));
         try {
             readers = new ReaderManager(writer);
         } catch (IOException failure) {
@@ -144,6 +143,9 @@ final class CommittedIndex implements Closeable {
                 .addAllPartitions(partitions)
                 .build();
         try {
+            if (directory.isDamaged()) {
+                throw new CorruptIndexException("a read has failed", directory.toString());
+            }
             if (!ranges.isEmpty()) {
                 writer.addIndexes(ranges.toArray(CodecReader[]::new));
             }
@@ -168,7 +170,7 @@ final class CommittedIndex implements Closeable {
     }
 
     boolean hasFailed() {
-        return writer.getTragicException() != null;
+        return writer.getTragicException() != null || directory.isDamaged();
     }
 
     @Override

@@ -38,7 +38,9 @@ final class FieldInverter {
     private int[] postings = new int[1024];
 
     private int postingCount;
-    private final int[] documentStarts = new int[DeferredBatch.MAX_OUTPUT_COUNT + 1];
+    /** Two outputs with {@link SharedContent} make three documents. */
+    private final int[] documentStarts = new int[DeferredBatch.MAX_OUTPUT_COUNT * 3 / 2 + 1];
+
     private int document;
     private int[] postingEnds = new int[0];
     private short[] sortedDocuments = new short[0];
@@ -84,12 +86,10 @@ final class FieldInverter {
         postingCount = newPostingCount;
     }
 
-    /** Gives the current document, which must get no other terms, those of the previous one. */
-    void repeatPreviousTerms() {
-        int count = postingCount - documentStarts[document - 1];
-        postings = ArrayUtil.grow(postings, postingCount + count);
-        System.arraycopy(postings, postingCount - count, postings, postingCount, count);
-        postingCount += count;
+    /** Adds a document without terms before the current one, which must get no more terms. */
+    void insertEmptyDocument() {
+        documentStarts[document + 1] = documentStarts[document];
+        document++;
     }
 
     int countDocumentTerms() {

@@ -31,10 +31,9 @@ final class HeaderColumn {
         }
     }
 
-    /** Gives the current document, which must get no other values, those of the previous one. */
-    void repeatPreviousValues() {
-        int length = column.getLengths(column.getLengthsCount() - 1);
-        values.append(values.bytes(), documentStart - length, length);
+    /** Adds a document without values before the current one. */
+    void insertEmptyDocument() {
+        column.addLengths(0);
     }
 
     void discardDocumentValues() {
@@ -51,7 +50,7 @@ final class HeaderColumn {
     }
 
     int getSizeBytes() {
-        return documentStart;
+        return values.length();
     }
 
     /** Returns the column, and then empties it. */

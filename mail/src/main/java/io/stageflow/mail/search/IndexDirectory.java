@@ -1,47 +1,69 @@
 package io.stageflow.mail.search;
 
-import java.io.FilterOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.zip.CRC32C;
 import org.apache.lucene.store.IOContext;
+import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.store.IndexOutput;
-import org.apache.lucene.store.MMapDirectory;
+import org.apache.lucene.store.NIOFSDirectory;
 import org.apache.lucene.store.NoLockFactory;
 import org.apache.lucene.store.OutputStreamIndexOutput;
 
 /**
- * Syncs each file while it is written. One sync of a whole merge would delay the syncs that acknowledgments wait for.
+ * Stores files in pages with checksums, which each read verifies. Lucene has one checksum per file, which no query can
+ * afford. Files are not mapped, so a read error is an exception and not a signal.
  */
-final class IndexDirectory extends MMapDirectory {
-    private static final long MAX_UNSYNCED_BYTES = 2 << 20;
-    private static final int BUFFER_BYTES = 64 * 1024;
+final class IndexDirectory extends NIOFSDirectory {
+    /** A page is its data, followed by the checksum. Only the last page of a file may be shorter. */
+    static final int PAGE_BYTES = 4096;
+
+    static final int PAGE_DATA_BYTES = PAGE_BYTES - Integer.BYTES;
+
+    private final AtomicLong temporaryFileCount = new AtomicLong();
+    private volatile boolean isDamaged;
 
     IndexDirectory(Path path) throws IOException {
         // The node holds the lock of its data directory.
         super(path, NoLockFactory.INSTANCE);
     }
 
+    /** The index of the page detects a write to a wrong offset. */
+    static int computeChecksum(byte[] bytes, int offset, int length, long pageIndex) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes, offset, length);
+        return (int) (checksum.getValue() + pageIndex);
+    }
+
+    /** Whether a read has failed. */
+    boolean isDamaged() {
+        return isDamaged;
+    }
+
+    @Override
+    public long fileLength(String name) throws IOException {
+        return countDataBytes(super.fileLength(name));
+    }
+
+    static long countDataBytes(long fileBytes) {
+        return Math.max(0, fileBytes - Integer.BYTES * Math.ceilDiv(fileBytes, PAGE_BYTES));
+    }
+
     @Override
     public IndexOutput createOutput(String name, IOContext context) throws IOException {
-        FileChannel channel =
-                FileChannel.open(directory.resolve(name), StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
-        OutputStream output = new FilterOutputStream(Channels.newOutputStream(channel)) {
-            private long unsyncedBytes;
+        return new OutputStreamIndexOutput(name, name, new PageOutputStream(directory.resolve(name)), 2 * PAGE_BYTES);
+    }
 
-            @Override
-            public void write(byte[] bytes, int offset, int length) throws IOException {
-                out.write(bytes, offset, length);
-                unsyncedBytes += length;
-                if (unsyncedBytes > MAX_UNSYNCED_BYTES) {
-                    channel.force(false);
-                    unsyncedBytes = 0;
-                }
-            }
-        };
-        return new OutputStreamIndexOutput(name, name, output, BUFFER_BYTES);
+    @Override
+    public IndexOutput createTempOutput(String prefix, String suffix, IOContext context) throws IOException {
+        // The IndexWriter has deleted the temporary files of earlier processes.
+        return createOutput(getTempFileName(prefix, suffix, temporaryFileCount.getAndIncrement()), context);
+    }
+
+    @Override
+    public IndexInput openInput(String name, IOContext context) throws IOException {
+        IndexInput file = super.openInput(name, context);
+        return new PageInput(file, () -> isDamaged = true);
     }
 }

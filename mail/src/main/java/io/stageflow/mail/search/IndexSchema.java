@@ -25,7 +25,7 @@ final class IndexSchema {
 
     static final String BODY_WORDS = "body_words";
     static final String HEADER_WORDS = "header_words";
-    /** Each document's mailbox and partition, and whether it is unanalyzed. */
+    /** Each document's mailbox and partition, and whether it is unanalyzed or shares content. */
     static final String KEYS = "keys";
     /** Sorted, as Lucene requires. */
     static final List<String> INVERTED_FIELDS = List.of(BODY_WORDS, HEADER_WORDS, KEYS);
@@ -76,6 +76,16 @@ final class IndexSchema {
     /** Returns the term of the documents whose words are not indexed, which each search scans. */
     static BytesRef createUnanalyzedTerm() {
         return new BytesRef("u");
+    }
+
+    /** See {@link SharedContent}. */
+    static BytesRef createRecipientTerm() {
+        return new BytesRef("r");
+    }
+
+    /** See {@link SharedContent}. */
+    static BytesRef createContentTerm() {
+        return new BytesRef("c");
     }
 
     private static void addField(List<FieldInfo> fields, String name, IndexOptions options, DocValuesType valuesType) {

@@ -92,8 +92,8 @@ final class IndexStore implements DeferredStore {
     }
 
     /**
-     * Also true after a merge has found a damaged file, so that the failure of the commit makes the runtime reopen the
-     * index.
+     * Also true after a merge or a query has found a damaged file, so that the failure of the commit makes the runtime
+     * reopen the index.
      */
     @Override
     public boolean isCommitNeeded() {
@@ -149,7 +149,6 @@ final class IndexStore implements DeferredStore {
                 query.searchSegment(segment);
             }
         } catch (RuntimeException failure) {
-            // Reads do not verify checksums, so a damaged segment may cause any exception.
             throw new IOException("the query failed: " + failure, failure);
         } finally {
             reader.decRef();

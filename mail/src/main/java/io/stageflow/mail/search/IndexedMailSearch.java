@@ -8,6 +8,7 @@ import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.Priority;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
+import io.stageflow.mail.net.TimeSlice;
 import io.stageflow.mail.proto.IndexAnswer;
 import io.stageflow.mail.proto.IndexHits;
 import io.stageflow.mail.proto.IndexQuery;
@@ -22,8 +23,11 @@ import java.util.concurrent.CompletionException;
 
 /** Merges the members' hits, and scans the messages that they name as candidates or do not cover. */
 public final class IndexedMailSearch implements MailSearch {
-    /** A search has up to two batches of bodies in flight, each body of at most {@link Body#CHUNK_SIZE_BYTES}. */
+    /** A search has up to two batches of bodies in flight. */
     private static final int READ_BATCH_SIZE = 16;
+
+    /** The last read may exceed it by one chunk. */
+    private static final int MAX_PENDING_BYTES = 1 << 20;
 
     private record PendingScan(MailSearch.Candidate candidate, CompletableFuture<Body> body) {}
 
@@ -90,11 +94,13 @@ public final class IndexedMailSearch implements MailSearch {
                 .map(CompiledCondition::compileCondition)
                 .toList();
         ArrayDeque<PendingScan> pendingScans = new ArrayDeque<>();
+        long pendingBytes = 0;
         while (candidates.hasNext() || !pendingScans.isEmpty()) {
             // Reads that start together share a request.
             int readCount = pendingScans.size() > READ_BATCH_SIZE ? 0 : READ_BATCH_SIZE;
-            for (; readCount > 0 && candidates.hasNext(); readCount--) {
+            for (; readCount > 0 && pendingBytes < MAX_PENDING_BYTES && candidates.hasNext(); readCount--) {
                 MailSearch.Candidate candidate = candidates.next();
+                pendingBytes += Math.min(candidate.sizeBytes(), Body.CHUNK_SIZE_BYTES);
                 pendingScans.add(
                         new PendingScan(candidate, bodyReader.openBody(candidate.body(), Priority.INTERACTIVE)));
             }
@@ -102,6 +108,8 @@ public final class IndexedMailSearch implements MailSearch {
             scanMessage(conditions, scan, source).stream()
                     .forEach(conditionIndex ->
                             matches.get(conditionIndex).add(scan.candidate().sequence()));
+            pendingBytes -= Math.min(scan.candidate().sizeBytes(), Body.CHUNK_SIZE_BYTES);
+            TimeSlice.yieldIfExpired();
         }
     }
 

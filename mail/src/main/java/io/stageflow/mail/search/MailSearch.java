@@ -9,7 +9,7 @@ import java.util.List;
 /** Complete search of one mailbox, with the same result whether or not indexing has caught up (I12). Thread-safe. */
 public interface MailSearch {
     /** A stored message. Its content is {@code headerPrefix} followed by {@code body}. */
-    record Candidate(long sequence, BodyReference body, byte[] headerPrefix) {}
+    record Candidate(long sequence, BodyReference body, byte[] headerPrefix, long sizeBytes) {}
 
     /** The messages of a linearizable snapshot of the mailbox. */
     interface CandidateSource {

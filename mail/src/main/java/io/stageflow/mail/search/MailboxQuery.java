@@ -32,6 +32,8 @@ final class MailboxQuery {
 
     private final Term mailboxTerm;
     private final List<Hits> hitsByCondition;
+    /** Of the current segment. */
+    private SharedContent sharedContent = new SharedContent();
 
     MailboxQuery(String mailbox, IndexQuery query) {
         this.mailboxTerm = new Term(IndexSchema.KEYS, IndexSchema.createMailboxTerm(mailbox));
@@ -59,6 +61,7 @@ final class MailboxQuery {
         if (segment.hasDeletions()) {
             segment.getLiveDocs().applyMask(documents, 0);
         }
+        sharedContent = SharedContent.replaceRecipients(segment, documents);
         FixedBitSet unanalyzed = findDocuments(segment, new Term(IndexSchema.KEYS, IndexSchema.createUnanalyzedTerm()));
         if (unanalyzed != null) {
             unanalyzed.and(documents);
@@ -116,8 +119,7 @@ final class MailboxQuery {
         return documents;
     }
 
-    private static void searchField(
-            LeafReader segment, FixedBitSet documents, CompiledCondition.FieldValue field, Hits hits)
+    private void searchField(LeafReader segment, FixedBitSet documents, CompiledCondition.FieldValue field, Hits hits)
             throws IOException {
         if (!IndexSchema.HEADER_COLUMNS.contains(field.name())) {
             // The name of a field is among the header words.
@@ -204,8 +206,8 @@ final class MailboxQuery {
         }
     }
 
-    private static void collectSequences(LeafReader segment, FixedBitSet documents, SequenceBitmap sequences)
-            throws IOException {
+    private void collectSequences(LeafReader segment, FixedBitSet hits, SequenceBitmap sequences) throws IOException {
+        FixedBitSet documents = sharedContent.restoreRecipients(hits);
         NumericDocValues values = segment.getNumericDocValues(IndexSchema.SEQUENCE);
         int[] batch = new int[VALUE_BATCH_SIZE + 1];
         long[] batchSequences = new long[VALUE_BATCH_SIZE];

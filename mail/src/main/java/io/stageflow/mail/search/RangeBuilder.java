@@ -9,6 +9,7 @@ import io.stageflow.mail.mime.HeaderField;
 import io.stageflow.mail.proto.IndexOutput;
 import io.stageflow.mail.proto.IndexedRange;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -48,10 +49,10 @@ final class RangeBuilder extends MessageTokenizer {
     private final int[] numberBounds = new int[MAX_WORD_BYTES + BLOCK_LENGTH];
 
     private int plainFieldsLength;
-    /** The content of the previous document, if that was analyzed. */
-    private @Nullable Body previousBody;
+    /** The outputs of the current message. Its document stays open, because more recipients may follow. */
+    private final List<KeyedOutput> currentOutputs = new ArrayList<>();
 
-    private byte[] previousValue = new byte[0];
+    private @Nullable Body currentBody;
     private BytesRef partitionTerm = new BytesRef();
 
     void startRange(int partitionId) {
@@ -60,33 +61,52 @@ final class RangeBuilder extends MessageTokenizer {
 
     /** Adds a message; sequences must ascend. After an exception, the next call must be {@link #addUnanalyzed}. */
     void addMessage(KeyedOutput output, Body body) throws IOException {
-        if (body.equals(previousBody) && Arrays.equals(output.value(), previousValue)) {
-            headerWords.repeatPreviousTerms();
-            bodyWords.repeatPreviousTerms();
-            columns.forEach(HeaderColumn::repeatPreviousValues);
-            endDocument(output);
+        if (body.equals(currentBody)
+                && Arrays.equals(output.value(), currentOutputs.getFirst().value())) {
+            currentOutputs.add(output);
             return;
         }
-        previousBody = body;
-        previousValue = output.value();
+        endMessage();
         plainFieldsLength = 0;
         IndexOutput stored = IndexOutputs.decodeOutput(output);
         tokenizeMessage(stored.getHeaderPrefix().toByteArray(), body, stored.getAttachmentOffsetsList());
         flushPlainFields();
-        if (Math.max(headerWords.countDocumentTerms(), bodyWords.countDocumentTerms()) < MAX_WORD_COUNT) {
-            endDocument(output);
-        } else {
-            addUnanalyzed(output);
-        }
+        currentBody = body;
+        currentOutputs.add(output);
     }
 
     void addUnanalyzed(KeyedOutput output) {
-        previousBody = null;
+        endMessage();
+        endUnanalyzedDocument(output);
+    }
+
+    private void endMessage() {
+        if (Math.max(headerWords.countDocumentTerms(), bodyWords.countDocumentTerms()) >= MAX_WORD_COUNT) {
+            currentOutputs.forEach(this::endUnanalyzedDocument);
+        } else if (currentOutputs.size() == 1) {
+            endDocument(IndexSchema.createMailboxTerm(currentOutputs.getFirst().key()), currentOutputs.getFirst());
+        } else if (!currentOutputs.isEmpty()) {
+            currentOutputs.forEach(this::insertRecipientDocument);
+            endDocument(IndexSchema.createContentTerm(), currentOutputs.getLast());
+        }
+        currentOutputs.clear();
+        currentBody = null;
+    }
+
+    private void insertRecipientDocument(KeyedOutput output) {
+        headerWords.insertEmptyDocument();
+        bodyWords.insertEmptyDocument();
+        columns.forEach(HeaderColumn::insertEmptyDocument);
+        addKey(IndexSchema.createRecipientTerm());
+        endKeys(IndexSchema.createMailboxTerm(output.key()), output);
+    }
+
+    private void endUnanalyzedDocument(KeyedOutput output) {
         headerWords.discardDocumentTerms();
         bodyWords.discardDocumentTerms();
         columns.forEach(HeaderColumn::discardDocumentValues);
         addKey(IndexSchema.createUnanalyzedTerm());
-        endDocument(output);
+        endDocument(IndexSchema.createMailboxTerm(output.key()), output);
     }
 
     /** Returns the estimated heap size of the documents so far. */
@@ -99,7 +119,7 @@ final class RangeBuilder extends MessageTokenizer {
     }
 
     List<DeferredStore.Result> finishRange() throws IOException {
-        previousBody = null;
+        endMessage();
         if (range.getSequencesCount() == 0) {
             return List.of();
         }
@@ -169,11 +189,17 @@ final class RangeBuilder extends MessageTokenizer {
         plainFieldsLength = 0;
     }
 
-    private void endDocument(KeyedOutput output) {
-        addKey(IndexSchema.createMailboxTerm(output.key()));
-        addKey(partitionTerm);
-        fields.forEach(FieldInverter::endDocument);
+    private void endDocument(BytesRef key, KeyedOutput output) {
+        headerWords.endDocument();
+        bodyWords.endDocument();
         columns.forEach(HeaderColumn::endDocument);
+        endKeys(key, output);
+    }
+
+    private void endKeys(BytesRef key, KeyedOutput output) {
+        addKey(key);
+        addKey(partitionTerm);
+        keys.endDocument();
         range.addSequences(output.sequence());
     }
 

@@ -58,6 +58,7 @@ final class RangeReader extends CodecReader {
                 // The transport has verified the range.
             }
         };
+        SharedContent.updateLiveContent(this, liveDocuments);
     }
 
     int getSizeBytes() {

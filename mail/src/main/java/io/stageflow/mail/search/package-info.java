@@ -5,7 +5,8 @@
  * the message as a candidate for a scan, and so does missing coverage. Every index query starts from one mailbox's
  * documents.
  *
- * <p>A node has one Lucene index, with one document per stored message and mailbox. The user data of each commit is an
+ * <p>A node has one Lucene index, with one document per stored message and mailbox, and one per {@code SharedContent}.
+ * {@code IndexDirectory} stores all files in pages with checksums. The user data of each commit is an
  * {@code IndexCoverage}. An index of another version, or a corrupt one, is discarded and rebuilt.
  *
  * <p>An {@code IndexedRange} and the {@code .pst} file of a segment, between Lucene's header and footer, hold postings

@@ -88,7 +88,7 @@ class ImapServerTest {
                         "* 1 EXISTS",
                         "[APPENDUID %d 1] APPEND completed, queued as ".formatted(readUidValidity(client, "INBOX")));
         assertThat(client.runCommand("UID FETCH 9:* (FLAGS INTERNALDATE BODY.PEEK[])"))
-                .contains("(\\Draft \\Recent $Work)", "\"05-Jan-2027 09:00:00 +0000\"")
+                .contains("(\\Draft \\Recent $Work)", "\"05-Jan-2027 10:00:00 +0100\"")
                 .endsWith("}\n" + message + ")\n");
     }
 

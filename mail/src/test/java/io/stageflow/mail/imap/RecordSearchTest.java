@@ -53,4 +53,18 @@ class RecordSearchTest {
                         .mapToObj(uid -> " " + uid)
                         .collect(Collectors.joining("", "* SEARCH", "\n")));
     }
+
+    @Test
+    void comparesAndReportsAnAppendedDateInItsOwnTimeZone(@TempDir Path directory) throws IOException {
+        try (ImapFixture fixture = new ImapFixture(directory)) {
+            ImapFixture.Client client = fixture.selectInbox();
+            client.runCommand("APPEND INBOX \"01-Mar-2024 23:30:00 -0800\" {3+}\n\na");
+            client.runCommand("APPEND INBOX \"02-Mar-2024 00:30:00 +0545\" {3+}\n\nb");
+            assertThat(client.runCommand("FETCH 1:2 INTERNALDATE"))
+                    .contains("01-Mar-2024 23:30:00 -0800", "02-Mar-2024 00:30:00 +0545");
+            assertThat(client.runCommand("SEARCH ON 1-Mar-2024 BEFORE 2-Mar-2024"))
+                    .isEqualTo("* SEARCH 1\n");
+            assertThat(client.runCommand("SEARCH SINCE 2-Mar-2024")).isEqualTo("* SEARCH 2\n");
+        }
+    }
 }

@@ -1,51 +1,77 @@
 package io.stageflow.mail.search;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static io.stageflow.mail.search.IndexDirectory.PAGE_BYTES;
+import static io.stageflow.mail.search.IndexDirectory.PAGE_DATA_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.stageflow.core.graph.Body;
-import io.stageflow.core.graph.DeferredBatch;
-import io.stageflow.core.graph.DeferredStore;
-import io.stageflow.core.util.SequenceSet;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.SplittableRandom;
+import org.apache.lucene.index.CorruptIndexException;
+import org.apache.lucene.store.IOContext;
+import org.apache.lucene.store.IndexInput;
+import org.apache.lucene.store.IndexOutput;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class IndexDirectoryTest {
-    private static final int FILE_SIZE_BYTES = 16 << 20;
+    private final SplittableRandom random = new SplittableRandom(1);
+
+    @TempDir
+    Path path;
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, PAGE_DATA_BYTES - 1, PAGE_DATA_BYTES, PAGE_BYTES, 16 * PAGE_DATA_BYTES, 3 << 20})
+    void readsSlicesWithoutMappingTheFile(int sizeBytes) throws IOException {
+        try (IndexDirectory directory = new IndexDirectory(path)) {
+            byte[] content = writeFile(directory, sizeBytes);
+            assertThat(directory.fileLength("file")).isEqualTo(sizeBytes);
+            try (IndexInput input = directory.openInput("file", IOContext.DEFAULT)) {
+                for (int round = 0; round < 20; round++) {
+                    int end = round == 0 ? sizeBytes : random.nextInt(sizeBytes + 1);
+                    int start = random.nextInt(end + 1);
+                    IndexInput slice = input.slice("", start / 2, (long) end - start / 2);
+                    slice.seek((long) start - start / 2);
+                    IndexInput copy = slice.clone();
+                    byte[] bytes = new byte[end - start];
+                    copy.readBytes(bytes, 0, bytes.length);
+                    assertThat(bytes).isEqualTo(Arrays.copyOfRange(content, start, end));
+                    assertThatThrownBy(copy::readByte).isInstanceOf(EOFException.class);
+                }
+                assertThat(Files.readString(Path.of("/proc/self/maps"))).doesNotContain(path.toString());
+            }
+            assertThat(directory.isDamaged()).isFalse();
+        }
+    }
 
     @Test
-    void checksumVerificationDoesNotLeaveTheFileResident(@TempDir Path path) throws IOException {
-        IndexStage stage = new IndexStage(path, 8 << 20);
-        try (DeferredStore store = stage.openStore()) {
-            DeferredBatch batch = stage.startBatch(0);
-            SplittableRandom random = new SplittableRandom(1);
-            for (long sequence = 1; sequence <= 16; sequence++) {
-                StringBuilder words = new StringBuilder("\r\n");
-                while (words.length() < FILE_SIZE_BYTES / 16) {
-                    words.append(random.nextLong(1L << 50))
-                            .append(random.nextLong(1L << 50))
-                            .append(' ');
-                }
-                batch.addOutput(
-                        SearchFixture.createOutput(sequence, "user0", new byte[0]),
-                        Body.wrap(words.toString().getBytes(UTF_8)));
+    void detectsAPageAtAnotherOffset() throws IOException {
+        try (IndexDirectory directory = new IndexDirectory(path)) {
+            byte[] content = writeFile(directory, 3 * PAGE_BYTES);
+            byte[] stored = Files.readAllBytes(path.resolve("file"));
+            System.arraycopy(stored, 0, stored, PAGE_BYTES, PAGE_BYTES);
+            Files.write(path.resolve("file"), stored);
+            try (IndexInput input = directory.openInput("file", IOContext.DEFAULT)) {
+                assertThat(input.readByte()).isEqualTo(content[0]);
+                input.seek(PAGE_DATA_BYTES);
+                assertThatThrownBy(input::readByte).isInstanceOf(CorruptIndexException.class);
             }
-            store.addResults(0, new SequenceSet.Range(1, 17), batch.finishBatch());
-            store.commit();
+            assertThat(directory.isDamaged()).isTrue();
         }
-        assertThat(Files.size(path.resolve("_0.pst"))).isGreaterThan(FILE_SIZE_BYTES);
-        try (DeferredStore _ = stage.openStore()) {
+    }
 
-            String residentLine = Files.readAllLines(Path.of("/proc/self/smaps")).stream()
-                    .dropWhile(line -> !line.contains(path.getFileName() + "/_0.pst"))
-                    .filter(line -> line.startsWith("Rss:"))
-                    .findFirst()
-                    .orElseThrow();
-            assertThat(Long.parseLong(residentLine.replaceAll("\\D", "")) << 10).isLessThan(FILE_SIZE_BYTES / 4);
+    private byte[] writeFile(IndexDirectory directory, int sizeBytes) throws IOException {
+        byte[] content = new byte[sizeBytes];
+        random.nextBytes(content);
+        try (IndexOutput output = directory.createOutput("file", IOContext.DEFAULT)) {
+            output.writeBytes(content, sizeBytes);
         }
+        return content;
     }
 }

@@ -20,14 +20,19 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.lucene.index.CorruptIndexException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class IndexStoreTest {
     private static final byte[] QUERY = IndexQuery.newBuilder()
@@ -133,6 +138,67 @@ class IndexStoreTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"_0.pst", "_0_*.dvd"})
+    void failsAQueryThatReadsDamageAndThenDiscardsTheIndex(String glob) throws IOException {
+        for (boolean truncates : new boolean[] {false, true}) {
+            try (DeferredStore store = openStore()) {
+                assertThat(store.getCoverage()).isEmpty();
+                addMessage(store, 0, 1);
+                addMessage(store, 0, 2);
+                store.commit();
+                try (var files = Files.newDirectoryStream(directory, glob)) {
+                    Path file = files.iterator().next();
+                    byte[] content = Files.readAllBytes(file);
+                    content[content.length / 2] ^= 1;
+                    Files.write(file, truncates ? new byte[1] : content);
+                }
+                assertThatIOException().isThrownBy(() -> findHits(store, 0));
+                assertThat(store.isCommitNeeded()).isTrue();
+                assertThatIOException().isThrownBy(store::commit);
+            }
+        }
+    }
+
+    @Test
+    void storesTheWordsOfAMessageOnceUntilItsLastRecipientExpungesIt() throws IOException {
+        String words = IntStream.range(0, 5000).mapToObj(index -> " " + index).collect(Collectors.joining());
+        Body body = Body.wrap(("\r\ninvoice" + words).getBytes(UTF_8));
+        DeferredBatch batch = new IndexStage(directory, 0).startBatch(0);
+        List<DeferredStore.Retraction> retractions = new ArrayList<>();
+        for (int index = 0; index < 500; index++) {
+            batch.addOutput(SearchFixture.createOutput(index + 1L, "user" + index, new byte[0]), body);
+            retractions.add(new DeferredStore.Retraction(index + 1L, "user" + index));
+        }
+        List<DeferredStore.Result> results = batch.finishBatch();
+        assertThat(results.getFirst().value().length).isLessThan(4 * words.length());
+        try (IndexStore store = new IndexStore(directory, 8 << 20)) {
+            // The last recipient is a duplicate.
+            store.addResults(0, new SequenceSet.Range(500, 501), List.of());
+            store.addResults(0, new SequenceSet.Range(1, 501), results);
+            addMessage(store, 0, 501);
+            assertThat(decodeSequences(findHits(store, 0).getMatches())).containsExactly(1, 501);
+            store.commit();
+
+            assertThat(removeAndReadPostings(store, retractions.subList(1, 500)))
+                    .contains("4999");
+            assertThat(decodeSequences(findHits(store, 0).getMatches())).containsExactly(1, 501);
+            assertThat(removeAndReadPostings(store, retractions.subList(0, 1))).doesNotContain("4999");
+            assertThat(decodeSequences(findHits(store, 0).getMatches())).containsExactly(501);
+        }
+    }
+
+    private String removeAndReadPostings(IndexStore store, List<DeferredStore.Retraction> retractions)
+            throws IOException {
+        store.removeResults(0, retractions);
+        store.commit();
+        store.awaitMerges();
+        store.commit();
+        try (var files = Files.newDirectoryStream(directory, "*.pst")) {
+            return Files.readString(files.iterator().next(), StandardCharsets.ISO_8859_1);
+        }
+    }
+
     @Test
     void removesOnePartitionAndSingleResults() throws IOException {
         try (DeferredStore store = openStore()) {
@@ -218,7 +284,6 @@ class IndexStoreTest {
         }
     }
 
-    /** Does not truncate the file, which an open store has mapped. */
     private void corruptIndexedTerm() throws IOException {
         Path file = directory.resolve("_0.pst");
         Files.writeString(

@@ -109,7 +109,8 @@ final class SearchFixture implements AutoCloseable {
                                         output.body(),
                                         IndexOutputs.decodeOutput(output)
                                                 .getHeaderPrefix()
-                                                .toByteArray()))
+                                                .toByteArray(),
+                                        output.body().encoded().length))
                                 .iterator())
                 .getFirst()
                 .toArray();

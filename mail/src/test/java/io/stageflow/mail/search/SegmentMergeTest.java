@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.lucene.index.SegmentInfos;
 import org.apache.lucene.store.Directory;
@@ -111,11 +112,16 @@ class SegmentMergeTest {
         store.addResults(0, new SequenceSet.Range(nextSequence - length, nextSequence), batch.finishBatch());
     }
 
-    /** Returns frequent and rare words of up to 32 bytes, with long common prefixes. */
+    /**
+     * Returns frequent and rare words of up to 32 bytes, with long common prefixes. A digit would start another word.
+     */
     private String drawWord() {
         return "x".repeat(random.nextBoolean() ? 0 : random.nextInt(25))
                 + (random.nextInt(8) == 0 ? "ж" : "")
-                + random.nextInt(1 << random.nextInt(18));
+                + Integer.toString(random.nextInt(1 << random.nextInt(18)))
+                        .chars()
+                        .mapToObj(digit -> Character.toString(digit - '0' + 'a'))
+                        .collect(Collectors.joining());
     }
 
     private static String getMailbox(long sequence) {

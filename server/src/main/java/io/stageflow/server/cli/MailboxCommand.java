@@ -1,6 +1,7 @@
 package io.stageflow.server.cli;
 
 import io.stageflow.mail.maildir.ImportOptions;
+import io.stageflow.server.config.Settings;
 import java.io.IOException;
 import java.util.Map;
 import picocli.CommandLine.Command;
@@ -12,8 +13,8 @@ import picocli.CommandLine.Option;
 final class MailboxCommand {
     static final class UidValidityConverter implements ITypeConverter<ImportOptions.UidValidity> {
         @Override
-        public ImportOptions.UidValidity convert(String text) {
-            return ImportOptions.UidValidity.parseName(text);
+        public ImportOptions.UidValidity convert(String text) throws Exception {
+            return Settings.createEnumParser(ImportOptions.UidValidity.class).parseValue(text);
         }
     }
 

@@ -33,8 +33,11 @@ public record MigrationRoutes(Path rootDirectory, GraphRuntime<Envelope> runtime
     private static ImportOptions readImportOptions(HttpExchange exchange) {
         return new ImportOptions(
                 getOption(
-                        exchange, "uid_validity", ImportOptions.UidValidity::parseName, ImportOptions.UidValidity.AUTO),
-                getOption(exchange, "assume_expunged", Boolean::valueOf, false));
+                        exchange,
+                        "uid_validity",
+                        Settings.createEnumParser(ImportOptions.UidValidity.class),
+                        ImportOptions.UidValidity.AUTO),
+                getOption(exchange, "assume_expunged", Settings::parseBoolean, false));
     }
 
     private static <T> T getOption(HttpExchange exchange, String name, Settings.ValueParser<T> parser, T defaultValue) {
@@ -72,7 +75,7 @@ public record MigrationRoutes(Path rootDirectory, GraphRuntime<Envelope> runtime
                                     : new MaildirExporter(
                                                     runtime,
                                                     mailbox,
-                                                    getOption(exchange, "delete", Boolean::valueOf, false),
+                                                    getOption(exchange, "delete", Settings::parseBoolean, false),
                                                     mayContinue)
                                             .exportMailbox(maildir)));
         } catch (IOException failure) {
