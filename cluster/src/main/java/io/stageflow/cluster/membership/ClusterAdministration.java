@@ -1,14 +1,11 @@
 package io.stageflow.cluster.membership;
 
 import io.stageflow.cluster.io.NodeEnvironment;
-import io.stageflow.cluster.membership.proto.NodeHealth;
 import io.stageflow.cluster.raft.RaftGroups;
 import io.stageflow.cluster.rpc.Rpc;
 import io.stageflow.core.graph.UnavailableException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
@@ -155,41 +152,6 @@ public final class ClusterAdministration {
                     }
                     return membership.storeDeclaration(nodeId, witnessNodeIds).thenApply(_ -> membership.getMap());
                 }));
-    }
-
-    /**
-     * Returns why stopping the node now would leave a copyset with two members down. An empty list means that it is
-     * safe.
-     */
-    public CompletableFuture<List<String>> checkStop(int nodeId) {
-        return runOnEventLoop(() -> {
-            ClusterMap map = membership.getMap();
-            return healthProbe
-                    .collectHealth(map.listPartners(map.getNode(nodeId).nodeId()))
-                    .thenApply(healthByNodeId -> listStopObstacles(map, nodeId, healthByNodeId));
-        });
-    }
-
-    private static List<String> listStopObstacles(ClusterMap map, int nodeId, Map<Integer, NodeHealth> healthByNodeId) {
-        List<String> obstacles = new ArrayList<>();
-        if (healthByNodeId.values().stream().anyMatch(health -> health.getMapEpoch() != map.epoch())) {
-            obstacles.add("the cluster map is changing");
-        }
-        for (Copyset copyset : map.listCopysets(nodeId)) {
-            for (int memberId : copyset.nodeIds()) {
-                NodeHealth health = healthByNodeId.get(memberId);
-                if (memberId != nodeId
-                        && (health == null
-                                || !health.getCompleteCopysetIdsList().contains(copyset.copysetId()))) {
-                    obstacles.add("nodeId=%d of copysetId=%d %s"
-                            .formatted(
-                                    memberId,
-                                    copyset.copysetId(),
-                                    health == null ? "does not answer" : "is catching up"));
-                }
-            }
-        }
-        return obstacles;
     }
 
     private static long countUnsettledCopysets(ClusterMap map) {

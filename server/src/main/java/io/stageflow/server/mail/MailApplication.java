@@ -105,8 +105,7 @@ public final class MailApplication implements Application<Envelope> {
 
     @Override
     public Graph<Envelope> createGraph() {
-        IndexStage indexStage =
-                new IndexStage(nodeSettings.dataDirectory().resolve("index"), nodeSettings.memoryBudgetBytes() / 10);
+        IndexStage indexStage = new IndexStage(getIndexDirectory(), nodeSettings.memoryBudgetBytes() / 10);
         return MailGraph.createGraph(scoreAndScanStage, new MailboxStage(), indexStage);
     }
 
@@ -164,5 +163,14 @@ public final class MailApplication implements Application<Envelope> {
                     .join();
             return AdminServer.Response.createJson(result.error() == null ? 200 : 503, result);
         });
+    }
+
+    @Override
+    public List<Path> listDataPaths() {
+        return List.of(getIndexDirectory());
+    }
+
+    private Path getIndexDirectory() {
+        return nodeSettings.dataDirectory().resolve("index");
     }
 }

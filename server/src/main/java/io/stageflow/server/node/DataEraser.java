@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 final class DataEraser {
     private static final Duration CHECK_INTERVAL = Duration.ofSeconds(5);
     private static final List<String> RUNTIME_DIRECTORY_NAMES =
-            List.of("log", "spool", "raft", "deferred", ProductionEnvironment.STORE_DIRECTORY_NAME);
+            List.of("log", "spool", "uploads", "raft", "deferred", ProductionEnvironment.STORE_DIRECTORY_NAME);
     private static final Logger LOGGER = LoggerFactory.getLogger(DataEraser.class);
 
     private final NodeEnvironment environment;

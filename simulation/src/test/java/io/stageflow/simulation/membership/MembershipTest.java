@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.membership.ClusterAdministration;
 import io.stageflow.cluster.membership.ClusterMap;
+import io.stageflow.cluster.membership.Copyset;
 import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.membership.MembershipService;
 import io.stageflow.cluster.membership.NodeExcludedException;
+import io.stageflow.cluster.membership.StopCheck;
+import io.stageflow.cluster.membership.proto.StorageReport;
 import io.stageflow.cluster.raft.MicroRaftGroups;
 import io.stageflow.cluster.rpc.Rpc;
 import io.stageflow.simulation.SimulatedCluster;
@@ -27,6 +30,7 @@ class MembershipTest {
         final MembershipService membership;
         final MicroRaftGroups groups;
         final ClusterAdministration administration;
+        final StopCheck stopCheck;
 
         TestNode(NodeEnvironment environment, ClusterMap map) {
             Rpc rpc = new Rpc(environment);
@@ -36,6 +40,17 @@ class MembershipTest {
             administration = new ClusterAdministration(
                     environment, rpc, membership, groups, groups::isCopysetComplete, () -> false);
             administration.setReplacementDelay(Duration.ofSeconds(20));
+            stopCheck = new StopCheck(
+                    environment,
+                    rpc,
+                    membership,
+                    () -> CompletableFuture.completedFuture(StorageReport.newBuilder()
+                            .setMapEpoch(membership.getMap().epoch())
+                            .addAllIntactCopysetIds(membership.getMap().copysets().stream()
+                                    .map(Copyset::copysetId)
+                                    .filter(groups::isCopysetComplete)
+                                    .toList())
+                            .build()));
             groups.start();
             membership.start(groups);
             administration.start();
@@ -95,16 +110,18 @@ class MembershipTest {
     void replacesANodeThatStaysDownAndReportsUnsafeStopsMeanwhile() {
         startCluster();
         int partnerId = initialMap.listPartners(0).getFirst();
-        assertThat(simulation.awaitResult(getAdministration(0).checkStop(0))).isEmpty();
+        assertThat(simulation.awaitResult(cluster.getNode(0).stopCheck.listObstacles(0)))
+                .isEmpty();
         cluster.getMachine(partnerId).cutPower();
         simulation.advanceTime(Duration.ofSeconds(15));
         assertThat(getMap(0)).isEqualTo(initialMap);
-        assertThat(simulation.awaitResult(getAdministration(0).checkStop(0)))
+        assertThat(simulation.awaitResult(cluster.getNode(0).stopCheck.listObstacles(0)))
                 .isNotEmpty()
                 .allMatch(obstacle -> obstacle.startsWith("nodeId=" + partnerId));
         simulation.advanceTime(Duration.ofSeconds(30));
         assertThat(getMap(0).holdsData(partnerId)).isFalse();
-        assertThat(simulation.awaitResult(getAdministration(0).checkStop(0))).isEmpty();
+        assertThat(simulation.awaitResult(cluster.getNode(0).stopCheck.listObstacles(0)))
+                .isEmpty();
     }
 
     @Test
