@@ -1,0 +1,28 @@
+package io.stageflow.server.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Starts small node processes from the class path of the tests. */
+final class NodeLauncher {
+    private NodeLauncher() {}
+
+    /** The process appends its output to {@code nodes.log} beside {@code configurationFile}. */
+    static Process startProcess(Path configurationFile, String... javaOptions) throws IOException {
+        List<String> command = new ArrayList<>(List.of(
+                System.getProperty("java.home") + "/bin/java",
+                "-Xmx256m",
+                "-XX:TieredStopAtLevel=1",
+                "-XX:ActiveProcessorCount=1",
+                "-cp",
+                System.getProperty("java.class.path")));
+        command.addAll(List.of(javaOptions));
+        command.addAll(List.of(StageflowCommand.class.getName(), "node", "--config", configurationFile.toString()));
+        return new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(configurationFile.resolveSibling("nodes.log").toFile()))
+                .start();
+    }
+}
