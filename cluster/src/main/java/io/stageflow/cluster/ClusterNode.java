@@ -7,6 +7,7 @@ import io.stageflow.cluster.execution.UndeliveredRequest;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.io.StoreMonitor;
 import io.stageflow.cluster.keyed.DeliveryForwarder;
+import io.stageflow.cluster.keyed.FailedItemClient;
 import io.stageflow.cluster.keyed.KeyWatchers;
 import io.stageflow.cluster.keyed.KeyedStateMachine;
 import io.stageflow.cluster.keyed.LocalPartitionOutputs;
@@ -14,6 +15,7 @@ import io.stageflow.cluster.keyed.LostItemFinder;
 import io.stageflow.cluster.keyed.PartitionClient;
 import io.stageflow.cluster.keyed.PartitionReplay;
 import io.stageflow.cluster.keyed.ReleaseOutbox;
+import io.stageflow.cluster.keyed.VersionActivator;
 import io.stageflow.cluster.keyed.proto.LostItemsResponse;
 import io.stageflow.cluster.log.LogInventory;
 import io.stageflow.cluster.log.ReplicatedLog;
@@ -61,6 +63,8 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
     private final DeferredRunner deferredRunner;
     private final PartitionReplay replay;
     private final LostItemFinder lostItemFinder;
+    private final FailedItemClient failedItemClient;
+    private final VersionActivator versionActivator;
     private final ClusterAdministration administration;
     private final SharedState sharedState;
     private final StoreMonitor storeMonitor;
@@ -81,6 +85,8 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
         replay =
                 new PartitionReplay(environment, membership, groups, log.getInventory(), executor::processStoredRecord);
         lostItemFinder = new LostItemFinder(environment, rpc, groups, log);
+        failedItemClient = new FailedItemClient(environment, groups);
+        versionActivator = new VersionActivator(environment, rpc, membership, groups, stateMachine);
         sharedState = new SharedState(environment.getEventLoop(), membership);
         storeMonitor = new StoreMonitor(environment);
         stopCheck = new StopCheck(environment, rpc, membership, this::verifyStorage);
@@ -107,7 +113,8 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
         replay.start();
         storeMonitor.start();
         executor.start(deferredRunner, membership);
-        new ReleaseOutbox(environment, groups, log).start();
+        new ReleaseOutbox(environment, groups, log, deferredRunner::findReleasableSequence).start();
+        versionActivator.start();
         administration.start();
     }
 
@@ -148,6 +155,7 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
             problems.add("a slot move to this node may need nodes " + silentMemberIds);
         }
         replay.describeProblem().ifPresent(problems::add);
+        problems.addAll(listStateMismatches());
         return problems;
     }
 
@@ -194,6 +202,19 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
                     storeMonitor.describeProblem().ifPresent(report::setStoreProblem);
                     return report.build();
                 });
+    }
+
+    /** Describes each replica on this node whose state differs from another member's (I14). */
+    public List<String> listStateMismatches() {
+        return groups.listReplicaStatuses().stream()
+                .filter(status -> !status.divergentNodeIds().isEmpty())
+                .map(status -> "the state of partition %d differs from that on nodes %s"
+                        .formatted(status.groupId(), status.divergentNodeIds()))
+                .toList();
+    }
+
+    public FailedItemClient getFailedItemClient() {
+        return failedItemClient;
     }
 
     public ClusterAdministration getAdministration() {

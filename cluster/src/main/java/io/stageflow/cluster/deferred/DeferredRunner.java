@@ -104,6 +104,14 @@ public final class DeferredRunner {
                 .orElse(0);
     }
 
+    /** Returns the output up to which no stage needs released bodies, for a partition that this node leads. */
+    public long findReleasableSequence(int partitionId) {
+        return drivers.values().stream()
+                .mapToLong(driver -> driver.findReleasableSequence(partitionId))
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
     private StageDriver findDriver(DeferredTarget target) {
         StageDriver driver = drivers.get(target.getStageName());
         if (driver == null) {

@@ -88,6 +88,9 @@ final class LocalStore {
                 .addAllCoverage(session.coverage
                         .getOrDefault(partitionId, new SequenceSet())
                         .toDeltas())
+                .addAllCommittedCoverage(session.committedCoverage
+                        .getOrDefault(partitionId, new SequenceSet())
+                        .toDeltas())
                 .setCreditCount(context.getCreditCount())
                 .build();
     }

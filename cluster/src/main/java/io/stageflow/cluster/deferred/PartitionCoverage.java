@@ -72,13 +72,27 @@ final class PartitionCoverage {
 
     /** Returns the sequences that fewer than two live members cover. */
     SequenceSet findUnderReplicated() {
+        return findComplement(findCoveredTwice(
+                listLiveMembers().stream().map(member -> member.coverage).toList()));
+    }
+
+    /** Returns the sequence up to which two members have committed the results of each output. */
+    long findLastDurableSequence() {
+        return findCoveredTwice(members.stream()
+                                .map(member -> SequenceSet.fromDeltas(member.status.getCommittedCoverageList()))
+                                .toList())
+                        .findNextAbsent(1)
+                - 1;
+    }
+
+    private static SequenceSet findCoveredTwice(List<SequenceSet> coverages) {
         SequenceSet coveredOnce = new SequenceSet();
         SequenceSet coveredTwice = new SequenceSet();
-        for (MemberView member : listLiveMembers()) {
-            coveredTwice.addAll(SequenceSets.computeIntersection(coveredOnce, member.coverage));
-            coveredOnce.addAll(member.coverage);
+        for (SequenceSet coverage : coverages) {
+            coveredTwice.addAll(SequenceSets.computeIntersection(coveredOnce, coverage));
+            coveredOnce.addAll(coverage);
         }
-        return findComplement(coveredTwice);
+        return coveredTwice;
     }
 
     SequenceSet findComplement(SequenceSet sequences) {

@@ -10,6 +10,7 @@ import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.core.graph.BatchedDeferredStage;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.BodyReader;
+import io.stageflow.core.graph.BodyReclaimedException;
 import io.stageflow.core.graph.DeferredBatch;
 import io.stageflow.core.graph.DeferredStore;
 import io.stageflow.core.graph.KeyedOutput;
@@ -266,6 +267,9 @@ final class RangeProcessor {
                 if (body != null) {
                     batch.addOutput(item.output(), body);
                     return;
+                }
+                if (context.vertex().stage().needsReleasedBodies()) {
+                    failures.add(new BodyReclaimedException("the output's body no longer exists"));
                 }
             } catch (RuntimeException | StackOverflowError failure) {
                 if (Futures.isOperatingError(failure) && !UnavailableException.isPermanentLoss(failure)) {

@@ -83,6 +83,17 @@ final class StageDriver implements DeferredClient {
         return deferral.isAtCap() ? excessAgeNanos : backlogAgeNanos;
     }
 
+    /** See {@link DeferredRunner#findReleasableSequence}. */
+    long findReleasableSequence(int partitionId) {
+        if (!context.vertex().stage().needsReleasedBodies()) {
+            return Long.MAX_VALUE;
+        }
+        RangeScheduler scheduler = schedulers.get(partitionId);
+        return scheduler != null && context.hasLocalGeneration(scheduler.coverage.target)
+                ? scheduler.coverage.findLastDurableSequence()
+                : 0;
+    }
+
     void start() {
         store.start();
         environment.getEventLoop().scheduleRepeatedly(TICK_INTERVAL, this::onTick);

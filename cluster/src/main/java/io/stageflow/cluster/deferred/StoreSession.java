@@ -14,6 +14,9 @@ final class StoreSession {
     /** By partition, the span of the results that were submitted since its last retraction pass started. */
     final Map<Integer, SequenceSet.Range> addedSpans = new HashMap<>();
 
+    /** By partition, a part of the coverage that is known to survive a crash. */
+    Map<Integer, SequenceSet> committedCoverage = Map.of();
+
     long incarnation;
     long version;
     long committedVersion;
@@ -24,6 +27,13 @@ final class StoreSession {
     StoreSession(DeferredStore store) {
         this.store = store;
         this.coverage = new TreeMap<>(store.getCoverage());
+    }
+
+    /** Declares that the coverage may have shrunk. None of it counts as committed until the next commit. */
+    void startIncarnation(long newIncarnation) {
+        incarnation = newIncarnation;
+        committedCoverage = Map.of();
+        committedVersion = -1;
     }
 
     /**

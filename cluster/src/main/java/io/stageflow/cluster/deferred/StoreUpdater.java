@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -80,7 +81,7 @@ final class StoreUpdater {
                 })
                 .thenRun(() -> {
                     partitionIds.forEach(session.coverage::remove);
-                    session.incarnation = environment.getRandom().nextLong();
+                    session.startIncarnation(environment.getRandom().nextLong());
                 });
     }
 
@@ -101,7 +102,7 @@ final class StoreUpdater {
                     session.coverage.put(
                             StoreSession.getMarkerId(partitionId),
                             SequenceSets.createRange(generation, generation + 1));
-                    session.incarnation = environment.getRandom().nextLong();
+                    session.startIncarnation(environment.getRandom().nextLong());
                     session.isChangingGeneration = false;
                 },
                 _ -> {});
@@ -185,6 +186,8 @@ final class StoreUpdater {
         session.isCommitting = true;
         session.bytesSinceCommitStart = 0;
         session.committedVersion = session.version;
+        long incarnation = session.incarnation;
+        Map<Integer, SequenceSet> coverage = SequenceSet.copySets(session.coverage);
         Futures.handleResult(
                 environment,
                 commitExecutor.submit(Priority.DEFERRED, () -> {
@@ -193,6 +196,10 @@ final class StoreUpdater {
                 }),
                 _ -> {
                     session.isCommitting = false;
+                    if (session.incarnation == incarnation
+                            && context.vertex().stage().needsReleasedBodies()) {
+                        session.committedCoverage = coverage;
+                    }
                     startNextUpdate();
                 },
                 failure -> {
@@ -214,7 +221,7 @@ final class StoreUpdater {
                                             context.vertex().name()));
                 }),
                 session -> {
-                    session.incarnation = environment.getRandom().nextLong();
+                    session.startIncarnation(environment.getRandom().nextLong());
                     currentSession = session;
                 },
                 this::scheduleReopen);

@@ -43,14 +43,12 @@ final class FailedItemTable {
         return items;
     }
 
-    /** Returns the next items after {@code previousId}, without their content. The last page is empty. */
-    static FailedItems readPage(KeyValueReader state, ItemId previousId) {
-        FailedItems.Builder page = FailedItems.newBuilder();
-        state.scan(createFailedItemKey(previousId), FAILED_ITEM_COUNT_KEY, (_, value) -> {
-            FailedItem item = Codec.decodeTrusted(FailedItem::parseFrom, value);
-            if (!item.getId().equals(previousId)) {
-                page.addItems(item.toBuilder().clearItem());
-            }
+    /** Returns the first items from {@code startId} on, without their content. */
+    static FailedItems readPage(KeyValueReader state, ItemId startId) {
+        FailedItems.Builder page = FailedItems.newBuilder().setTotalCount(countItems(state));
+        state.scan(createFailedItemKey(startId), FAILED_ITEM_COUNT_KEY, (_, value) -> {
+            page.addItems(Codec.decodeTrusted(FailedItem::parseFrom, value).toBuilder()
+                    .clearItem());
             return page.getItemsCount() < PAGE_SIZE;
         });
         return page.build();

@@ -108,8 +108,8 @@ public final class KeyedStateMachine<I> implements GroupStateMachine {
     @Override
     public byte[] runQuery(int groupId, KeyValueReader state, byte[] encodedQuery) {
         KeyedQuery query = Codec.decodeTrusted(KeyedQuery::parseFrom, encodedQuery);
-        if (query.hasFailedItemsAfter()) {
-            return FailedItemTable.readPage(state, query.getFailedItemsAfter()).toByteArray();
+        if (query.hasFailedItemsFrom()) {
+            return FailedItemTable.readPage(state, query.getFailedItemsFrom()).toByteArray();
         }
         return query.hasKey() && getReplayId(state) == 0
                 ? stage.runQuery(state, query).toByteArray()

@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntToLongFunction;
 
 /** Sends the releases of the partitions that this node leads to the message log (I5). Owned by the event loop. */
 public final class ReleaseOutbox {
@@ -26,9 +27,13 @@ public final class ReleaseOutbox {
     private final NodeEnvironment environment;
     private final RaftGroups groups;
     private final MessageLog log;
+    private final IntToLongFunction releasableSequences;
     private final Set<Integer> busyPartitionIds = new HashSet<>();
 
-    public ReleaseOutbox(NodeEnvironment environment, RaftGroups groups, MessageLog log) {
+    /** {@code releasableSequences} maps a partition to the last output for which releases need not wait. */
+    public ReleaseOutbox(
+            NodeEnvironment environment, RaftGroups groups, MessageLog log, IntToLongFunction releasableSequences) {
+        this.releasableSequences = releasableSequences;
         this.environment = environment;
         this.groups = groups;
         this.log = log;
@@ -57,6 +62,8 @@ public final class ReleaseOutbox {
                     (_, value) -> releases.add(Codec.decodeTrusted(Release::parseFrom, value))
                             && releases.size() < BATCH_SIZE);
         }
+        long releasableSequence = releases.isEmpty() ? 0 : releasableSequences.applyAsLong(partitionId);
+        releases.removeIf(release -> release.getLastOutputSequence() > releasableSequence);
         if (releases.isEmpty()) {
             busyPartitionIds.remove(partitionId);
             return;

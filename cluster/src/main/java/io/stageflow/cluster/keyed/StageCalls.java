@@ -18,11 +18,13 @@ import io.stageflow.core.metrics.Metrics;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Passes items, commands and queries to the keyed stage, and records those that throw. Owned by the event loop. */
 final class StageCalls<I> {
+    private static final int LOGGED_FRAME_COUNT = 6;
     private static final Logger LOGGER = LoggerFactory.getLogger(StageCalls.class);
 
     private final Graph.KeyedVertex<I> vertex;
@@ -121,7 +123,13 @@ final class StageCalls<I> {
 
     /** Logs {@code failure}, and returns the part of it that is the same on all replicas. */
     private String reportFailure(String call, Throwable failure) {
-        LOGGER.warn("stage={} threw an exception for {}, which changed nothing", vertex.name(), call, failure);
+        // The exception's message may quote the item, which must stay out of logs.
+        LOGGER.warn(
+                "stage={} threw an exception for {}, which changed nothing: {} at {}",
+                vertex.name(),
+                call,
+                failure.getClass().getName(),
+                Stream.of(failure.getStackTrace()).limit(LOGGED_FRAME_COUNT).toList());
         return failure.getClass().getName();
     }
 }

@@ -20,6 +20,14 @@ public interface BatchedDeferredStage {
         return 0;
     }
 
+    /**
+     * Whether a released body stays until this stage has processed the outputs that precede the release. A stage whose
+     * results are obsolete by then returns false, so that its backlog holds no disk space.
+     */
+    default boolean needsReleasedBodies() {
+        return true;
+    }
+
     /** Whether a batch may block on anything except its bodies. If not, it runs on the shared workers. */
     default boolean isBlocking() {
         return true;

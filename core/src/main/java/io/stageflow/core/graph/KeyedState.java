@@ -12,7 +12,7 @@ public interface KeyedState extends KeyedView, KeyValueTransaction {
 
     /**
      * Declares that this key no longer refers to {@code body}. The body is reclaimed once all its keys have released
-     * it.
+     * it, and the deferred stages have processed the outputs of this call and of all earlier ones.
      */
     void releaseBody(BodyReference body);
 

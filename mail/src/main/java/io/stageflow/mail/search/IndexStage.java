@@ -81,6 +81,12 @@ public final class IndexStage implements BatchedDeferredStage {
         return IndexOutputs.decodeOutput(output).getBodySizeBytes();
     }
 
+    /** Only expunged messages are released. */
+    @Override
+    public boolean needsReleasedBodies() {
+        return false;
+    }
+
     @Override
     public boolean isBlocking() {
         return false;

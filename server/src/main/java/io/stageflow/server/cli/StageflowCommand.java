@@ -17,6 +17,7 @@ import picocli.CommandLine.Command;
             CertificatesCommand.class,
             ClusterCommand.class,
             DirectoryCommand.class,
+            FailedCommand.class,
             SenderCommand.class,
             MailboxCommand.class,
             NodeCommand.class,

@@ -61,6 +61,12 @@ public final class MonitoringRoutes {
                         "node_problems",
                         "Reasons why the node is not fully in service",
                         () -> node.listProblems().size());
+        environment
+                .getMetrics()
+                .registerGauge(
+                        "raft_state_mismatches",
+                        "Replicas on this node whose state checksum differs from another member's",
+                        () -> node.listStateMismatches().size());
         operations.addOperation("status", _ -> createStatus(sample -> sample.value() != 0));
         operations.addOperation(
                 "queue",

@@ -79,6 +79,7 @@ public final class NodeProcess {
         environment.getTransport().listen(nodeSettings.transportAddress());
         new MonitoringRoutes(environment, services, graph).addRoutes();
         new ControlRoutes(services, nodeSettings).addRoutes(settings);
+        new FailedItemRoutes(services.runtime(), services.adminServer()).addRoutes();
         application.startFrontEnds(services);
         services.adminServer().start();
         if (nodeSettings.agentCheckAddress() != null) {

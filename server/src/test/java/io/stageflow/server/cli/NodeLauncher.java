@@ -22,7 +22,8 @@ final class NodeLauncher {
         command.addAll(List.of(StageflowCommand.class.getName(), "node", "--config", configurationFile.toString()));
         return new ProcessBuilder(command)
                 .redirectErrorStream(true)
-                .redirectOutput(ProcessBuilder.Redirect.appendTo(configurationFile.resolveSibling("nodes.log").toFile()))
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(
+                        configurationFile.resolveSibling("nodes.log").toFile()))
                 .start();
     }
 }

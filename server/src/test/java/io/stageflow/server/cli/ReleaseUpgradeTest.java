@@ -78,7 +78,8 @@ class ReleaseUpgradeTest {
     @ValueSource(strings = "0.1.0")
     void keepsAllMailOfAReleaseThatWasKilledUnderLoad(String release) throws Exception {
         extractArchive("/upgrade/" + release + ".zip");
-        Expected expected = Json.MAPPER.readValue(Files.readAllBytes(directory.resolve("expected.json")), Expected.class);
+        Expected expected =
+                Json.MAPPER.readValue(Files.readAllBytes(directory.resolve("expected.json")), Expected.class);
         startNodes(expected);
 
         for (var mailbox : expected.mailboxes().entrySet()) {
@@ -89,7 +90,9 @@ class ReleaseUpgradeTest {
                 assertThat(actual).usingRecursiveComparison().isEqualTo(mailbox.getValue());
             }
         }
-        List<String> acknowledgedBodies = expected.acknowledgedSubjects().stream().map(subject -> "Body of " + subject).toList();
+        List<String> acknowledgedBodies = expected.acknowledgedSubjects().stream()
+                .map(subject -> "Body of " + subject)
+                .toList();
         waitUntil(() -> readBodies(expected, LOAD_USER).containsAll(acknowledgedBodies));
         assertThat(readBodies(expected, LOAD_USER)).doesNotHaveDuplicates();
 
@@ -106,7 +109,8 @@ class ReleaseUpgradeTest {
         earlier.folders().forEach((name, earlierFolder) -> {
             FolderContent folder = Objects.requireNonNull(actual.folders().get(name));
             assertThat(folder.uidValidity()).as(name).isEqualTo(earlierFolder.uidValidity());
-            assertThat(folder.messages()).as(name)
+            assertThat(folder.messages())
+                    .as(name)
                     .filteredOn(message -> message.uid() < earlierFolder.uidNext())
                     .containsExactlyElementsOf(earlierFolder.messages());
         });
@@ -127,12 +131,16 @@ class ReleaseUpgradeTest {
     private void startNodes(Expected expected) throws Exception {
         Path hosts = Files.write(
                 directory.resolve("hosts"),
-                Stream.of(0, 1, 2, 3).map(nodeId -> "%s node%d.test".formatted(getAddress(nodeId), nodeId)).toList());
+                Stream.of(0, 1, 2, 3)
+                        .map(nodeId -> "%s node%d.test".formatted(getAddress(nodeId), nodeId))
+                        .toList());
         for (int nodeId : NODE_IDS) {
-            processes.add(NodeLauncher.startProcess(directory.resolve(nodeId + ".conf"), "-Djdk.net.hosts.file=" + hosts));
+            processes.add(
+                    NodeLauncher.startProcess(directory.resolve(nodeId + ".conf"), "-Djdk.net.hosts.file=" + hosts));
         }
         String url = "http://%s:%d".formatted(getAddress(0), expected.ports().get("http"));
-        waitUntil(() -> CommandResult.runCommand("cluster", "status", "--url", url).exitCode() == 0);
+        waitUntil(() ->
+                CommandResult.runCommand("cluster", "status", "--url", url).exitCode() == 0);
     }
 
     private MailboxContent readMailbox(Expected expected, String user) throws Exception {
@@ -140,11 +148,17 @@ class ReleaseUpgradeTest {
             Map<String, FolderContent> folders = new TreeMap<>();
             for (Folder folder : store.getDefaultFolder().list("*")) {
                 if ((folder.getType() & Folder.HOLDS_MESSAGES) != 0) {
-                    folders.put(BASE64MailboxEncoder.encode(folder.getFullName()), readFolder((IMAPFolder) folder, expected.searchWords()));
+                    folders.put(
+                            BASE64MailboxEncoder.encode(folder.getFullName()),
+                            readFolder((IMAPFolder) folder, expected.searchWords()));
                 }
             }
             return new MailboxContent(
-                    Stream.of(store.getDefaultFolder().listSubscribed("*")).map(Folder::getFullName).sorted().toList(), folders);
+                    Stream.of(store.getDefaultFolder().listSubscribed("*"))
+                            .map(Folder::getFullName)
+                            .sorted()
+                            .toList(),
+                    folders);
         }
     }
 
@@ -162,10 +176,17 @@ class ReleaseUpgradeTest {
                 byte[] content = ((IMAPMessage) message).getMimeStream().readAllBytes();
                 messages.add(new MessageSummary(
                         folder.getUID(message),
-                        Stream.of(flags.toString().split(" ", -1)).filter(flag -> !flag.isEmpty()).sorted().toList(),
+                        Stream.of(flags.toString().split(" ", -1))
+                                .filter(flag -> !flag.isEmpty())
+                                .sorted()
+                                .toList(),
                         message.getReceivedDate().toInstant().getEpochSecond(),
-                        HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(content)),
-                        searchWords.stream().filter(word -> matches.getOrDefault(word, List.of()).contains(message)).toList()));
+                        HexFormat.of()
+                                .formatHex(MessageDigest.getInstance("SHA-256").digest(content)),
+                        searchWords.stream()
+                                .filter(word ->
+                                        matches.getOrDefault(word, List.of()).contains(message))
+                                .toList()));
             }
             return new FolderContent(folder.getUIDValidity(), folder.getUIDNext(), messages);
         }
@@ -198,7 +219,8 @@ class ReleaseUpgradeTest {
         message.setFrom("sender@example.org");
         message.setText(text);
         try (Transport transport = session.getTransport("smtp")) {
-            transport.connect(getAddress(2), Objects.requireNonNull(expected.ports().get("smtp")), null, null);
+            transport.connect(
+                    getAddress(2), Objects.requireNonNull(expected.ports().get("smtp")), null, null);
             transport.sendMessage(message, InternetAddress.parse(recipient));
         }
     }

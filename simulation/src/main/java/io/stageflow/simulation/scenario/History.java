@@ -17,10 +17,13 @@ import java.util.TreeMap;
  * invariants at the event that it reports.
  */
 final class History {
+    final ApplicationSettings application = new ApplicationSettings();
+
     private final Simulation simulation;
     private final List<Operation> operations = new ArrayList<>();
     private final Map<String, List<Operation>> appliedOperationsByKey = new TreeMap<>();
     private final Map<String, NavigableMap<Long, Operation>> outputsByKey = new TreeMap<>();
+    private final Map<String, Integer> versionsByElement = new TreeMap<>();
 
     History(Simulation simulation) {
         this.simulation = simulation;
@@ -104,6 +107,13 @@ final class History {
         }
     }
 
+    /** Called with the version in effect whenever any replica computes element {@code index} of {@code key}. */
+    void onStageVersion(String key, int index, int version) {
+        String element = "key=" + key + " index=" + index;
+        Invariant.I14_ONE_VERSION_PER_POSITION.check(
+                simulation, versionsByElement.computeIfAbsent(element, _ -> version) == version, () -> element);
+    }
+
     /** Checks a read of {@code key} that began when {@code minCount} operations were applied on some replica. */
     void onQueryResult(String key, int minCount, int count) {
         Invariant.I8_LINEARIZABLE_READS.check(
@@ -132,7 +142,9 @@ final class History {
                     : Invariant.I9_NO_DELIVERY_PAST_A_GAP;
             invariant.check(
                     simulation,
-                    !predecessor.keys.contains(key) || predecessor.referencesByKey.containsKey(key),
+                    !predecessor.keys.contains(key)
+                            || predecessor.referencesByKey.containsKey(key)
+                            || predecessor.failedKeys.contains(key),
                     () -> operation + " precedes " + predecessor + " in key=" + key);
         }
     }

@@ -12,6 +12,7 @@ import io.stageflow.core.graph.KeyedStage;
 import io.stageflow.core.graph.KeyedState;
 import io.stageflow.core.graph.KeyedView;
 import io.stageflow.core.graph.StatelessStage;
+import io.stageflow.simulation.ProcessTerminatedError;
 import io.stageflow.simulation.SimulatedProcess;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -48,11 +49,13 @@ final class ListGraph implements StatelessStage<Integer, ListGraph.Item>, KeyedS
     private final NodeEnvironment environment;
     private final History history;
     private final ChecksumStore store;
+    private final int version;
 
     private ListGraph(NodeEnvironment environment, History history, ChecksumStore store) {
         this.environment = environment;
         this.history = history;
         this.store = store;
+        this.version = history.application.installedVersion;
     }
 
     static Graph<Integer> createGraph(NodeEnvironment environment, History history, ChecksumStore store) {
@@ -94,12 +97,35 @@ final class ListGraph implements StatelessStage<Integer, ListGraph.Item>, KeyedS
     }
 
     @Override
+    public boolean needsReleasedBodies() {
+        return history.application.needsReleasedBodies;
+    }
+
+    @Override
+    public int getVersion() {
+        return version;
+    }
+
+    @Override
+    public int getOldestVersion() {
+        return 1;
+    }
+
+    @Override
     public void applyItem(KeyedState state, Item item, BodyReference reference) {
         Operation operation = history.getOperation(item.operationId());
         Invariant.STAGE_OUTPUT_CORRECT.check(
                 history.getSimulation(),
                 item.checksum() == FALLBACK_CHECKSUM || item.checksum() == Arrays.hashCode(operation.body),
                 operation::toString);
+        if (history.application.hasThrowingItems && state.getStageVersion() == 1 && operation.id % 8 == 0) {
+            // The other checks fail if any of these changes survives the exception.
+            state.put(LENGTH_KEY, encodeInteger(0));
+            state.emitOutput(encodeInteger(operation.id), reference);
+            state.releaseBody(reference);
+            operation.failedKeys.add(state.getKey());
+            throw new ArithmeticException("version=1 cannot apply operationId=" + operation.id);
+        }
         appendOperation(state, operation, reference);
     }
 
@@ -116,7 +142,19 @@ final class ListGraph implements StatelessStage<Integer, ListGraph.Item>, KeyedS
 
     @Override
     public byte[] processOutput(KeyedOutput output, Body body) {
-        return encodeInteger(computeChecksum(history.getOperation(decodeInteger(output.value())), body));
+        Operation operation = history.getOperation(decodeInteger(output.value()));
+        operation.processedKeys.add(output.key());
+        return encodeInteger(computeChecksum(operation, body));
+    }
+
+    @Override
+    public byte[] createFallback(KeyedOutput output) {
+        Operation operation = history.getOperation(decodeInteger(output.value()));
+        Invariant.I5_BODY_STAYS_UNTIL_PROCESSED.check(
+                history.getSimulation(),
+                !needsReleasedBodies() || operation.processedKeys.contains(output.key()),
+                operation::toString);
+        return new byte[0];
     }
 
     @Override
@@ -128,10 +166,11 @@ final class ListGraph implements StatelessStage<Integer, ListGraph.Item>, KeyedS
     private int appendOperation(KeyedState state, Operation operation, BodyReference reference) {
         // A real process would have ended at its halt. This one finishes its task on a store that was rolled back.
         if (!((SimulatedProcess) environment).isAlive()) {
-            throw new IllegalStateException("The process has ended");
+            throw new ProcessTerminatedError();
         }
         int index = decodeInteger(runQuery(state, new byte[0]));
         state.put(LENGTH_KEY, encodeInteger(index + 1));
+        history.onStageVersion(state.getKey(), index, state.getStageVersion());
         history.onApply(state.getKey(), index, operation, reference);
         if (operation.kind == Operation.Kind.RELEASE) {
             state.releaseBody(reference);

@@ -46,6 +46,12 @@ final class Operation {
     /** Has an entry for each key that has applied the operation. */
     final Map<String, BodyReference> referencesByKey = new TreeMap<>();
 
+    /** The keys for which the keyed stage has thrown, including those that a retry has applied since. */
+    final Set<String> failedKeys = new TreeSet<>();
+
+    /** The keys whose output the deferred stage has processed with the body. */
+    final Set<String> processedKeys = new TreeSet<>();
+
     final Set<String> releasingKeys = new TreeSet<>();
     State state = State.CREATED;
     int nodeId;

@@ -31,12 +31,17 @@ public final class Scenario {
     private final ScenarioCluster cluster;
     private final Simulation simulation;
     private final History history;
+    private final ApplicationUpgrade upgrade;
+    private final boolean hasUpgrade;
 
     /** {@code trace} receives one line for each fault, restart and administrative command. */
     public Scenario(long seed, Consumer<String> trace) {
         this.cluster = new ScenarioCluster(seed, /* hasRandomSettings= */ true, trace);
         this.simulation = cluster.simulation;
         this.history = cluster.history;
+        this.upgrade = new ApplicationUpgrade(cluster);
+        this.hasUpgrade = seed % 4 == 2;
+        history.application.needsReleasedBodies = seed % 7 == 3;
     }
 
     /**
@@ -57,7 +62,10 @@ public final class Scenario {
         FaultInjector injector = new FaultInjector(cluster, workload, operator);
         workload.runActionsRepeatedly();
         injector.injectFaultsRepeatedly();
-        checkMemoryRepeatedly();
+        if (hasUpgrade) {
+            upgrade.scheduleUpgrade(faultPhaseDuration);
+        }
+        checkNodesRepeatedly();
         simulation.advanceTime(faultPhaseDuration);
         cluster.traceEvent("all faults end");
         workload.stop();
@@ -84,7 +92,7 @@ public final class Scenario {
                 Duration.ofNanos(simulation.getNanoTime()));
     }
 
-    private void checkMemoryRepeatedly() {
+    private void checkNodesRepeatedly() {
         for (Client client : cluster.machines.listRunningNodes()) {
             double usedBytes = client.environment.getMetrics().listMetrics().stream()
                     .filter(metric -> metric.name().endsWith("_memory_bytes"))
@@ -94,8 +102,10 @@ public final class Scenario {
                     simulation,
                     usedBytes >= 0 && usedBytes <= client.environment.getMemoryBudgetBytes(),
                     () -> "nodeId=" + client.environment.getNodeId() + " usedBytes=" + usedBytes);
+            List<String> mismatches = client.node.listStateMismatches();
+            Invariant.I14_STATE_CHECKSUMS_AGREE.check(simulation, mismatches.isEmpty(), mismatches::toString);
         }
-        simulation.schedule(Duration.ofSeconds(1), this::checkMemoryRepeatedly);
+        simulation.schedule(Duration.ofSeconds(1), this::checkNodesRepeatedly);
     }
 
     private void checkAcceptance() {
@@ -119,9 +129,15 @@ public final class Scenario {
                 Invariant.I3_EVERY_COMMIT_ENDS,
                 () -> listNodeIds(client -> !client.getPendingCommits().isEmpty()));
         awaitLiveness(
+                Invariant.I14_NEW_VERSION_TAKES_EFFECT,
+                () -> listNodeIds(client -> client.environment.sumMetric("keyed_outdated_replicas") > 0));
+        awaitLiveness(
                 Invariant.I10_ACKNOWLEDGED_REQUEST_APPLIED,
-                () -> history.listOperations().stream()
-                        .filter(operation -> operation.state == Operation.State.ACKNOWLEDGED && !operation.isApplied())
+                () -> Stream.concat(
+                                upgrade.retryFailedItems().stream(),
+                                history.listOperations().stream()
+                                        .filter(operation -> operation.state == Operation.State.ACKNOWLEDGED
+                                                && !operation.isApplied()))
                         .toList());
         awaitLiveness(
                 Invariant.I10_SUPERSEDED_STREAMS_CLOSE,

@@ -1,0 +1,63 @@
+package io.stageflow.server.cli;
+
+import io.stageflow.server.config.Json;
+import io.stageflow.server.node.FailedItemRoutes;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "failed", description = "Manage the items for which the keyed stage threw an exception.")
+final class FailedCommand {
+    private static final String ID_DESCRIPTION = "An id from `failed list`, or `" + FailedItemRoutes.ALL_IDS + "`.";
+
+    @Command(name = "list", description = "Count the failed items, and list the first ones of each partition.")
+    int listItems(@Mixin AdminOptions admin) throws IOException, InterruptedException {
+        var listing = admin.sendRequest("GET", "/failed-items", Map.of(), FailedItemRoutes.Listing.class);
+        admin.printResult(listing, () -> {
+            listing.items()
+                    .forEach(item -> System.out.printf(
+                            "%s  %s  %s%n",
+                            item.id(), Json.MAPPER.writeValueAsString(item.key()), item.exceptionClass()));
+            System.out.printf("%d of %d failed items listed.%n", listing.items().size(), listing.totalCount());
+            printUnavailable(listing.unavailablePartitionIds());
+        });
+        return listing.unavailablePartitionIds().isEmpty() ? 0 : 1;
+    }
+
+    @Command(name = "retry", description = "Apply failed items again. Those that throw again are kept.")
+    int retryItems(@Mixin AdminOptions admin, @Parameters(paramLabel = "ID", description = ID_DESCRIPTION) String id)
+            throws IOException, InterruptedException {
+        return runAction(admin, "retry", id, "%d items retried; %d failed again.%n");
+    }
+
+    @Command(name = "discard", description = "Delete failed items and release their bodies. This is final.")
+    int discardItems(@Mixin AdminOptions admin, @Parameters(paramLabel = "ID", description = ID_DESCRIPTION) String id)
+            throws IOException, InterruptedException {
+        return runAction(admin, "discard", id, "%d items discarded.%n");
+    }
+
+    private static int runAction(AdminOptions admin, String action, String id, String format)
+            throws IOException, InterruptedException {
+        var outcome =
+                admin.sendRequest("POST", "/failed-items/" + action, Map.of("id", id), FailedItemRoutes.Outcome.class);
+        admin.printResult(outcome, () -> {
+            System.out.printf(format, outcome.selectedCount(), outcome.failedCount());
+            printUnavailable(outcome.unavailablePartitionIds());
+        });
+        boolean isFound = outcome.selectedCount() > 0 || id.equals(FailedItemRoutes.ALL_IDS);
+        return isFound
+                        && outcome.failedCount() == 0
+                        && outcome.unavailablePartitionIds().isEmpty()
+                ? 0
+                : 1;
+    }
+
+    private static void printUnavailable(List<Integer> partitionIds) {
+        if (!partitionIds.isEmpty()) {
+            System.out.printf("Partitions %s did not answer, and are not counted.%n", partitionIds);
+        }
+    }
+}

@@ -1,0 +1,116 @@
+package io.stageflow.simulation.keyed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stageflow.core.graph.KeyedView;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class StageVersionTest {
+    private final LedgerCluster cluster = new LedgerCluster();
+
+    @BeforeEach
+    void confirmBalance() {
+        cluster.sendAmounts(900);
+        assertThat(cluster.readBalances()).containsExactly(900, 900, 900);
+    }
+
+    @Test
+    void switchesWhenTheLastReplicaHasTheNewVersion() {
+        cluster.restartNode(0, new LedgerStage.WithFee());
+        cluster.restartNode(1, new LedgerStage.WithFee());
+        cluster.sendAmounts(-10, -10);
+        assertThat(cluster.readBalances()).containsExactly(880, 880, 880);
+
+        cluster.restartNode(2, new LedgerStage.WithFee());
+        cluster.sendAmounts(-10);
+        cluster.machines.getMachine(0).wipeStorage();
+        cluster.restartNode(0, new LedgerStage.WithFee());
+
+        assertThat(cluster.readBalances()).containsExactly(869, 869, 869);
+        assertThat(cluster.machines.sumMetric("keyed_outdated_replicas")).isZero();
+        assertThat(cluster.machines.listRunningNodes())
+                .allMatch(node -> node.listProblems().isEmpty());
+    }
+
+    @Test
+    void allowsARollbackOnlyBeforeTheSwitch() {
+        cluster.restartNode(0, new LedgerStage.WithFee());
+        cluster.restartNode(0, new LedgerStage());
+        assertThat(cluster.readBalances()).containsExactly(900, 900, 900);
+
+        for (int nodeId = 0; nodeId < 3; nodeId++) {
+            cluster.restartNode(nodeId, new LedgerStage.WithFee());
+        }
+        assertRefused(new LedgerStage(), "runs version=2 of stage=ledger, but this code has version=1");
+    }
+
+    @Test
+    void refusesAnUndeclaredChangeAlsoWithAnEmptyDisk() {
+        LedgerStage changedStage = new LedgerStage() {
+            @Override
+            public String describeParameters() {
+                return "fee=1";
+            }
+        };
+        assertRefused(changedStage, "its code or parameters have changed");
+        cluster.machines.getMachine(0).wipeStorage();
+        assertRefused(changedStage, "its code or parameters have changed");
+    }
+
+    @Test
+    void refusesAVersionWithoutTheOneInEffect() {
+        assertRefused(
+                new LedgerStage.WithFee() {
+                    @Override
+                    public int getOldestVersion() {
+                        return 2;
+                    }
+                },
+                "implements only versions from 2");
+    }
+
+    @Test
+    void refusesAVersionThatChangesConfirmedResults() {
+        assertRefused(
+                new LedgerStage.WithFee() {
+                    @Override
+                    int computeBalance(KeyedView state, int balance, int amount) {
+                        return balance + amount - 1;
+                    }
+                },
+                "changes the results of items");
+
+        cluster.restartNode(0, new LedgerStage());
+        assertThat(cluster.readBalances()).containsExactly(900, 900, 900);
+    }
+
+    @Test
+    void reportsADivergedReplicaUntilItIsReplaced() {
+        cluster.restartNode(0, new LedgerStage() {
+            @Override
+            int computeBalance(KeyedView state, int balance, int amount) {
+                return balance + Math.abs(amount);
+            }
+        });
+        cluster.sendAmounts(-10, 5);
+        assertThat(cluster.machines.getNode(0).listProblems())
+                .singleElement()
+                .asString()
+                .startsWith("the state of partition %d differs".formatted(cluster.partitionId));
+
+        cluster.machines.getMachine(0).wipeStorage();
+        cluster.restartNode(0, new LedgerStage());
+
+        assertThat(cluster.readBalances()).containsExactly(895, 895, 895);
+        assertThat(cluster.machines.listRunningNodes())
+                .allMatch(node -> node.listStateMismatches().isEmpty());
+    }
+
+    private void assertRefused(LedgerStage stage, String expectedMessage) {
+        cluster.haltCauses.clear();
+        cluster.restartNode(0, stage);
+        assertThat(cluster.haltCauses).singleElement().asString().contains(expectedMessage);
+        assertThat(cluster.readBalances()).containsExactly(900, 900);
+    }
+}
