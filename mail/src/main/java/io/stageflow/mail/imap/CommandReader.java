@@ -22,6 +22,7 @@ final class CommandReader {
     private static final int MAX_KEYWORD_LENGTH = 100;
 
     private final ImapConnection connection;
+    private final FolderNames folderNames;
     private int remainingBytes;
     private String line = "";
     private int position;
@@ -32,7 +33,8 @@ final class CommandReader {
     }
 
     /** Reads the first line of a command of at most {@code maxCommandBytes}, not counting an appended message. */
-    CommandReader(ImapConnection connection, int maxCommandBytes) throws IOException {
+    CommandReader(ImapConnection connection, int maxCommandBytes, FolderNames folderNames) throws IOException {
+        this.folderNames = folderNames;
         this.connection = connection;
         this.remainingBytes = maxCommandBytes;
         readNextLine();
@@ -142,7 +144,7 @@ final class CommandReader {
     }
 
     String readFolderName() throws IOException {
-        return FolderNames.normalizeInbox(readString());
+        return folderNames.parseName(readString());
     }
 
     long peekLiteralLength() {

@@ -26,11 +26,15 @@ record FolderCommands(
             case "UNSUBSCRIBE" ->
                 client.executeCommand(
                         MailboxCommand.newBuilder().setUnsubscribe(FolderNames.validateName(readLastName(reader))));
-            case "LIST", "LSUB" -> new ListCommand(connection, client, command).listFolders(reader);
+            case "LIST", "LSUB" ->
+                new ListCommand(connection, client, settings.getFolderNames(), command).listFolders(reader);
             case "STATUS" -> writeStatus(reader.readFolderName(), reader.readList(reader::readKeyword));
-            case "NAMESPACE" -> connection.writeLine("* NAMESPACE ((\"\" \"/\")) NIL NIL");
+            case "NAMESPACE" ->
+                connection.writeLine(
+                        "* NAMESPACE ((\"\" " + settings.getFolderNames().formatDelimiter() + ")) NIL NIL");
             case "GETQUOTAROOT" -> {
-                connection.writeLine("* QUOTAROOT " + ImapSyntax.formatString(readLastName(reader)) + " \"\"");
+                connection.writeLine(
+                        "* QUOTAROOT " + settings.getFolderNames().formatName(readLastName(reader)) + " \"\"");
                 writeQuota("");
             }
             case "GETQUOTA" -> writeQuota(readLastName(reader));
@@ -79,7 +83,7 @@ record FolderCommands(
         StateQuery.Builder query = StateQuery.newBuilder().setFolderId(folderId);
         MailboxReply reply = client.runQuery(items.contains("RECENT") ? query.setSnapshot(true) : query.setState(true));
         FolderState state = reply.getState();
-        connection.writeLine("* STATUS " + ImapSyntax.formatString(name) + " "
+        connection.writeLine("* STATUS " + settings.getFolderNames().formatName(name) + " "
                 + ImapSyntax.formatList(items.stream()
                         .map(item -> item + " "
                                 + switch (item) {

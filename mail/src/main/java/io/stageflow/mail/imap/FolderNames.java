@@ -1,28 +1,35 @@
 package io.stageflow.mail.imap;
 
 import io.stageflow.mail.mailbox.Folders;
-import java.util.regex.Pattern;
 
-/** The syntax of folder names and of LIST patterns. */
-final class FolderNames {
-    private static final String INBOX = Folders.INBOX.getName();
-    /** Printable ASCII in modified UTF-7. */
-    private static final Pattern VALID_NAME = Pattern.compile("(?:[ -~&&[^&]]|&[A-Za-z0-9+,]*+-)++");
-
-    private FolderNames() {}
-
-    static String normalizeInbox(String name) {
-        return (name + "/").regionMatches(true, 0, INBOX + "/", 0, INBOX.length() + 1)
-                ? INBOX + name.substring(INBOX.length())
-                : name;
+/** Converts between the folder names of clients, which use {@code delimiter}, and stored names, which use a slash. */
+record FolderNames(char delimiter) {
+    String parseName(String clientName) {
+        return Folders.normalizeInbox(swapDelimiters(clientName));
     }
 
-    /** Returns {@code name} without a trailing delimiter. */
+    String formatName(String storedName) {
+        return ImapSyntax.formatString(swapDelimiters(storedName));
+    }
+
+    String formatDelimiter() {
+        return formatName("/");
+    }
+
+    /** Exchanges the two characters, so that every stored name has a client name under either delimiter. */
+    String swapDelimiters(String name) {
+        char[] characters = name.toCharArray();
+        for (int index = 0; index < characters.length; index++) {
+            char character = characters[index];
+            characters[index] = character == '/' ? delimiter : character == delimiter ? '/' : character;
+        }
+        return new String(characters);
+    }
+
+    /** Returns the stored {@code name} without a trailing delimiter. */
     static String validateName(String name) {
         String trimmed = name.endsWith("/") ? name.substring(0, name.length() - 1) : name;
-        if (trimmed.length() > Folders.MAX_NAME_LENGTH
-                || !VALID_NAME.matcher(trimmed).matches()
-                || ("/" + trimmed + "/").contains("//")) {
+        if (!Folders.isValidName(trimmed)) {
             throw ImapException.createNo("[CANNOT] A name has at most " + Folders.MAX_NAME_LENGTH
                     + " characters of modified UTF-7 and no empty level");
         }

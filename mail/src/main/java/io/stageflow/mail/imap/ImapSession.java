@@ -66,7 +66,10 @@ final class ImapSession implements Runnable {
         try {
             while (!isLoggedOut) {
                 extendDeadline();
-                CommandReader reader = new CommandReader(connection, ImapConnection.MAX_COMMAND_BYTES);
+                CommandReader reader = new CommandReader(
+                        connection,
+                        ImapConnection.MAX_COMMAND_BYTES,
+                        context.settings().getFolderNames());
                 extendDeadline();
                 runCommand(reader);
                 connection.releaseMemory();

@@ -16,7 +16,7 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /** LIST and LSUB. Their time is linear in the names and the response, and they hold only the names. */
-record ListCommand(ImapConnection connection, MailboxClient client, String command) {
+record ListCommand(ImapConnection connection, MailboxClient client, FolderNames folderNames, String command) {
     /** The special-use attributes of top-level folders, by lower-case name. */
     private static final Map<String, String> SPECIAL_USES = Map.of(
             "junk", "\\Junk", "sent", "\\Sent", "drafts", "\\Drafts", "trash", "\\Trash", "archive", "\\Archive");
@@ -35,7 +35,8 @@ record ListCommand(ImapConnection connection, MailboxClient client, String comma
         if (pattern.isEmpty() && isList()) {
             writeEntry("", "\\Noselect");
         } else {
-            writeMatches(readNames(), new ListPattern(reference + pattern), isSpecialUseOnly);
+            writeMatches(
+                    readNames(), new ListPattern(folderNames.swapDelimiters(reference + pattern)), isSpecialUseOnly);
         }
     }
 
@@ -92,8 +93,9 @@ record ListCommand(ImapConnection connection, MailboxClient client, String comma
     /** Omits empty {@code attributes}. */
     private void writeEntry(String name, String... attributes) throws IOException {
         connection.writeLine("* " + command + " "
-                + ImapSyntax.formatList(Stream.of(attributes).filter(attribute -> !attribute.isEmpty())) + " \"/\" "
-                + ImapSyntax.formatString(name));
+                + ImapSyntax.formatList(Stream.of(attributes).filter(attribute -> !attribute.isEmpty())) + " "
+                + folderNames.formatDelimiter() + " "
+                + folderNames.formatName(name));
     }
 
     /** Returns whether the option SPECIAL-USE is given. */
