@@ -3,58 +3,59 @@ package io.stageflow.mail.mime;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.ibm.icu.charset.CharsetICU;
+import com.ibm.icu.charset.CharsetProviderICU;
 import java.nio.charset.Charset;
-import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 import org.htmlunit.cyberneko.xerces.util.StandardEncodingTranslator;
 
-/** Resolves the charset labels of the JDK, of UTF-7 and of the WHATWG Encoding Standard. */
+/** Resolves the charset labels of the WHATWG Encoding Standard, and then those of ICU, which include IANA's. */
 final class CharsetLabels {
-    // Charset.forName searches the class path for each unknown name, which takes milliseconds.
-    private static final Map<String, Charset> CHARSETS_BY_LABEL = indexCharsets();
+    private static final Pattern LABEL = Pattern.compile("[\\w .:+-]{1,45}");
+    /** {@link Charset#forName} searches the class path for a name that the JDK lacks, which takes milliseconds. */
+    private static final Map<String, Charset> CHARSETS_BY_NAME = new ConcurrentHashMap<>();
 
     private CharsetLabels() {}
 
     /** Returns the superset that senders mean by {@code label}, or UTF-8 if it is unknown. */
     static Charset findCharset(String label) {
-        return CHARSETS_BY_LABEL.getOrDefault(label.toLowerCase(Locale.ROOT), UTF_8);
+        return CHARSETS_BY_NAME.computeIfAbsent(findName(label.toLowerCase(Locale.ROOT)), CharsetLabels::loadCharset);
     }
 
-    private static Map<String, Charset> indexCharsets() {
-        Map<String, Charset> installed = new HashMap<>();
-        Charset.availableCharsets().forEach((name, charset) -> {
-            // The other charsets of ICU are not used in mail, and their aliases would hide those of the JDK.
-            if (!(charset instanceof CharsetICU) || name.equals("UTF-7") || name.startsWith("ISO-8859-")) {
-                installed.put(name.toLowerCase(Locale.ROOT), charset);
-                charset.aliases().forEach(alias -> installed.put(alias.toLowerCase(Locale.ROOT), charset));
+    private static String findName(String label) {
+        return switch (label) {
+            case "", "us-ascii", "ascii", "ansi_x3.4-1968" -> "utf-8";
+            // The standard takes utf-16 for little-endian, and ICU takes cp932 for Chinese.
+            case "utf-16" -> label;
+            case "cp932" -> "windows-31j";
+            default -> {
+                String name = StandardEncodingTranslator.INSTANCE.encodingNameFromLabel(label);
+                if (name != null && !name.equals(StandardEncodingTranslator.REPLACEMENT)) {
+                    yield name;
+                }
+                Charset charset =
+                        LABEL.matcher(label).matches() ? new CharsetProviderICU().charsetForName(label) : null;
+                yield charset == null ? "utf-8" : charset.name();
             }
-        });
-        Map<String, String> namesByLabel = new HashMap<>();
-        StandardEncodingTranslator.ENCODING_FROM_LABEL.keySet().forEach(label -> namesByLabel.put(label, label));
-        installed.forEach(
-                (label, charset) -> namesByLabel.put(label, charset.name().toLowerCase(Locale.ROOT)));
-        Map<String, Charset> charsets = new HashMap<>();
-        namesByLabel.forEach((label, name) -> charsets.put(
-                label, installed.getOrDefault(findSupersetName(name), installed.getOrDefault(name, UTF_8))));
-        return charsets;
+        };
     }
 
-    private static String findSupersetName(String name) {
-        String standardName = StandardEncodingTranslator.INSTANCE.encodingNameFromLabel(name);
-        // For browsers, these two are windows-1252 and UTF-16LE.
-        boolean keepsName = name.equals("us-ascii") || name.equals("utf-16");
-        String encodingName = standardName == null || keepsName ? name : standardName.toLowerCase(Locale.ROOT);
+    private static Charset loadCharset(String name) {
         // Under these names the JDK has IBM's code page, or one without the vendor characters of the standard.
-        return switch (encodingName) {
-            case "us-ascii" -> "utf-8";
-            case "gbk" -> "gb18030";
-            case "big5-hkscs", "x-ibm950" -> "x-ms950-hkscs";
+        String supersetName = switch (name.toLowerCase(Locale.ROOT)) {
+            case "gbk", "gb2312" -> "GB18030";
+            case "big5", "big5-hkscs", "x-ibm950" -> "x-MS950-HKSCS";
             case "iso-2022-jp" -> "x-windows-iso2022jp";
-            case "euc-jp" -> "x-eucjp-open";
-            case "x-ibm942c" -> "windows-31j";
-            case "x-ibm949" -> "x-windows-949";
-            default -> encodingName;
+            case "euc-jp" -> "x-eucJP-Open";
+            case "shift_jis" -> "windows-31j";
+            case "euc-kr", "x-ibm949", "ksc_5601" -> "x-windows-949";
+            default -> name;
         };
+        Charset charset = Charset.forName(supersetName, UTF_8);
+        // Mail programs do not display the other charsets that only ICU has.
+        boolean isUsedInMail = charset.name().equals("UTF-7") || charset.name().startsWith("ISO-8859-");
+        return charset instanceof CharsetICU && !isUsedInMail ? UTF_8 : charset;
     }
 }

@@ -60,6 +60,15 @@ public final class HeaderParser {
         return true;
     }
 
+    /** Passes the top-level fields of which {@code fields} consists to {@code handler}. */
+    public static void parseFields(byte[] fields, MimeHandler handler) throws IOException {
+        HeaderParser parser = new HeaderParser(new InputWindow(fields), MAX_FIELD_BYTES);
+        for (HeaderField field = parser.peekField(true); field != null; field = parser.peekField(true)) {
+            handler.onHeader(field);
+            parser.skipField(field);
+        }
+    }
+
     /** Returns the field that starts on the current line, or null if there is none. It skips a byte order mark. */
     @Nullable
     HeaderField peekField(boolean isTopLevel) throws IOException {

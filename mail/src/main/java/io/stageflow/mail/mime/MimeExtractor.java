@@ -20,16 +20,23 @@ public final class MimeExtractor extends MimeParser {
     private static final ThreadLocal<PartDecoder> PART_DECODER = ThreadLocal.withInitial(PartDecoder::new);
 
     private final MimeHandler handler;
-    private final PartDecoder partDecoder = PART_DECODER.get();
+    private final PartDecoder partDecoder;
+
     private final List<Long> locatedOffsets = new ArrayList<>();
     private final long minLocatedBytes;
     private boolean isInInvalidLines;
     private boolean hasInvalidLine;
 
-    private MimeExtractor(InputWindow input, List<Long> attachmentOffsets, long minLocatedBytes, MimeHandler handler) {
+    private MimeExtractor(
+            InputWindow input,
+            List<Long> attachmentOffsets,
+            long minLocatedBytes,
+            MimeHandler handler,
+            PartDecoder partDecoder) {
         super(input, attachmentOffsets);
         this.minLocatedBytes = minLocatedBytes;
         this.handler = handler;
+        this.partDecoder = partDecoder;
     }
 
     /**
@@ -49,14 +56,31 @@ public final class MimeExtractor extends MimeParser {
                 InputWindow.openBody(body),
                 attachmentOffsets,
                 Math.max(MIN_LOCATED_ATTACHMENT_BYTES, body.getSizeBytes() / MAX_LOCATED_ATTACHMENT_COUNT),
-                handler);
+                handler,
+                getPartDecoder());
         extractor.parseEntity(ContentFields.TEXT_TYPE, 0);
         return extractor.locatedOffsets;
     }
 
-    static void extractStream(InputStream stream, int depth, MimeHandler handler) throws IOException {
-        new MimeExtractor(new InputWindow(stream, STREAM_BUFFER_BYTES), List.of(), Long.MAX_VALUE, handler)
+    /** Returns only the result of {@link #extractMessage}. */
+    public static List<Long> locateAttachments(Body body) throws IOException {
+        return extractMessage(body, new MimeHandler() {
+            @Override
+            public boolean usesOnlyText() {
+                return true;
+            }
+        });
+    }
+
+    static void extractStream(InputStream stream, int depth, MimeHandler handler, PartDecoder partDecoder)
+            throws IOException {
+        new MimeExtractor(new InputWindow(stream, STREAM_BUFFER_BYTES), List.of(), Long.MAX_VALUE, handler, partDecoder)
                 .parseEntity(ContentFields.TEXT_TYPE, depth);
+    }
+
+    /** The virtual thread of an IMAP session must not keep the buffers after a search. */
+    private static PartDecoder getPartDecoder() {
+        return Thread.currentThread().isVirtual() ? new PartDecoder() : PART_DECODER.get();
     }
 
     @Override
@@ -114,7 +138,7 @@ public final class MimeExtractor extends MimeParser {
         if (decoder == null) {
             super.parseAttachedMessage(fields, depth);
         } else {
-            extractStream(new DecodedContent(decoder), depth, handler);
+            extractStream(new DecodedContent(decoder), depth, handler, partDecoder);
         }
     }
 

@@ -2,6 +2,7 @@ package io.stageflow.mail.score;
 
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.StatelessStage;
+import io.stageflow.mail.mime.MimeExtractor;
 import io.stageflow.mail.proto.Delivery;
 import io.stageflow.mail.proto.Envelope;
 
@@ -9,7 +10,16 @@ import io.stageflow.mail.proto.Envelope;
 public record UploadBypass(StatelessStage<Envelope, Delivery> stage) implements StatelessStage<Envelope, Delivery> {
     @Override
     public Delivery processItem(Envelope envelope, Body body) throws Exception {
-        return envelope.hasMailboxCommand() ? createFallback(envelope) : stage.processItem(envelope, body);
+        if (!envelope.hasMailboxCommand()) {
+            return stage.processItem(envelope, body);
+        }
+        // IMAP reads the first and the last chunk for the structure in any case.
+        if (body.getSizeBytes() < 2 * Body.CHUNK_SIZE_BYTES) {
+            return createFallback(envelope);
+        }
+        return createFallback(envelope).toBuilder()
+                .addAllAttachmentOffsets(MimeExtractor.locateAttachments(body))
+                .build();
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.stageflow.mail.search;
 
 import io.stageflow.core.graph.Body;
 import io.stageflow.mail.mime.HeaderField;
+import io.stageflow.mail.mime.HeaderParser;
 import io.stageflow.mail.mime.MimeExtractor;
 import io.stageflow.mail.mime.MimeHandler;
 import io.stageflow.mail.mime.MimePart;
@@ -107,12 +108,7 @@ abstract class MessageTokenizer extends WordTokenizer implements MimeHandler {
     final void tokenizeMessage(byte[] headerPrefix, Body body, List<Long> attachmentOffsets) throws IOException {
         hasDate = false;
         discardWord();
-        MimeExtractor.extractMessage(Body.wrap(headerPrefix), new MimeHandler() {
-            @Override
-            public void onHeader(HeaderField field) {
-                MessageTokenizer.this.onHeader(field);
-            }
-        });
+        HeaderParser.parseFields(headerPrefix, this);
         MimeExtractor.extractMessage(body, attachmentOffsets, this);
         addSentDay("");
     }

@@ -102,6 +102,8 @@ class MimeExtractorTest {
         "cp932,windows-31j,②見積もり",
         "big5,x-windows-950,裏面€價格",
         "cp949,x-windows-949,햏펲",
+        "MS949,x-windows-949,햏펲",
+        "ANSI_X3.4-1968,UTF-8,café",
         "iso-2022-kr,ISO-2022-KR,회의",
         "x-gbk,GBK,会议",
         "ISO-8859-8-I,ISO-8859-8,שלום",
@@ -356,7 +358,8 @@ class MimeExtractorTest {
                     }
                 },
                 0,
-                recorder);
+                recorder,
+                new PartDecoder());
         return recorder;
     }
 }
