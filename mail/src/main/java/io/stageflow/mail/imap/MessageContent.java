@@ -15,7 +15,6 @@ import io.stageflow.mail.proto.StoredMessage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -90,7 +89,7 @@ final class MessageContent {
             structure = cache.structures.getIfPresent(getReference());
         }
         if (structure == null) {
-            structure = StructureParser.parseMessage(openBody().join(), List.of());
+            structure = StructureParser.parseMessage(openBody().join(), message.getAttachmentOffsetsList());
             if (isCached) {
                 cache.structures.put(getReference(), structure);
             }

@@ -55,6 +55,7 @@ public final class MailboxStage implements KeyedStage<Delivery> {
                         .setSequence(state.emitOutput(IndexOutputs.encodeStored(delivery), body))
                         .setBodyReference(ByteString.copyFrom(body.encoded()))
                         .setHeaderPrefix(delivery.getHeaderPrefix())
+                        .addAllAttachmentOffsets(delivery.getAttachmentOffsetsList())
                         .setSizeBytes(delivery.getHeaderPrefix().size() + delivery.getBodySizeBytes())
                         .setReceivedEpochSeconds(delivery.getReceivedEpochMillis() / 1000)
                         .build());

@@ -35,7 +35,9 @@ final class ValueReader {
             if (depth == 0) {
                 break;
             }
-            content.append(character == '\\' && hasRemaining() ? readCharacter() : character);
+            // Senders do not escape the backslashes of Windows paths.
+            boolean isEscape = character == '\\' && hasRemaining() && !Character.isLetterOrDigit(text.charAt(position));
+            content.append(isEscape ? readCharacter() : character);
         }
         return content.toString();
     }

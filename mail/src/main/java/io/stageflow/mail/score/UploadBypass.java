@@ -2,11 +2,13 @@ package io.stageflow.mail.score;
 
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.StatelessStage;
+import io.stageflow.mail.mailbox.MessageUploads;
 import io.stageflow.mail.mime.MimeExtractor;
 import io.stageflow.mail.proto.Delivery;
 import io.stageflow.mail.proto.Envelope;
+import io.stageflow.mail.proto.MailboxCommand;
 
-/** Passes appended and imported messages around a score stage. */
+/** Passes appended and imported messages around a score stage, and only locates their attachments. */
 public record UploadBypass(StatelessStage<Envelope, Delivery> stage) implements StatelessStage<Envelope, Delivery> {
     @Override
     public Delivery processItem(Envelope envelope, Body body) throws Exception {
@@ -17,9 +19,9 @@ public record UploadBypass(StatelessStage<Envelope, Delivery> stage) implements 
         if (body.getSizeBytes() < 2 * Body.CHUNK_SIZE_BYTES) {
             return createFallback(envelope);
         }
-        return createFallback(envelope).toBuilder()
-                .addAllAttachmentOffsets(MimeExtractor.locateAttachments(body))
-                .build();
+        MailboxCommand.Builder command = envelope.getMailboxCommand().toBuilder();
+        MessageUploads.getMessage(command).addAllAttachmentOffsets(MimeExtractor.locateAttachments(body));
+        return Delivery.newBuilder().setMailboxCommand(command).build();
     }
 
     @Override

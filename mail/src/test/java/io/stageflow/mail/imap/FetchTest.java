@@ -14,6 +14,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FetchTest {
     private static final String MULTIPART = "Content-Type: multipart/mixed; boundary=b\n\n";
@@ -45,6 +47,12 @@ class FetchTest {
                         ("filename*0*" "utf-8''%C3" "filename*1*" "%B6" "a" {6}
                         \u00c3\u00b6"; \u00f6 "b" {1}
                         \u00f6)) NIL NIL)""");
+    }
+
+    @Test
+    void keepsTheBackslashesOfAWindowsPath() throws IOException {
+        assertThat(fetchItem("BODY", "Content-Type: a/b; name=\"C:\\Scan\"\n\n"))
+                .contains("\"C:\\\\Scan\"");
     }
 
     @Test
@@ -131,6 +139,23 @@ class FetchTest {
         assertThat(fixture.selectInbox().runCommand("FETCH 1 BODY.PEEK[2]<" + 64 * 20_000 + ".62>"))
                 .endsWith("x120000)\n");
         assertThat(body.readIndexes).containsExactly(4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void skipsAttachmentsForTheStructureAndAPreview(boolean isAppended) throws IOException {
+        String message = LARGE_MESSAGE.replace(ATTACHMENT, "x".repeat(3 * Body.CHUNK_SIZE_BYTES));
+        String content = message.replace("\n", "\r\n");
+        if (isAppended) {
+            fixture.selectInbox().runCommand("APPEND INBOX {" + content.length() + "+}\n" + message);
+        } else {
+            fixture.deliverMessage(message);
+        }
+        CountingBody body = new CountingBody(content.getBytes(ISO_8859_1));
+        fixture.runtime.replaceBody(0, body);
+        assertThat(fixture.selectInbox().runCommand("FETCH 1 (BODYSTRUCTURE BODY.PEEK[1]<0.256>)"))
+                .contains("\"7bit\" " + 3 * Body.CHUNK_SIZE_BYTES + " ", "{5}\nhello");
+        assertThat(body.readIndexes).containsExactly(0, 3);
     }
 
     @Test

@@ -17,6 +17,7 @@ import io.stageflow.mail.MailGraph;
 import io.stageflow.mail.TestCertificate;
 import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.mailbox.MailboxStage;
+import io.stageflow.mail.mime.MimeExtractor;
 import io.stageflow.mail.net.IpRange;
 import io.stageflow.mail.proto.Delivery;
 import io.stageflow.mail.proto.Envelope;
@@ -66,8 +67,10 @@ final class ImapFixture implements AutoCloseable {
         runtime = new InMemoryRuntime<>(MailGraph.createGraph(
                 new StatelessStage<>() {
                     @Override
-                    public Delivery processItem(Envelope envelope, Body body) {
-                        return createFallback(envelope);
+                    public Delivery processItem(Envelope envelope, Body body) throws IOException {
+                        return createFallback(envelope).toBuilder()
+                                .addAllAttachmentOffsets(MimeExtractor.locateAttachments(body))
+                                .build();
                     }
 
                     @Override
