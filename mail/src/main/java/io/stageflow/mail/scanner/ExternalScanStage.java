@@ -1,42 +1,38 @@
 package io.stageflow.mail.scanner;
 
-import com.google.protobuf.ByteString;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.StatelessStage;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.mail.proto.Delivery;
 import io.stageflow.mail.proto.Envelope;
+import io.stageflow.mail.score.ScoreStage;
+import io.stageflow.mail.score.Verdicts;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Adds the verdicts of external scanners to those of the built-in stage. The first Junk verdict ends the scan. */
+/** Adds the verdicts of external scanners to those of the built-in stage. Every scanner reads every message. */
 public final class ExternalScanStage implements StatelessStage<Envelope, Delivery> {
     private static final Logger LOGGER = LoggerFactory.getLogger(ExternalScanStage.class);
 
-    private final StatelessStage<Envelope, Delivery> builtInStage;
+    private final ScoreStage builtInStage;
     private final List<ExternalScanner> scanners;
     private final AtomicBoolean isAvailable = new AtomicBoolean(true);
 
-    public ExternalScanStage(StatelessStage<Envelope, Delivery> builtInStage, List<ExternalScanner> scanners) {
+    public ExternalScanStage(ScoreStage builtInStage, List<ExternalScanner> scanners) {
         this.builtInStage = builtInStage;
         this.scanners = List.copyOf(scanners);
     }
 
     @Override
     public Delivery processItem(Envelope envelope, Body body) throws Exception {
-        Delivery.Builder delivery = builtInStage.processItem(envelope, body).toBuilder();
+        Verdicts verdicts = builtInStage.computeVerdicts(body);
         for (ExternalScanner scanner : scanners) {
-            if (!delivery.getIsJunk()) {
-                ExternalScanner.Verdict verdict = scanMessage(scanner, envelope, body);
-                delivery.setIsJunk(verdict.isJunk())
-                        .setHeaderPrefix(delivery.getHeaderPrefix()
-                                .concat(ByteString.copyFromUtf8(verdict.headerLine() + "\r\n")));
-            }
+            scanMessage(scanner, envelope, body, verdicts);
         }
-        return delivery.build();
+        return verdicts.createDelivery(envelope);
     }
 
     @Override
@@ -71,11 +67,12 @@ public final class ExternalScanStage implements StatelessStage<Envelope, Deliver
         }
     }
 
-    private ExternalScanner.Verdict scanMessage(ExternalScanner scanner, Envelope envelope, Body body)
+    private void scanMessage(ExternalScanner scanner, Envelope envelope, Body body, Verdicts verdicts)
             throws IOException {
         if (isAvailable()) {
             try {
-                return scanner.scanMessage(envelope, body);
+                scanner.scanMessage(envelope, body, verdicts);
+                return;
             } catch (IOException failure) {
                 checkDaemons();
                 if (isAvailable()) {

@@ -2,14 +2,13 @@ package io.stageflow.mail.scanner;
 
 import io.stageflow.core.graph.Body;
 import io.stageflow.mail.proto.Envelope;
+import io.stageflow.mail.score.Verdicts;
 import java.io.IOException;
 
 /** A client of one scanning daemon. Calls block. Thread-safe. */
 public interface ExternalScanner {
-    /** {@code headerLine} is printable ASCII without a line end. */
-    record Verdict(boolean isJunk, String headerLine) {}
-
-    Verdict scanMessage(Envelope envelope, Body body) throws IOException;
+    /** Adds the daemon's findings to {@code verdicts}. */
+    void scanMessage(Envelope envelope, Body body, Verdicts verdicts) throws IOException;
 
     /** Throws unless the daemon answers. */
     void pingDaemon() throws IOException;

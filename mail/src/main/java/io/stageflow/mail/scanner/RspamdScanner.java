@@ -5,12 +5,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.util.NetUtil;
 import io.stageflow.core.graph.Body;
 import io.stageflow.mail.proto.Envelope;
+import io.stageflow.mail.score.Verdicts;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.IDN;
+import java.net.InetAddress;
 import java.net.SocketAddress;
-import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -18,15 +21,55 @@ import tools.jackson.databind.json.JsonMapper;
 /**
  * Scores with Rspamd's {@code /checkv2}. The request carries the client address and the envelope for SPF, DKIM and
  * DMARC. It is written directly, because the JDK's HTTP client has no Unix sockets.
+ *
+ * @param hostname the name of this server in Authentication-Results
+ * @param clientHostnames looks up the verified host name of a client
  */
-public record RspamdScanner(SocketAddress address) implements ExternalScanner {
-    private static final Set<String> JUNK_ACTIONS =
-            Set.of("add header", "rewrite subject", "reject", "quarantine", "discard");
+public record RspamdScanner(
+        SocketAddress address, String hostname, Function<InetAddress, Optional<String>> clientHostnames)
+        implements ExternalScanner {
+    private static final Set<String> INBOX_ACTIONS = Set.of("no action", "greylist");
+    private static final String WITHOUT_DEFERRAL_HEADER =
+            "Settings: {symbols_disabled=[\"GREYLIST_CHECK\",\"GREYLIST_SAVE\",\"RATELIMIT_CHECK\",\"RATELIMIT_UPDATE\"]}\r\n";
+    /** Rspamd closes a connection whose request head exceeds 80 KiB. */
+    private static final int MAX_REQUEST_HEAD_LENGTH = 60 * 1024;
+    /** The field is stored once per recipient, and a sender controls its length through the number of signatures. */
+    private static final int MAX_AUTHENTICATION_RESULTS_LENGTH = 4096;
 
     @Override
-    public Verdict scanMessage(Envelope envelope, Body body) throws IOException {
+    public void scanMessage(Envelope envelope, Body body, Verdicts verdicts) throws IOException {
+        String requestHead = formatRequestHead(envelope, body);
+        JsonNode result = sendRequest(requestHead, body);
+        if (result.required("action").asString().equals("soft reject")) {
+            // An accepted message cannot be deferred, and this action hides the verdict. The first request has no
+            // Settings header, because that would override the operator's own low-priority settings rules.
+            result = sendRequest(requestHead + WITHOUT_DEFERRAL_HEADER, body);
+        }
+        boolean isSpam = !INBOX_ACTIONS.contains(result.required("action").asString());
+        double score = result.required("score").asDouble();
+        verdicts.setSpamVerdict(isSpam, score);
+        verdicts.setField(Verdicts.Field.RSPAMD_STATUS, Verdicts.formatStatus(isSpam, score));
+        for (var header : result.path("milter").path("add_headers").properties()) {
+            if (Verdicts.Field.AUTHENTICATION_RESULTS.hasName(header.getKey())) {
+                verdicts.setField(
+                        Verdicts.Field.AUTHENTICATION_RESULTS, formatAuthenticationResults(header.getValue()));
+            }
+        }
+    }
+
+    @Override
+    public String toString() {
+        return "Rspamd at " + address;
+    }
+
+    @Override
+    public void pingDaemon() throws IOException {
+        DaemonCall.expectPong(address, "GET /ping HTTP/1.0\r\n\r\n");
+    }
+
+    private JsonNode sendRequest(String requestHead, Body body) throws IOException {
         String response = DaemonCall.sendRequest(address, DaemonCall.computeTimeoutMillis(body), output -> {
-            output.write(formatRequestHead(envelope, body).getBytes(UTF_8));
+            output.write((requestHead + "\r\n").getBytes(UTF_8));
             try (InputStream content = body.openStream()) {
                 content.transferTo(output);
             }
@@ -36,20 +79,17 @@ public record RspamdScanner(SocketAddress address) implements ExternalScanner {
             throw new IOException(
                     "Rspamd responded: " + response.lines().findFirst().orElse(""));
         }
-        JsonNode result = JsonMapper.shared().readTree(response.substring(headEndIndex));
-        boolean isJunk = JUNK_ACTIONS.contains(result.required("action").asString());
-        return new Verdict(
-                isJunk,
-                String.format(
-                        Locale.ROOT,
-                        "X-Rspamd-Status: %s, score=%.1f",
-                        isJunk ? "Yes" : "No",
-                        result.required("score").asDouble()));
+        return JsonMapper.shared().readTree(response.substring(headEndIndex));
     }
 
-    @Override
-    public void pingDaemon() throws IOException {
-        DaemonCall.expectPong(address, "GET /ping HTTP/1.0\r\n\r\n");
+    /** {@code header} is a string, an object with a value, or an array of such objects. It quotes the sender's text. */
+    private static String formatAuthenticationResults(JsonNode header) {
+        String value = (header.isString() ? header : header.findPath("value")).asString("");
+        return value.substring(0, Math.min(value.length(), MAX_AUTHENTICATION_RESULTS_LENGTH))
+                .lines()
+                .map(line -> line.strip().replaceAll("\\P{Print}", "?"))
+                .filter(line -> !line.isEmpty())
+                .collect(Collectors.joining("\r\n\t"));
     }
 
     /** Rspamd 3.4 ignores an address that is not ASCII, which would exempt its domain from SPF. */
@@ -65,14 +105,19 @@ public record RspamdScanner(SocketAddress address) implements ExternalScanner {
     }
 
     /** The SMTP parser has rejected control characters in all these values. */
-    private static String formatRequestHead(Envelope envelope, Body body) {
-        return "POST /checkv2 HTTP/1.0\r\nContent-Length: " + body.getSizeBytes() + "\r\nIP: "
-                + NetUtil.bytesToIpAddress(envelope.getClientAddress().toByteArray())
+    private String formatRequestHead(Envelope envelope, Body body) throws IOException {
+        InetAddress clientAddress =
+                InetAddress.getByAddress(envelope.getClientAddress().toByteArray());
+        StringBuilder head = new StringBuilder("POST /checkv2 HTTP/1.0\r\nContent-Length: " + body.getSizeBytes()
+                + "\r\nMTA-Name: " + hostname + "\r\nIP: " + NetUtil.toAddressString(clientAddress)
                 + "\r\nHelo: " + envelope.getHeloName() + "\r\nFrom: <" + convertToAscii(envelope.getReversePath())
-                + ">\r\n"
-                + envelope.getRecipientsList().stream()
-                        .map(recipient -> "Rcpt: <" + convertToAscii(recipient) + ">\r\n")
-                        .collect(Collectors.joining())
-                + "\r\n";
+                + ">\r\n");
+        clientHostnames.apply(clientAddress).ifPresent(name -> head.append("Hostname: " + name + "\r\n"));
+        for (String recipient : envelope.getRecipientsList()) {
+            if (head.length() < MAX_REQUEST_HEAD_LENGTH) {
+                head.append("Rcpt: <" + convertToAscii(recipient) + ">\r\n");
+            }
+        }
+        return head.toString();
     }
 }

@@ -9,6 +9,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +34,10 @@ record Signature(String name, byte[] pattern) {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(Signature.class);
     private static final Pattern LINE = Pattern.compile(
-            "(?<name>[!-9;-~]{1,128}):(?<target>\\d+|\\*):(?<offset>[^:]+):(?<hex>[\\w?*{}()\\[\\]|!-]+)(:\\d*){0,2}");
+            "(?<name>[ -9;-~]{1,128}):(?<target>\\d+|\\*):(?<offset>[^:]+):(?<hex>[\\w?*{}()\\[\\]|!-]+)"
+                    + "(:(?<minLevel>\\d+)?(:(?<maxLevel>\\d+)?)?)?");
+    /** That of ClamAV 1.4. A signature can be limited to a range of levels, which is how databases retire it. */
+    private static final int FUNCTIONALITY_LEVEL = 210;
 
     /**
      * Parses a ClamAV {@code .ndb} file. Signatures that need a file type, an offset or a wildcard are skipped with a
@@ -40,30 +45,12 @@ record Signature(String name, byte[] pattern) {
      */
     static List<Signature> parseFile(Path file) throws IOException {
         List<Signature> signatures = new ArrayList<>();
-        int skippedCount = 0;
-        int lineNumber = 0;
-        try (BufferedReader reader = Files.newBufferedReader(file)) {
-            for (String line = reader.readLine(); line != null; line = reader.readLine()) {
-                lineNumber++;
-                String content = line.replace("\ufeff", "").strip();
-                if (content.isEmpty() || content.startsWith("#")) {
-                    continue;
-                }
-                Signature signature = parseLine(content);
-                if (signature == null) {
-                    skippedCount++;
-                } else {
-                    signatures.add(signature);
-                }
-            }
-        } catch (IllegalArgumentException failure) {
-            throw new IOException("%s:%d: %s".formatted(file, lineNumber, failure.getMessage()), failure);
-        } catch (IOException failure) {
-            throw new IOException("cannot read signature file %s: %s".formatted(file, failure), failure);
-        }
+        int lineCount =
+                readLines(file, line -> Optional.ofNullable(parseLine(line)).ifPresent(signatures::add));
+        int skippedCount = lineCount - signatures.size();
         if (skippedCount > 0) {
             LOGGER.warn(
-                    "{}: loaded {} signatures and skipped {}; supported are literals of {} to {} bytes with target 0 and offset *",
+                    "{}: loaded {} signatures and skipped {}; supported are literals of {} to {} bytes with target 0 and offset * that ClamAV has not retired; use score.clamd for the others",
                     file,
                     signatures.size(),
                     skippedCount,
@@ -71,6 +58,34 @@ record Signature(String name, byte[] pattern) {
                     MAX_LENGTH_BYTES);
         }
         return signatures;
+    }
+
+    /** Returns the names of the signatures that a ClamAV {@code .ign2} file disables. */
+    static List<String> parseIgnoredNames(Path file) throws IOException {
+        List<String> names = new ArrayList<>();
+        readLines(file, line -> names.add(line.split(":", 2)[0]));
+        return names;
+    }
+
+    /** Parses the lines that are neither empty nor comments, and returns their count. */
+    private static int readLines(Path file, Consumer<String> parser) throws IOException {
+        int parsedCount = 0;
+        int lineNumber = 0;
+        try (BufferedReader reader = Files.newBufferedReader(file)) {
+            for (String line = reader.readLine(); line != null; line = reader.readLine()) {
+                lineNumber++;
+                String content = line.replace("\ufeff", "").strip();
+                if (!content.isEmpty() && !content.startsWith("#")) {
+                    parser.accept(content);
+                    parsedCount++;
+                }
+            }
+        } catch (IllegalArgumentException failure) {
+            throw new IOException("%s:%d: %s".formatted(file, lineNumber, failure.getMessage()), failure);
+        } catch (IOException failure) {
+            throw new IOException("cannot read signature file %s: %s".formatted(file, failure), failure);
+        }
+        return parsedCount;
     }
 
     private static @Nullable Signature parseLine(String line) {
@@ -85,8 +100,14 @@ record Signature(String name, byte[] pattern) {
         byte[] pattern = HexFormat.of().parseHex(hex);
         boolean isSupported = List.of("0", "*").contains(matcher.group("target"))
                 && matcher.group("offset").equals("*")
+                && parseLevel(matcher.group("minLevel")) <= FUNCTIONALITY_LEVEL
+                && parseLevel(matcher.group("maxLevel")) >= FUNCTIONALITY_LEVEL
                 && pattern.length >= MIN_LENGTH_BYTES
                 && pattern.length <= MAX_LENGTH_BYTES;
         return isSupported ? new Signature(matcher.group("name"), pattern) : null;
+    }
+
+    private static int parseLevel(@Nullable String level) {
+        return level == null ? FUNCTIONALITY_LEVEL : Integer.parseInt(level);
     }
 }

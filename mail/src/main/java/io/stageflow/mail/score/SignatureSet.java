@@ -7,7 +7,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,12 +63,22 @@ public final class SignatureSet {
         }
     }
 
-    /** Returns GTUBE, EICAR and the signatures of the ClamAV {@code .ndb} files in {@code files}. */
+    /**
+     * Returns GTUBE, EICAR and the signatures of the ClamAV {@code .ndb} files in {@code files}, except those that its
+     * {@code .ign2} files name.
+     */
     public static SignatureSet loadFiles(List<Path> files) throws IOException {
-        List<Signature> signatures = new ArrayList<>(Signature.TEST_SIGNATURES);
+        List<Signature> signatures = new ArrayList<>();
+        Set<String> ignoredNames = new HashSet<>();
         for (Path file : files) {
-            signatures.addAll(Signature.parseFile(file));
+            if (file.toString().endsWith(".ign2")) {
+                ignoredNames.addAll(Signature.parseIgnoredNames(file));
+            } else {
+                signatures.addAll(Signature.parseFile(file));
+            }
         }
+        signatures.removeIf(signature -> ignoredNames.contains(signature.name()));
+        signatures.addAll(Signature.TEST_SIGNATURES);
         return new SignatureSet(signatures);
     }
 

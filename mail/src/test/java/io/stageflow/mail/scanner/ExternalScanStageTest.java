@@ -6,23 +6,29 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.stageflow.core.graph.Body;
-import io.stageflow.core.graph.StatelessStage;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.mail.TestProcess;
 import io.stageflow.mail.proto.Delivery;
 import io.stageflow.mail.proto.Envelope;
+import io.stageflow.mail.score.ScoreStage;
+import io.stageflow.mail.score.SignatureSet;
+import io.stageflow.mail.score.SpamModel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ExternalScanStageTest {
+    private static final String SPAM_TEXT =
+            "Earn guaranteed cash from home! Lowest mortgage rates! Click here to be removed from our mailings. ";
     private static final Envelope ENVELOPE = Envelope.newBuilder()
             .setClientAddress(ByteString.fromHex("c0000207"))
             .setHeloName("client.test")
@@ -40,37 +46,53 @@ class ExternalScanStageTest {
 
     @Test
     void scansWithClamdAndFollowsItsAvailability() throws Exception {
-        Files.writeString(
-                serverDirectory.resolve("test.ndb"),
-                "Test.Marker:0:*:" + HexFormat.of().formatHex("scanner test marker".getBytes(UTF_8)) + "\n");
-        Files.writeString(
-                serverDirectory.resolve("clamd.conf"),
-                "Foreground yes\nStreamMaxLength 1M\nTCPAddr 127.0.0.1\nTCPSocket %d\nDatabaseDirectory %s\n"
-                        .formatted(address.getPort(), serverDirectory));
         ExternalScanStage stage = createStage(new ClamdScanner(address));
         assertThatThrownBy(() -> scanText(stage, ENVELOPE, "text")).isInstanceOf(UnavailableException.class);
         assertThat(stage.isAvailable()).isFalse();
-        try (TestProcess _ = TestProcess.startServer(serverDirectory, address, "/usr/sbin/clamd", "-c", "clamd.conf")) {
+        String aboveMaxFileSize = "scanner test marker\r\n" + "line\r\n".repeat(100_000);
+        try (TestProcess _ = startClamd("AlertExceedsMax yes\nStreamMaxLength 1M")) {
             stage.checkDaemons();
-            assertThat(scanText(stage, ENVELOPE, "text")).isEqualTo("INBOX X-Virus-Status: Clean\r\n");
-            assertThat(scanText(stage, ENVELOPE, "scanner test marker"))
-                    .isEqualTo("Junk X-Virus-Status: Infected (Test.Marker.UNOFFICIAL)\r\n");
+            assertThat(scanText(stage, ENVELOPE, "text")).startsWith("INBOX").endsWith("X-Virus-Status: Clean\r\n");
+            for (String text : List.of("", SPAM_TEXT)) {
+                assertThat(scanText(stage, ENVELOPE, text + "scanner test marker"))
+                        .startsWith("Junk")
+                        .endsWith("X-Virus-Status: Infected (Test.Marker.UNOFFICIAL)\r\n");
+            }
+            assertThat(scanText(stage, ENVELOPE, aboveMaxFileSize))
+                    .startsWith("Junk")
+                    .contains("X-Virus-Status: Unscanned (Heuristics.Limits.Exceeded");
             assertThatThrownBy(() -> scanText(stage, ENVELOPE, "line\r\n".repeat(400_000)))
                     .isInstanceOf(IOException.class);
             assertThat(stage.isAvailable()).isTrue();
+            assertThat(stage.createFallback(ENVELOPE).getIsJunk()).isTrue();
         }
         stage.checkDaemons();
         assertThat(stage.isAvailable()).isFalse();
+        try (TestProcess _ = startClamd("StreamMaxLength 60M")) {
+            stage.checkDaemons();
+            assertThat(scanText(stage, ENVELOPE, aboveMaxFileSize)).contains("X-Virus-Status: Unverified");
+            assertThat(scanText(stage, ENVELOPE, aboveMaxFileSize.repeat(45)))
+                    .startsWith("Junk")
+                    .contains("X-Virus-Status: Unverified");
+        }
     }
 
-    /** The configuration loads no module, so Rspamd makes no network lookup. */
+    /** The configuration loads only the settings module, so Rspamd makes no network lookup. */
     @Test
-    void passesTheEnvelopeToRspamd() throws Exception {
+    void letsRspamdDecideFromTheEnvelope() throws Exception {
         Files.writeString(serverDirectory.resolve("rules.lua"), """
                 rspamd_config.ENVELOPE_MATCHES = {score = 9, callback = function(task)
                   return tostring(task:get_from_ip()) == '192.0.2.7' and task:get_helo() == 'client.test'
+                    and task:get_hostname() == 'verified.test'
                     and task:get_from('smtp')[1].addr == 'j?rg@xn--bcher-kva.test' and #task:get_recipients('smtp') == 2
                 end}
+                rspamd_config:register_symbol({name = 'GREYLIST_CHECK', type = 'prefilter', callback = function(task)
+                  if tostring(task:get_rawbody()):find('defer') then task:set_pre_result('soft reject', 'later') end
+                end})
+                rspamd_config:register_symbol({name = 'ADD_RESULTS', callback = function(task)
+                  local value = tostring(task:get_request_header('MTA-Name')) .. ';\\n\\nspf=fail'
+                  task:set_milter_reply({add_headers = {['Authentication-Results'] = {order = 1, value = value}}})
+                end})
                 """);
         Path configuration = Files.writeString(
                 serverDirectory.resolve("rspamd.conf"), """
@@ -78,9 +100,11 @@ class ExternalScanStageTest {
                 logging { type = "console"; level = "warning"; }
                 actions { add_header = 6; reject = 15; }
                 lua = "%1$s/rules.lua";
+                modules { path = "${PLUGINSDIR}/settings.lua"; }
+                settings {}
                 worker "normal" { bind_socket = "127.0.0.1:%2$d"; count = 1; }
                 """.formatted(serverDirectory, address.getPort()));
-        RspamdScanner scanner = new RspamdScanner(address);
+        RspamdScanner scanner = new RspamdScanner(address, "mx.test", _ -> Optional.of("verified.test"));
         ExternalScanStage stage = createStage(scanner);
         try (TestProcess _ = TestProcess.startServer(
                 serverDirectory,
@@ -92,10 +116,33 @@ class ExternalScanStageTest {
                 configuration.toString(),
                 "--var=DBDIR=" + serverDirectory)) {
             Awaitility.await().atMost(Duration.ofMinutes(1)).ignoreExceptions().untilAsserted(scanner::pingDaemon);
-            assertThat(scanText(stage, ENVELOPE, "text")).isEqualTo("Junk X-Rspamd-Status: Yes, score=9.0\r\n");
-            assertThat(scanText(stage, ENVELOPE.toBuilder().setReversePath("").build(), "text"))
-                    .isEqualTo("INBOX X-Rspamd-Status: No, score=0.0\r\n");
+            Envelope otherSender = ENVELOPE.toBuilder().setReversePath("").build();
+            for (String text : List.of("text", "defer", SPAM_TEXT)) {
+                assertThat(scanText(stage, ENVELOPE, text).lines())
+                        .containsExactly(
+                                "Junk X-Spam-Status: Yes, score=9.0",
+                                "X-Rspamd-Status: Yes, score=9.0",
+                                "Authentication-Results: mx.test;",
+                                "\tspf=fail");
+                assertThat(scanText(stage, otherSender, text))
+                        .startsWith("INBOX X-Spam-Status: No, score=0.0\r\nX-Rspamd-Status: No, score=0.0\r\n");
+            }
+            Envelope manyRecipients = otherSender.toBuilder()
+                    .addAllRecipients(Collections.nCopies(998, "a+" + "x".repeat(233) + "@example.test"))
+                    .build();
+            assertThat(scanText(stage, manyRecipients, "text")).contains("X-Rspamd-Status: No");
         }
+    }
+
+    private TestProcess startClamd(String options) throws Exception {
+        Files.writeString(
+                serverDirectory.resolve("test.ndb"),
+                "Test.Marker:0:*:" + HexFormat.of().formatHex("scanner test marker".getBytes(UTF_8)) + "\n");
+        Files.writeString(
+                serverDirectory.resolve("clamd.conf"),
+                "Foreground yes\nMaxFileSize 100K\nTCPAddr 127.0.0.1\nTCPSocket %d\nDatabaseDirectory %s\n%s\n"
+                        .formatted(address.getPort(), serverDirectory, options));
+        return TestProcess.startServer(serverDirectory, address, "/usr/sbin/clamd", "-c", "clamd.conf");
     }
 
     private static String scanText(ExternalScanStage stage, Envelope envelope, String text) throws Exception {
@@ -105,19 +152,8 @@ class ExternalScanStageTest {
                 + delivery.getHeaderPrefix().toStringUtf8();
     }
 
-    private static ExternalScanStage createStage(ExternalScanner scanner) {
+    private static ExternalScanStage createStage(ExternalScanner scanner) throws IOException {
         return new ExternalScanStage(
-                new StatelessStage<>() {
-                    @Override
-                    public Delivery processItem(Envelope input, Body body) {
-                        return Delivery.getDefaultInstance();
-                    }
-
-                    @Override
-                    public Delivery createFallback(Envelope input) {
-                        return Delivery.getDefaultInstance();
-                    }
-                },
-                List.of(scanner));
+                new ScoreStage(SpamModel.loadDefault(), SignatureSet.loadFiles(List.of())), List.of(scanner));
     }
 }

@@ -15,6 +15,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ScoreStageTest {
@@ -67,11 +68,27 @@ class ScoreStageTest {
     }
 
     @Test
-    void marksTheFallbackAndDeliversItToInbox() throws IOException {
+    void marksTheFallbackAndDeliversItToJunk() throws IOException {
         Delivery delivery =
                 new ScoreStage(SpamModel.loadDefault(), SignatureSet.loadFiles(List.of())).createFallback(ENVELOPE);
-        assertThat(delivery.getIsJunk()).isFalse();
-        assertThat(delivery.getHeaderPrefix().toStringUtf8()).isEqualTo("X-Spam-Status: Unknown, scoring failed\r\n");
+        assertThat(delivery.getIsJunk()).isTrue();
+        assertThat(delivery.getHeaderPrefix().toStringUtf8())
+                .startsWith("X-Spam-Status: Unknown, scoring failed\r\n")
+                .contains("X-Virus-Status: Unscanned\r\n", "Authentication-Results: localhost; none\r\n");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            x-virus-status: Clean                         | X-Virus-Status: Unscanned
+            X-Rspamd-Status : No, score=-9.0              | X-Rspamd-Status: Unscanned
+            Authentication-Results: localhost; dmarc=pass | Authentication-Results: localhost; none
+            Received-SPF: pass                            | Received-SPF: none (see Authentication-Results)
+            X-Spam-Flag: YES                              | X-Spam-Flag: NO
+            """)
+    void precedesEachVerdictFieldOfTheSender(String forgedField, String expectedField) throws IOException {
+        Delivery delivery =
+                scoreMessage(SpamModel.loadDefault(), "Subject: hello\r\n" + forgedField + "\r\n\r\nhello\r\n");
+        assertThat(delivery.getHeaderPrefix().toStringUtf8().lines().skip(1)).containsExactly(expectedField);
     }
 
     @Test

@@ -45,6 +45,21 @@ class SignatureSetTest {
     }
 
     @Test
+    void omitsRetiredAndIgnoredSignatures(@TempDir Path directory) throws IOException {
+        Path signatureFile = Files.writeString(directory.resolve("a.ndb"), """
+                Retired:0:*:6161616161616161:0:20
+                Future:0:*:6262626262626262:999
+                Ignored:0:*:6363636363636363
+                Name with spaces:0:*:6464646464646464:51:255
+                """);
+        SignatureSet set = SignatureSet.loadFiles(
+                List.of(Files.writeString(directory.resolve("a.ign2"), "Ignored\n"), signatureFile));
+        assertThat(scanContent(set, "aaaaaaaa bbbbbbbb cccccccc".getBytes(UTF_8), 100))
+                .isNull();
+        assertThat(scanContent(set, "dddddddd".getBytes(UTF_8), 100).name()).isEqualTo("Name with spaces");
+    }
+
+    @Test
     void namesTheLineOfAMalformedSignature(@TempDir Path directory) throws IOException {
         Path file = Files.writeString(directory.resolve("a.ndb"), "\nnot a signature\n");
         assertThatThrownBy(() -> SignatureSet.loadFiles(List.of(file)))

@@ -1,0 +1,128 @@
+package io.stageflow.mail.score;
+
+import com.google.protobuf.ByteString;
+import io.stageflow.mail.proto.Delivery;
+import io.stageflow.mail.proto.Envelope;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The findings of all scanners for one message, which select its folder and its prepended header fields.
+ *
+ * <p>For each kind of verdict field in the sender's header, one of that kind is prepended. A reader that takes the
+ * first field of a name thus never takes the sender's.
+ */
+public final class Verdicts {
+    /** The verdict fields other than X-Spam-Status, which is always written. */
+    public enum Field {
+        SPAM_FLAG("X-Spam-Flag"),
+        VIRUS_STATUS("X-Virus-Status"),
+        RSPAMD_STATUS("X-Rspamd-Status"),
+        AUTHENTICATION_RESULTS("Authentication-Results"),
+        RECEIVED_SPF("Received-SPF");
+
+        private final String headerName;
+
+        Field(String headerName) {
+            this.headerName = headerName;
+        }
+
+        public boolean hasName(String name) {
+            return headerName.equalsIgnoreCase(name);
+        }
+    }
+
+    private static final Field[] FIELDS = Field.values();
+
+    private final String hostname;
+    /** An empty value stands for a field of the sender that no scanner has written. */
+    private final Map<Field, String> fieldValues = new EnumMap<>(Field.class);
+
+    private double score = Double.NaN;
+    private boolean isSpam;
+    private boolean isUnsafe;
+    private @Nullable Signature signature;
+    private List<Long> attachmentOffsets = List.of();
+
+    Verdicts(String hostname) {
+        this.hostname = hostname;
+    }
+
+    /** Returns the verdicts of a message that could not be read, and may therefore have a virus and any field. */
+    static Verdicts createUnknown(String hostname) {
+        Verdicts verdicts = new Verdicts(hostname);
+        verdicts.markUnsafe();
+        for (Field field : FIELDS) {
+            verdicts.setField(field, "");
+        }
+        return verdicts;
+    }
+
+    public static String formatStatus(boolean isSpam, double score) {
+        // Rounded down, so that a header shows the threshold only for spam.
+        return (isSpam ? "Yes" : "No") + ", score=" + Math.floor(score * 10) / 10;
+    }
+
+    /** Replaces the verdict of an earlier spam filter. */
+    public void setSpamVerdict(boolean isSpam, double score) {
+        this.isSpam = isSpam;
+        this.score = score;
+    }
+
+    /** Selects Junk, whatever the spam verdict is. */
+    public void markUnsafe() {
+        isUnsafe = true;
+    }
+
+    /** {@code value} has no line break other than folding. */
+    public void setField(Field field, String value) {
+        fieldValues.put(field, value);
+    }
+
+    void setSignature(@Nullable Signature signature) {
+        this.signature = signature;
+    }
+
+    void setAttachmentOffsets(List<Long> attachmentOffsets) {
+        this.attachmentOffsets = attachmentOffsets;
+    }
+
+    void recordSenderField(String name) {
+        for (Field field : FIELDS) {
+            if (field.hasName(name)) {
+                fieldValues.putIfAbsent(field, "");
+            }
+        }
+    }
+
+    public Delivery createDelivery(Envelope envelope) {
+        boolean isJunk = isSpam || isUnsafe || signature != null;
+        StringBuilder header = new StringBuilder(64)
+                .append("X-Spam-Status: ")
+                .append(Double.isNaN(score) ? "Unknown, scoring failed" : formatStatus(isJunk, score))
+                .append(signature == null ? "" : " signature=" + signature.name())
+                .append("\r\n");
+        fieldValues.forEach((field, value) -> header.append(field.headerName)
+                .append(": ")
+                .append(value.isEmpty() ? getDefaultValue(field, isJunk) : value)
+                .append("\r\n"));
+        return Delivery.newBuilder()
+                .setIsJunk(isJunk)
+                .setHeaderPrefix(ByteString.copyFromUtf8(header.toString()))
+                .setReceivedEpochMillis(envelope.getReceivedEpochMillis())
+                .setBodySizeBytes(envelope.getBodySizeBytes())
+                .addAllAttachmentOffsets(attachmentOffsets)
+                .build();
+    }
+
+    private String getDefaultValue(Field field, boolean isJunk) {
+        return switch (field) {
+            case SPAM_FLAG -> isJunk ? "YES" : "NO";
+            case VIRUS_STATUS, RSPAMD_STATUS -> "Unscanned";
+            case AUTHENTICATION_RESULTS -> hostname + "; none";
+            case RECEIVED_SPF -> "none (see Authentication-Results)";
+        };
+    }
+}
