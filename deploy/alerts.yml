@@ -65,4 +65,4 @@ groups:
         expr: stageflow_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         for: 0m
         labels: {severity: warning}
-        annotations: {summary: "The node certificate or its authority expires within 30 days."}
+        annotations: {summary: "The {{ $labels.certificate }} certificate expires within 30 days."}

@@ -1,10 +1,5 @@
 package io.stageflow.server.mail;
 
-import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
-import io.netty.handler.ssl.OpenSslContextOption;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
 import io.stageflow.cluster.io.MemoryShare;
 import io.stageflow.core.graph.Graph;
 import io.stageflow.core.graph.StatelessStage;
@@ -17,9 +12,6 @@ import io.stageflow.mail.imap.LoginThrottle;
 import io.stageflow.mail.mailbox.MailboxStage;
 import io.stageflow.mail.proto.Delivery;
 import io.stageflow.mail.proto.Envelope;
-import io.stageflow.mail.score.ScoreStage;
-import io.stageflow.mail.score.SignatureSet;
-import io.stageflow.mail.score.SpamModel;
 import io.stageflow.mail.search.IndexStage;
 import io.stageflow.mail.smtp.SmtpServer;
 import io.stageflow.mail.smtp.SmtpSettings;
@@ -34,8 +26,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The mail graph with its SMTP and IMAP front ends, configured from a node's settings. */
@@ -48,7 +38,7 @@ public final class MailApplication implements Application<Envelope> {
     private final DirectoryConfiguration directoryConfiguration;
 
     private final StatelessStage<Envelope, Delivery> scoreAndScanStage;
-    private final Supplier<@Nullable SslContext> tlsContext;
+    private final PublicCertificate certificate;
     private volatile @Nullable SmtpServer smtpServer;
 
     public MailApplication(Settings settings, NodeSettings nodeSettings) throws IOException {
@@ -63,22 +53,9 @@ public final class MailApplication implements Application<Envelope> {
         migrationDirectory = settings.find("migration.directory", settings::resolvePath)
                 .orElse(nodeSettings.dataDirectory().resolve("migration"));
         directoryConfiguration = new DirectoryConfiguration(settings, nodeSettings.dataDirectory());
-        scoreAndScanStage = ScannerConfiguration.addScanners(settings, createScoreStage(settings));
-        Optional<Supplier<SslContext>> reloadableContext = settings.findReloadable(
-                "tls.certificate_file",
-                value -> SslContextBuilder.forServer(
-                                settings.resolvePath(value).toFile(),
-                                settings.require("tls.key_file", settings::resolvePath)
-                                        .toFile())
-                        // OPENSSL would add a finalizer to each connection. A replaced context is not released, because
-                        // a handshake may be starting with it.
-                        .sslProvider(SslProvider.OPENSSL_REFCNT)
-                        // Netty's default compresses the certificate again in each handshake.
-                        .option(
-                                OpenSslContextOption.CERTIFICATE_COMPRESSION_ALGORITHMS,
-                                OpenSslCertificateCompressionConfig.newBuilder().build())
-                        .build());
-        tlsContext = () -> reloadableContext.map(Supplier::get).orElse(null);
+        scoreAndScanStage = ScannerConfiguration.createStage(
+                settings, receiver.smtpSettings().hostname());
+        certificate = new PublicCertificate(settings);
     }
 
     private ImapSettings createImapSettings(String address, boolean usesImplicitTls) throws IOException {
@@ -90,19 +67,6 @@ public final class MailApplication implements Application<Envelope> {
                 smtp.loadBalancers());
     }
 
-    private static ScoreStage createScoreStage(Settings settings) throws IOException {
-        SpamModel defaultModel = SpamModel.loadDefault();
-        SignatureSet testSignatures = SignatureSet.loadFiles(List.of());
-        return new ScoreStage(
-                settings.findReloadable("score.model_file", value -> SpamModel.loadFile(settings.resolvePath(value)))
-                        .orElse(() -> defaultModel),
-                settings.findReloadable(
-                                "score.signature_files",
-                                _ -> SignatureSet.loadFiles(
-                                        settings.getList("score.signature_files", settings::resolvePath)))
-                        .orElse(() -> testSignatures));
-    }
-
     @Override
     public Graph<Envelope> createGraph() {
         IndexStage indexStage = new IndexStage(getIndexDirectory(), nodeSettings.memoryBudgetBytes() / 10);
@@ -112,9 +76,10 @@ public final class MailApplication implements Application<Envelope> {
     @Override
     public void startFrontEnds(Services<Envelope> services) throws IOException {
         addReindexRoute(services);
+        certificate.registerMetrics(services.metrics());
         UserDirectory directory = directoryConfiguration.startDirectory(services);
         new TraceRoutes(services, directory).addRoutes();
-        smtpServer = receiver.startServer(services, directory, tlsContext);
+        smtpServer = receiver.startServer(services, directory, certificate::getContext);
         new MigrationRoutes(migrationDirectory, services.runtime(), directory).addRoutes(services.adminServer());
         ImapResources imapResources = new ImapResources(
                 maxImapConnectionCount,
@@ -131,7 +96,7 @@ public final class MailApplication implements Application<Envelope> {
                             services.eventLoopGroup(),
                             services.runtime(),
                             directory,
-                            tlsContext,
+                            certificate::getContext,
                             services.metrics())
                     .start();
         }

@@ -3,6 +3,7 @@ package io.stageflow.server.node;
 import com.sun.management.OperatingSystemMXBean;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.core.metrics.Metrics;
+import io.stageflow.server.tls.Certificates;
 import io.stageflow.server.tls.NodeCredentials;
 import java.io.File;
 import java.lang.management.GarbageCollectorMXBean;
@@ -52,10 +53,8 @@ final class ProcessMetrics {
                 "disk_size_bytes", "Size of that file system", () -> (double) dataDirectory.getTotalSpace());
         Supplier<NodeCredentials> credentials = settings.credentials();
         if (credentials != null) {
-            metrics.registerGauge(
-                    "certificate_expiry_timestamp_seconds",
-                    "When the node's certificate or its authority expires",
-                    () -> (double) credentials.get().getExpiryTime().getEpochSecond());
+            Certificates.registerExpiryGauge(
+                    metrics, "node", () -> credentials.get().getExpiryTime());
         }
     }
 

@@ -1,8 +1,10 @@
 package io.stageflow.server.tls;
 
 import io.netty.util.NetUtil;
+import io.stageflow.core.metrics.Metrics;
 import io.stageflow.server.config.PrivateFiles;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.StringWriter;
 import java.math.BigInteger;
 import java.nio.file.Files;
@@ -12,11 +14,14 @@ import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.SecureRandom;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
@@ -44,6 +49,30 @@ public final class Certificates {
     /** Writes a self-signed certificate for {@code localhost} and {@code 127.0.0.1}. */
     public static void createLoopbackCertificate(Path certificateFile, Path keyFile) throws IOException {
         createCertificate("CN=localhost", LOOPBACK_HOSTS, null, certificateFile, keyFile);
+    }
+
+    public static X509Certificate[] readCertificates(Path file) throws IOException {
+        try (InputStream stream = Files.newInputStream(file)) {
+            X509Certificate[] certificates = CertificateFactory.getInstance("X.509")
+                    .generateCertificates(stream)
+                    .toArray(X509Certificate[]::new);
+            if (certificates.length == 0) {
+                throw new IOException(file + " holds no certificate");
+            }
+            return certificates;
+        } catch (GeneralSecurityException failure) {
+            throw new IOException(file + " is not a PEM certificate: " + failure.getMessage(), failure);
+        }
+    }
+
+    /** Adds the series with the label {@code certificate=certificateName} to the expiry gauge. */
+    public static void registerExpiryGauge(Metrics metrics, String certificateName, Supplier<Instant> expiryTime) {
+        metrics.registerGauge(
+                "certificate_expiry_timestamp_seconds",
+                "When a certificate expires",
+                () -> (double) expiryTime.get().getEpochSecond(),
+                "certificate",
+                certificateName);
     }
 
     static void createAuthority(Path certificateFile, Path keyFile) throws IOException {

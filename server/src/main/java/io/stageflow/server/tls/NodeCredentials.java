@@ -8,12 +8,9 @@ import io.stageflow.cluster.transport.TransportConfig;
 import io.stageflow.server.config.PrivateFiles;
 import io.stageflow.server.config.UserError;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
-import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Collections;
@@ -40,8 +37,8 @@ public final class NodeCredentials {
     private final TransportConfig.Tls transportTls;
 
     public NodeCredentials(Path directory) throws IOException {
-        authorities = readCertificates(directory.resolve(AUTHORITY_FILE));
-        chain = readCertificates(directory.resolve(CERTIFICATE_FILE));
+        authorities = Certificates.readCertificates(directory.resolve(AUTHORITY_FILE));
+        chain = Certificates.readCertificates(directory.resolve(CERTIFICATE_FILE));
         key = Certificates.readKey(directory.resolve(KEY_FILE));
         adminToken = readToken(directory);
         transportTls = new TransportConfig.Tls(
@@ -93,7 +90,7 @@ public final class NodeCredentials {
     /** Returns a context for HTTPS clients that trusts only the authority in {@code directory}. */
     public static SSLContext createClientContext(Path directory) throws IOException {
         return ((JdkSslContext) SslContextBuilder.forClient()
-                        .trustManager(readCertificates(directory.resolve(AUTHORITY_FILE)))
+                        .trustManager(Certificates.readCertificates(directory.resolve(AUTHORITY_FILE)))
                         .sslProvider(SslProvider.JDK)
                         .build())
                 .context();
@@ -122,19 +119,5 @@ public final class NodeCredentials {
 
     PrivateKey getKey() {
         return key;
-    }
-
-    private static X509Certificate[] readCertificates(Path file) throws IOException {
-        try (InputStream stream = Files.newInputStream(file)) {
-            X509Certificate[] certificates = CertificateFactory.getInstance("X.509")
-                    .generateCertificates(stream)
-                    .toArray(X509Certificate[]::new);
-            if (certificates.length == 0) {
-                throw new IOException(file + " holds no certificate");
-            }
-            return certificates;
-        } catch (GeneralSecurityException failure) {
-            throw new IOException(file + " is not a PEM certificate: " + failure.getMessage(), failure);
-        }
     }
 }
