@@ -37,7 +37,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Less than 15% of the data disk is free."}
       - alert: StageflowDiskFailing
-        expr: stageflow_raft_wal_failing > 0 or increase(stageflow_log_corrupt_batches_total[1h]) > 0
+        expr: stageflow_raft_wal_failing > 0 or stageflow_state_store_unwritable > 0 or increase(stageflow_log_corrupt_batches_total[1h]) > 0
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "Writes fail, or stored data fails its checksum."}
