@@ -14,7 +14,7 @@ public final class ImapResources {
     private static final int BASE_CONNECTION_COUNT = 16;
 
     /** A few ordinary commands, or one message that is not chunked. */
-    private static final int BASE_MEMORY_BYTES = 384 * 1024;
+    private static final int BASE_MEMORY_BYTES = 640 * 1024;
 
     /** Every running command holds content memory, so this also bounds an account's share of the CPU. */
     private static final int MAX_ACCOUNT_MEMORY_BYTES = 8 << 20;

@@ -11,6 +11,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
@@ -39,6 +40,11 @@ public final class ImapServer implements AutoCloseable {
     private static final int MAX_ACCEPTS_PER_ITERATION = 16;
     private static final int MAX_READ_BYTES = 32 * 1024;
 
+    /**
+     * Otherwise each stalled client holds megabytes of the kernel's TCP memory, whose exhaustion stalls every socket.
+     */
+    private static final long MAX_UNSENT_BYTES = 256 * 1024;
+
     private final ImapContext context;
     private final ImapResources resources;
     private final EventLoopGroup eventLoops;
@@ -59,8 +65,11 @@ public final class ImapServer implements AutoCloseable {
             UserDirectory directory,
             Supplier<@Nullable SslContext> tlsContext,
             Metrics metrics) {
-        MailSearch search =
-                new IndexedMailSearch(runtime.getDeferredClient(MailGraph.INDEX_STAGE), runtime.getBodyReader());
+        MailSearch search = new IndexedMailSearch(
+                runtime.getDeferredClient(MailGraph.INDEX_STAGE),
+                // A CachingBody ends the time slice between chunks.
+                (reference, priority) ->
+                        runtime.getBodyReader().openBody(reference, priority).thenApply(CachingBody::new));
         this.context = new ImapContext(settings, runtime, directory, tlsContext, search, loginThrottle);
         this.resources = resources;
         this.eventLoops = eventLoops;
@@ -86,6 +95,7 @@ public final class ImapServer implements AutoCloseable {
                                 .maxMessagesPerRead(MAX_ACCEPTS_PER_ITERATION))
                 .childOption(
                         ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator(64, 2048, MAX_READ_BYTES))
+                .childOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES)
                 .childOption(ChannelOption.AUTO_READ, false)
                 .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
                 .childHandler(new ChannelInitializer<SocketChannel>() {

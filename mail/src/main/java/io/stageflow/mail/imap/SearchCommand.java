@@ -2,6 +2,7 @@ package io.stageflow.mail.imap;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.stageflow.core.graph.Body;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
 import io.stageflow.mail.mailbox.FolderSearch;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
@@ -22,6 +24,12 @@ import java.util.function.UnaryOperator;
  */
 final class SearchCommand {
     private static final int MAX_KEY_COUNT = 256;
+
+    /** The estimated size of a search's sets and bitmaps. */
+    private static final int BYTES_PER_MESSAGE = 8;
+
+    /** The bodies that a scan reads ahead, and the chunks of the current one. */
+    private static final int MAX_SCAN_BYTES = 8 * Body.CHUNK_SIZE_BYTES;
 
     /** What evaluating a key reads, in ascending order of cost. */
     private enum Cost {
@@ -33,6 +41,7 @@ final class SearchCommand {
     private record Key(Cost cost, UnaryOperator<SequenceSet> filter) {}
 
     private final FolderSearch filters;
+    private final ImapConnection connection;
     private final SelectedFolder folder;
     private final CommandReader reader;
 
@@ -40,14 +49,20 @@ final class SearchCommand {
     private Charset charset = UTF_8;
     private int keyCount;
 
-    SearchCommand(MailSearch search, SelectedFolder folder, CommandReader reader) {
-        this.filters =
-                new FolderSearch(search, folder.client, folder.folderId, folder.state, folder::getSequenceBlocks);
+    SearchCommand(MailSearch search, ImapConnection connection, SelectedFolder folder, CommandReader reader) {
+        this.filters = new FolderSearch(
+                (mailbox, conditions, lastSequence, source) ->
+                        search.findMatches(mailbox, conditions, lastSequence, reserveMemoryForScan(source)),
+                folder.client,
+                folder.folderId,
+                folder.state,
+                folder::getSequenceBlocks);
+        this.connection = connection;
         this.folder = folder;
         this.reader = reader;
     }
 
-    void writeResult(ImapConnection connection, boolean usesUids) throws IOException {
+    void writeResult(boolean usesUids) throws IOException {
         if (reader.acceptKeyword("CHARSET")) {
             try {
                 charset = Charset.forName(reader.readString());
@@ -56,6 +71,7 @@ final class SearchCommand {
             }
         }
         Key key = readConjunction('\n');
+        reserveMemory(0);
         SequenceSet matches = key.filter().apply(folder.view.copyUids());
         if (key.cost() != Cost.NOTHING && !matches.isEmpty()) {
             // A key gives an arbitrary result for a message that was expunged before or during its reads.
@@ -74,6 +90,27 @@ final class SearchCommand {
         }
         numbers.flushNumbers();
         connection.writeLine("");
+    }
+
+    /** A search that the index answers needs no memory for bodies, so it does not wait for other searches' scans. */
+    private MailSearch.CandidateSource reserveMemoryForScan(MailSearch.CandidateSource source) {
+        return new MailSearch.CandidateSource() {
+            @Override
+            public Iterator<MailSearch.Candidate> listCandidates(SequenceSet sequences) {
+                reserveMemory(
+                        Math.min(MAX_SCAN_BYTES, SequenceSets.countSequences(sequences) * 2 * Body.CHUNK_SIZE_BYTES));
+                return source.listCandidates(sequences);
+            }
+
+            @Override
+            public void onMissingBody(MailSearch.Candidate candidate) {
+                source.onMissingBody(candidate);
+            }
+        };
+    }
+
+    private void reserveMemory(long scanBytes) {
+        connection.reserveContentMemory(folder.view.getMessageCount() * BYTES_PER_MESSAGE + scanBytes);
     }
 
     private Key readConjunction(char terminator) throws IOException {
