@@ -5,6 +5,7 @@ import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
 import io.stageflow.mail.mailbox.MailboxClient;
+import io.stageflow.mail.mailbox.MailboxStage;
 import io.stageflow.mail.mailbox.SystemFlag;
 import io.stageflow.mail.mime.MimeEntity;
 import io.stageflow.mail.mime.StructureParser.Structure;
@@ -33,8 +34,6 @@ final class FetchCommand {
     private static final int WINDOW_BYTES = MessageContent.MAX_BUFFER_BYTES;
     /** The estimated heap size of a {@code StoredMessage}. */
     private static final int RECORD_BYTES = 256;
-    /** Records and parsed fields up to this size are within the memory that each connection has. */
-    private static final int UNRESERVED_BYTES = 32 * 1024;
     /** A field is copied this often on its way to the socket, including the original. */
     private static final int FIELD_COPY_COUNT = 4;
 
@@ -75,7 +74,9 @@ final class FetchCommand {
             throw ImapException.createBad("FETCH takes 1 to " + MAX_ITEM_COUNT + " items");
         }
         long writtenCount = 0;
-        for (var batches = MailboxClient.splitBatches(uids).iterator(); batches.hasNext(); ) {
+        // A slow download holds its batch for minutes, so the batch must not need command memory.
+        int batchSize = sections.isEmpty() ? MailboxStage.BATCH_SIZE : SessionMemory.UNRESERVED_BYTES / RECORD_BYTES;
+        for (var batches = MailboxClient.splitBatches(uids, batchSize).iterator(); batches.hasNext(); ) {
             writtenCount += fetchBatch(batches.next());
         }
         if (lostCount > 0) {
@@ -190,7 +191,7 @@ final class FetchCommand {
     private void reserveCommandMemory(long structureBytes) {
         this.structureBytes = structureBytes;
         connection.reserveCommandMemory(
-                Math.max(0, recordsBytes + FIELD_COPY_COUNT * structureBytes - UNRESERVED_BYTES));
+                Math.max(0, recordsBytes + FIELD_COPY_COUNT * structureBytes - SessionMemory.UNRESERVED_BYTES));
     }
 
     private void writeResponse(FolderState state, MessageContent content, Response response) throws IOException {

@@ -25,7 +25,6 @@ final class ImapSession implements Runnable {
     private static final String CAPABILITIES =
             "IMAP4rev1 LITERAL+ SASL-IR ID IDLE NAMESPACE CHILDREN SPECIAL-USE UIDPLUS MOVE UNSELECT UNAUTHENTICATE QUOTA STATUS=SIZE";
 
-    private static final int SEARCH_MEMORY_BYTES = 2 << 20;
     private static final Duration LOGIN_TIMEOUT = Duration.ofMinutes(2);
     /** RFC 3501 5.4 requires at least 30 minutes. */
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(31);
@@ -204,10 +203,7 @@ final class ImapSession implements Runnable {
             synchronizeSelected(name.equals("FETCH"));
         }
         switch (name) {
-            case "SEARCH" -> {
-                connection.reserveContentMemory(SEARCH_MEMORY_BYTES);
-                new SearchCommand(context.search(), folder, reader).writeResult(connection, usesUids);
-            }
+            case "SEARCH" -> new SearchCommand(context.search(), connection, folder, reader).writeResult(usesUids);
             case "FETCH" -> {
                 return new FetchCommand(context.runtime().getBodyReader(), connection, folder)
                         .fetchMessages(reader, usesUids);

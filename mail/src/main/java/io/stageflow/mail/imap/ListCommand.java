@@ -17,6 +17,8 @@ import java.util.stream.Stream;
 
 /** LIST and LSUB. Their time is linear in the names and the response, and they hold only the names. */
 record ListCommand(ImapConnection connection, MailboxClient client, FolderNames folderNames, String command) {
+    private static final int NAME_OVERHEAD_BYTES = 100;
+
     /** The special-use attributes of top-level folders, by lower-case name. */
     private static final Map<String, String> SPECIAL_USES = Map.of(
             "junk", "\\Junk", "sent", "\\Sent", "drafts", "\\Drafts", "trash", "\\Trash", "archive", "\\Archive");
@@ -45,13 +47,21 @@ record ListCommand(ImapConnection connection, MailboxClient client, FolderNames 
     }
 
     private NavigableSet<String> readNames() {
+        long nameCount = client.countNames();
+        // The reply, the catalog that is parsed from it, and the sorted names.
+        reserveMemory(nameCount * (3 * Folders.MAX_NAME_LENGTH + NAME_OVERHEAD_BYTES));
         FolderCatalog catalog = client.readCatalog();
+        reserveMemory(2L * catalog.getSerializedSize() + nameCount * NAME_OVERHEAD_BYTES);
         return new TreeSet<>(
                 isList()
                         ? Folders.listFolders(catalog).stream()
                                 .map(FolderEntry::getName)
                                 .toList()
                         : Folders.listSubscriptions(catalog));
+    }
+
+    private void reserveMemory(long sizeBytes) {
+        connection.reserveCommandMemory(Math.max(0, sizeBytes - SessionMemory.UNRESERVED_BYTES));
     }
 
     private void writeMatches(NavigableSet<String> names, ListPattern pattern, boolean isSpecialUseOnly)

@@ -16,6 +16,9 @@ final class SessionMemory {
     /** What a command without message content holds while it runs. */
     static final int MIN_CONTENT_BYTES = 64 * 1024;
 
+    /** The data of a command up to this size are within the memory that each connection has. */
+    static final int UNRESERVED_BYTES = 32 * 1024;
+
     private static final long POLL_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
 
     /** How long one read or write may keep memory that other sessions wait for. */

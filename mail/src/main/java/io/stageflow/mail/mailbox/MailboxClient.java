@@ -207,9 +207,13 @@ public record MailboxClient(KeyedClient keyedClient, String mailbox, long uidVal
 
     /** Splits {@code uids} into the ascending batches of single commands or queries. */
     public static Stream<List<Long>> splitBatches(SequenceSet uids) {
+        return splitBatches(uids, MailboxStage.BATCH_SIZE);
+    }
+
+    public static Stream<List<Long>> splitBatches(SequenceSet uids, int batchSize) {
         return uids.listRanges().stream()
                 .flatMap(range -> LongStream.range(range.start(), range.end()).boxed())
-                .gather(Gatherers.windowFixed(MailboxStage.BATCH_SIZE));
+                .gather(Gatherers.windowFixed(batchSize));
     }
 
     private MailboxReply decodeReply(byte[] encodedReply) {
