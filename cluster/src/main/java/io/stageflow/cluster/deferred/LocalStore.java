@@ -159,7 +159,13 @@ final class LocalStore {
                                     .build(),
                             List.of(answer.value()));
                 })
-                .whenComplete((_, _) -> pendingQueryCount--);
+                .whenComplete((_, failure) -> {
+                    pendingQueryCount--;
+                    if (failure != null) {
+                        // A store in which the query found damage asks for a commit, whose failure reopens it.
+                        updater.startNextUpdate();
+                    }
+                });
     }
 
     CompletableFuture<Void> removePartitions(IntPredicate filter) {

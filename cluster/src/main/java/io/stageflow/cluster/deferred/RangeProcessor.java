@@ -182,7 +182,7 @@ final class RangeProcessor {
 
         private CompletableFuture<List<DeferredStore.Result>> runNextStep(DeferredBatch batch) {
             if (addedCount == outputs.size()
-                    || batch.getFillRatio() >= (readItems.isEmpty() ? 1 : 2)
+                    || !hasRoom(batch, outputs.get(addedCount), readItems.isEmpty() ? 1 : 2)
                     || (readItems.isEmpty() && context.getNanoTime() - deadlineNanos > 0)) {
                 return selectExecutor(stage.isBlocking()).submit(priority, () -> {
                     long startNanos = context.getNanoTime();
@@ -195,6 +195,7 @@ final class RangeProcessor {
                 List<CompletableFuture<Item>> reads = outputs.stream()
                         .skip(addedCount)
                         .limit(selectReadBatchSize())
+                        .takeWhile(output -> hasRoom(batch, output, 1))
                         .map(this::readItem)
                         .toList();
                 return Futures.awaitAll(reads).thenCompose(_ -> {
@@ -209,6 +210,10 @@ final class RangeProcessor {
                         workerNanos += elapsedNanos;
                         return runNextStep(batch);
                     });
+        }
+
+        private static boolean hasRoom(DeferredBatch batch, KeyedOutput output, double maxFillRatio) {
+            return batch.getFillRatio() < maxFillRatio || batch.repeatsLastOutput(output);
         }
 
         private int selectReadBatchSize() {
@@ -255,7 +260,7 @@ final class RangeProcessor {
                 addedCount++;
             } while (!readItems.isEmpty()
                     && mayBlock(readItems.element()) == isBlocking
-                    && batch.getFillRatio() < 2
+                    && hasRoom(batch, readItems.element().output(), 2)
                     && context.getNanoTime() - startNanos
                             < (priority == Priority.ACCEPTED ? TASK_NANOS : LOW_PRIORITY_TASK_NANOS));
             return context.getNanoTime() - startNanos;

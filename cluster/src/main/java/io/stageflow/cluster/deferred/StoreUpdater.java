@@ -148,7 +148,8 @@ final class StoreUpdater {
         return result;
     }
 
-    private void startNextUpdate() {
+    /** Also starts a commit if the store needs one. */
+    void startNextUpdate() {
         StoreSession session = currentSession;
         if (session != null && session.store.isCommitNeeded()) {
             commitSession(session);

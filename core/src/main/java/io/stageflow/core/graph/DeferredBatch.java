@@ -20,6 +20,11 @@ public interface DeferredBatch {
      */
     double getFillRatio();
 
+    /** Whether {@code output} would add almost no memory. If so, the batch gets it whatever its fill ratio. */
+    default boolean repeatsLastOutput(KeyedOutput output) {
+        return false;
+    }
+
     /** Returns what the stores of two members receive. One result may stand for all outputs of the batch. */
     List<DeferredStore.Result> finishBatch() throws IOException;
 }

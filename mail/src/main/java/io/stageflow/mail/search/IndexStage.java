@@ -60,6 +60,11 @@ public final class IndexStage implements BatchedDeferredStage {
             }
 
             @Override
+            public boolean repeatsLastOutput(KeyedOutput output) {
+                return builder.isCurrentMessage(output);
+            }
+
+            @Override
             public List<DeferredStore.Result> finishBatch() throws IOException {
                 boolean isReusable = getFillRatio() < 2;
                 List<DeferredStore.Result> results = builder.finishRange();

@@ -61,8 +61,7 @@ final class RangeBuilder extends MessageTokenizer {
 
     /** Adds a message; sequences must ascend. After an exception, the next call must be {@link #addUnanalyzed}. */
     void addMessage(KeyedOutput output, Body body) throws IOException {
-        if (body.equals(currentBody)
-                && Arrays.equals(output.value(), currentOutputs.getFirst().value())) {
+        if (body.equals(currentBody) && isCurrentMessage(output)) {
             currentOutputs.add(output);
             return;
         }
@@ -73,6 +72,15 @@ final class RangeBuilder extends MessageTokenizer {
         flushPlainFields();
         currentBody = body;
         currentOutputs.add(output);
+    }
+
+    /** Whether {@code output} is another recipient of the last message. */
+    boolean isCurrentMessage(KeyedOutput output) {
+        return !currentOutputs.isEmpty()
+                && Arrays.equals(
+                        output.body().encoded(),
+                        currentOutputs.getFirst().body().encoded())
+                && Arrays.equals(output.value(), currentOutputs.getFirst().value());
     }
 
     void addUnanalyzed(KeyedOutput output) {

@@ -11,6 +11,7 @@ import io.stageflow.cluster.rpc.Rpc;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.BodyReader;
 import io.stageflow.core.graph.BodyReference;
+import io.stageflow.core.graph.DeferredBatch;
 import io.stageflow.core.graph.DeferredStage;
 import io.stageflow.core.graph.DeferredStore;
 import io.stageflow.core.graph.Graph;
@@ -48,6 +49,10 @@ final class DeferredFixture {
     final Map<Integer, SequenceStore> stores = new HashMap<>();
 
     private final boolean keepsResults;
+    /** If set, a batch is overfull after one output, and all later outputs repeat that one. */
+    boolean repeatsOutputs;
+
+    int batchCount;
     long poisonSequence;
     long lastSequence;
     long lossGeneration;
@@ -119,6 +124,33 @@ final class DeferredFixture {
         return runner;
     }
 
+    private static final class RepeatingBatch implements DeferredBatch {
+        private double fillRatio;
+
+        @Override
+        public void addOutput(KeyedOutput output, Body body) {
+            fillRatio = 3;
+        }
+
+        @Override
+        public void addFallback(KeyedOutput output) {}
+
+        @Override
+        public double getFillRatio() {
+            return fillRatio;
+        }
+
+        @Override
+        public boolean repeatsLastOutput(KeyedOutput output) {
+            return true;
+        }
+
+        @Override
+        public List<DeferredStore.Result> finishBatch() {
+            return List.of();
+        }
+    }
+
     /** Everything around the runner on one node. */
     private final class Replica implements RaftGroups, PartitionOutputs, BodyReader, DeferredStage {
         private final NodeEnvironment environment;
@@ -135,6 +167,12 @@ final class DeferredFixture {
             SimulatedProcess.consumeCpu(environment, COST_NANOS);
             processedCounts[environment.getNodeId()]++;
             return new byte[0];
+        }
+
+        @Override
+        public DeferredBatch startBatch(int partitionId) {
+            batchCount++;
+            return repeatsOutputs ? new RepeatingBatch() : DeferredStage.super.startBatch(partitionId);
         }
 
         @Override

@@ -36,6 +36,26 @@ class DeferredRunnerTest {
     }
 
     @Test
+    void addsRepeatedOutputsToAFullBatch() {
+        fixture.repeatsOutputs = true;
+        fixture.lastSequence = 500;
+        fixture.simulation.advanceTime(Duration.ofSeconds(10));
+        assertThat(fixture.findQueryGaps(0)).isEmpty();
+        assertThat(fixture.batchCount).isLessThan(50);
+    }
+
+    @Test
+    void rebuildsAnIdleStoreInWhichAQueryFindsDamage() {
+        DeferredFixture run = new DeferredFixture(1, /* keepsResults= */ true);
+        run.emitOutputs(100, 1);
+        run.simulation.advanceTime(Duration.ofSeconds(70));
+        run.stores.values().forEach(store -> store.isDamaged = true);
+        assertThat(run.findQueryGaps(0)).containsExactly(new SequenceSet.Range(1, 101));
+        run.simulation.advanceTime(Duration.ofSeconds(30));
+        assertThat(run.findQueryGaps(0)).isEmpty();
+    }
+
+    @Test
     void givesASlowMemberASmallShare() {
         fixture.cluster.getMachine(1).setCpuSlowdown(10);
         fixture.emitOutputs(1800, 20);

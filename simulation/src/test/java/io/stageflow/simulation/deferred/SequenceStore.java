@@ -2,6 +2,7 @@ package io.stageflow.simulation.deferred;
 
 import io.stageflow.core.graph.DeferredStore;
 import io.stageflow.core.util.SequenceSet;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** A store of partition 0 that records which sequences have a result. It commits after every few updates. */
 final class SequenceStore implements DeferredStore {
     final SequenceSet resultSequences = new SequenceSet();
+    boolean isDamaged;
     private final SequenceSet coverage = new SequenceSet();
     private long retractionCursor = Long.MAX_VALUE;
     private int uncommittedCount;
@@ -16,7 +18,7 @@ final class SequenceStore implements DeferredStore {
 
     /** Opens the last commit of {@code previous}. */
     SequenceStore(@Nullable SequenceStore previous) {
-        if (previous != null && previous.lastCommit != null) {
+        if (previous != null && previous.lastCommit != null && !previous.isDamaged) {
             lastCommit = previous.lastCommit;
             copyState(previous.lastCommit);
         }
@@ -68,19 +70,27 @@ final class SequenceStore implements DeferredStore {
 
     @Override
     public boolean isCommitNeeded() {
-        return uncommittedCount >= 5;
+        return uncommittedCount >= 5 || isDamaged;
     }
 
     @Override
-    public void commit() {
+    public void commit() throws IOException {
+        requireIntact();
         lastCommit = new SequenceStore(null);
         lastCommit.copyState(this);
         uncommittedCount = 0;
     }
 
     @Override
-    public DeferredStore.Answer runQuery(int partitionId, String key, byte[] query) {
+    public DeferredStore.Answer runQuery(int partitionId, String key, byte[] query) throws IOException {
+        requireIntact();
         return new DeferredStore.Answer(coverage.copy(), new byte[0]);
+    }
+
+    private void requireIntact() throws IOException {
+        if (isDamaged) {
+            throw new IOException("the store is damaged");
+        }
     }
 
     @Override
