@@ -15,21 +15,13 @@ public record ImapSettings(
         boolean usesImplicitTls,
         List<IpRange> loadBalancers,
         char hierarchyDelimiter) {
-    public ImapSettings(
-            InetSocketAddress listenAddress,
-            long maxMessageSizeBytes,
-            boolean usesImplicitTls,
-            List<IpRange> loadBalancers) {
-        this(listenAddress, maxMessageSizeBytes, usesImplicitTls, loadBalancers, '/');
-    }
-
-    FolderNames getFolderNames() {
-        return new FolderNames(hierarchyDelimiter);
-    }
-
     public ImapSettings {
         if (maxMessageSizeBytes <= 0) {
             throw new IllegalArgumentException("maxMessageSizeBytes=" + maxMessageSizeBytes + " must be positive");
         }
+    }
+
+    FolderNames getFolderNames() {
+        return new FolderNames(hierarchyDelimiter);
     }
 }

@@ -61,6 +61,11 @@ final class ImapFixture implements AutoCloseable {
     }
 
     ImapFixture(Path indexDirectory, boolean usesImplicitTls, List<IpRange> loadBalancers) throws IOException {
+        this(indexDirectory, usesImplicitTls, loadBalancers, '/');
+    }
+
+    ImapFixture(Path indexDirectory, boolean usesImplicitTls, List<IpRange> loadBalancers, char delimiter)
+            throws IOException {
         if (usesImplicitTls) {
             tlsContext = TestCertificate.getServerContext();
         }
@@ -100,7 +105,8 @@ final class ImapFixture implements AutoCloseable {
                         new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                         1 << 20,
                         usesImplicitTls,
-                        loadBalancers),
+                        loadBalancers,
+                        delimiter),
                 resources,
                 new LoginThrottle(runtime, System::nanoTime),
                 eventLoops,

@@ -44,8 +44,10 @@ public final class MailApplication implements Application<Envelope> {
     public MailApplication(Settings settings, NodeSettings nodeSettings) throws IOException {
         this.nodeSettings = nodeSettings;
         receiver = ReceiverConfiguration.readSettings(settings, nodeSettings);
-        imapListeners.add(settings.require("imap.listen", value -> createImapSettings(value, false)));
-        settings.find("imap.tls_listen", value -> createImapSettings(value, true))
+        char delimiter = settings.find("imap.hierarchy_delimiter", MailApplication::parseDelimiter)
+                .orElse('/');
+        imapListeners.add(settings.require("imap.listen", value -> createImapSettings(value, false, delimiter)));
+        settings.find("imap.tls_listen", value -> createImapSettings(value, true, delimiter))
                 .ifPresent(imapListeners::add);
         maxImapConnectionCount = settings.find(
                         "imap.max_connections", ReceiverConfiguration.createConnectionCountParser())
@@ -58,13 +60,22 @@ public final class MailApplication implements Application<Envelope> {
         certificate = new PublicCertificate(settings);
     }
 
-    private ImapSettings createImapSettings(String address, boolean usesImplicitTls) throws IOException {
+    private static char parseDelimiter(String value) {
+        if (!value.matches("[./]")) {
+            throw new IllegalArgumentException("expected a slash or a period");
+        }
+        return value.charAt(0);
+    }
+
+    private ImapSettings createImapSettings(String address, boolean usesImplicitTls, char delimiter)
+            throws IOException {
         SmtpSettings smtp = receiver.smtpSettings();
         return new ImapSettings(
                 Settings.resolveListenAddress(address),
                 smtp.maxMessageSizeBytes(),
                 usesImplicitTls,
-                smtp.loadBalancers());
+                smtp.loadBalancers(),
+                delimiter);
     }
 
     @Override
