@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -21,13 +20,15 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Serves a user file through its {@link UserIndex}, and reloads it when it has changed. An invalid file leaves the
- * previous version in use. The registry has each version before the next one is loaded.
+ * previous version in use. A second thread records each version in the registry, so that a revoked password does not
+ * wait for it.
  */
 public final class FileUserStore implements UserStore {
     private static final Logger LOGGER = LoggerFactory.getLogger(FileUserStore.class);
     /** The pages of a larger index may not be cached, and a page fault must not stall an event loop. */
     private static final long MAX_IN_MEMORY_SIZE_BYTES = 32 << 20;
 
+    private static final int MAX_UNRECORDED_VERSION_COUNT = 8;
     private static final int CHECKS_PER_RETRY = 300;
     /** A lookup that still uses the previous index after this delay fails temporarily. */
     private static final int UNMAP_DELAY_SECONDS = 10;
@@ -37,11 +38,15 @@ public final class FileUserStore implements UserStore {
     private final LocalDomains domains;
     private final ScheduledExecutorService reloader = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("directory-reload").daemon().factory());
+    private final ScheduledExecutorService recorder = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("directory-registry").daemon().factory());
+    private final Object recordingLock = new Object();
     private volatile UserFileVersion version;
     private volatile @Nullable FileAccounts accounts;
     private volatile boolean isStale;
     private volatile boolean isRecordingFailing;
 
+    private int reloadCount;
     private long observedFingerprint;
     private long unchangedCheckCount = 1;
 
@@ -51,13 +56,17 @@ public final class FileUserStore implements UserStore {
         this.indexFile = indexFile;
         this.domains = domains;
         this.observedFingerprint = computeFingerprint(userFile, domains);
-        UserIndex stored = UserIndex.openIndex(indexFile);
-        this.version = stored != null && stored.hasEpoch() && stored.getFingerprint() == observedFingerprint
-                ? new UserFileVersion(stored, null, CompletableFuture.completedFuture(stored.getEpoch()))
+        for (int versionNumber = 0; versionNumber < MAX_UNRECORDED_VERSION_COUNT; versionNumber++) {
+            Files.deleteIfExists(getTemporaryFile(indexFile, versionNumber));
+        }
+        UserFileVersion stored = UserFileVersion.openRecordedVersion(indexFile);
+        Path temporaryFile = getTemporaryFile(indexFile, 0);
+        this.version = stored != null && stored.index.hasEpoch() && stored.index.getFingerprint() == observedFingerprint
+                ? stored
                 : new UserFileVersion(
-                        UserIndex.buildIndex(userFile, indexFile, domains, observedFingerprint),
-                        stored,
-                        new CompletableFuture<>());
+                        UserIndex.buildIndex(userFile, temporaryFile, domains, observedFingerprint),
+                        temporaryFile,
+                        stored);
     }
 
     @Override
@@ -69,18 +78,19 @@ public final class FileUserStore implements UserStore {
                 "directory_stale",
                 "1 while the user file cannot be loaded and its previous version is in use, or its changes cannot be recorded",
                 () -> isStale || isRecordingFailing ? 1 : 0);
-        reloader.scheduleWithFixedDelay(this::checkForChange, 0, 1, TimeUnit.SECONDS);
+        reloader.scheduleWithFixedDelay(this::checkForChange, 1, 1, TimeUnit.SECONDS);
+        recorder.scheduleWithFixedDelay(this::synchronizeRegistry, 0, 1, TimeUnit.SECONDS);
     }
 
     public long getEntryCount() {
-        return version.index().getEntryCount();
+        return version.index.getEntryCount();
     }
 
     @Override
     public List<User> findUsers(List<String> addresses) {
         UserFileVersion current = version;
         for (String address : addresses) {
-            List<DirectoryEntry> entries = current.index().expandAddress(address);
+            List<DirectoryEntry> entries = current.index.expandAddress(address);
             if (!entries.isEmpty()) {
                 return entries.stream()
                         .<User>map(entry -> new FileUser(current, entry))
@@ -92,17 +102,18 @@ public final class FileUserStore implements UserStore {
 
     @Override
     public boolean isInMemory() {
-        return version.index().getSizeBytes() <= MAX_IN_MEMORY_SIZE_BYTES;
+        return version.index.getSizeBytes() <= MAX_IN_MEMORY_SIZE_BYTES;
     }
 
     @Override
     public void close() {
         reloader.shutdownNow();
+        recorder.shutdownNow();
     }
 
     /** Reloads at the second check that sees the same new version, so that a file being written is not loaded. */
     synchronized void checkForChange() {
-        if (reloader.isShutdown() || !synchronizeRegistry()) {
+        if (reloader.isShutdown() || version.countUnrecordedVersions() == MAX_UNRECORDED_VERSION_COUNT) {
             return;
         }
         try {
@@ -121,42 +132,41 @@ public final class FileUserStore implements UserStore {
     }
 
     private void reloadIndex(long fingerprint) throws IOException {
-        UserIndex newIndex = UserIndex.buildIndex(userFile, indexFile, domains, fingerprint);
+        Path temporaryFile = getTemporaryFile(indexFile, reloadCount + 1);
+        UserIndex newIndex = UserIndex.buildIndex(userFile, temporaryFile, domains, fingerprint);
         if (computeFingerprint(userFile, domains) != fingerprint) {
             newIndex.close();
             return;
         }
-        version = new UserFileVersion(newIndex, version.index(), new CompletableFuture<>());
+        version = new UserFileVersion(newIndex, temporaryFile, version);
+        reloadCount++;
         isStale = false;
         LOGGER.info("Loaded userFile={} with entryCount={}", userFile, getEntryCount());
-        synchronizeRegistry();
+        recorder.execute(this::synchronizeRegistry);
     }
 
-    /** Returns whether the registry has the current version. */
-    private boolean synchronizeRegistry() {
-        UserFileVersion current = version;
-        try {
-            getAccounts().registry().readChanges();
-            if (!current.epoch().isDone()) {
-                current.recordDifferences(getAccounts());
-                long epoch = getAccounts().readEpoch();
-                // Another node may have recorded a removal from a version that this node never had.
+    /** Reads the changes of other nodes, and records the versions that this node has loaded. */
+    void synchronizeRegistry() {
+        synchronized (recordingLock) {
+            try {
                 getAccounts().registry().readChanges();
-                current.index().commitIndex(indexFile, epoch, current.predatesRegistry());
-                current.epoch().complete(epoch);
-                UserIndex previousIndex = current.previousIndex();
-                if (previousIndex != null) {
-                    reloader.schedule(previousIndex::close, UNMAP_DELAY_SECONDS, TimeUnit.SECONDS);
+                version.recordVersions(
+                        getAccounts(),
+                        indexFile,
+                        index -> reloader.schedule(index::close, UNMAP_DELAY_SECONDS, TimeUnit.SECONDS));
+                isRecordingFailing = false;
+            } catch (IOException | RuntimeException failure) {
+                if (!isRecordingFailing && version.countUnrecordedVersions() > 0) {
+                    LOGGER.info("Cannot record the changes of userFile={} yet: {}", userFile, failure.toString());
+                    isRecordingFailing = true;
                 }
             }
-            isRecordingFailing = false;
-        } catch (IOException | RuntimeException failure) {
-            if (!isRecordingFailing && !current.epoch().isDone()) {
-                LOGGER.warn("Cannot record the changes of userFile={} yet: {}", userFile, failure.toString());
-                isRecordingFailing = true;
-            }
         }
-        return current.epoch().isDone();
+    }
+
+    private static Path getTemporaryFile(Path indexFile, int versionNumber) {
+        return indexFile.resolveSibling(
+                "%s.%d.tmp".formatted(indexFile.getFileName(), versionNumber % MAX_UNRECORDED_VERSION_COUNT));
     }
 
     private FileAccounts getAccounts() {
@@ -205,7 +215,7 @@ public final class FileUserStore implements UserStore {
 
         @Override
         public @Nullable String findCachedMailbox() {
-            return source.isRecorded(entry) && getAccounts().hasDefaultMailbox(entry.getAddress())
+            return !source.hasUnrecordedChange(entry) && getAccounts().hasDefaultMailbox(entry.getAddress())
                     ? entry.getAddress()
                     : null;
         }

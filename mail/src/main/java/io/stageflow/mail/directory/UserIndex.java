@@ -98,11 +98,10 @@ final class UserIndex implements AutoCloseable {
         }
     }
 
-    /** Compiles {@code userFile} into a temporary file, which {@link #commitIndex} renames to {@code indexFile}. */
+    /** Compiles {@code userFile} into {@code temporaryFile}, which {@link #commitIndex} renames. */
     @SuppressWarnings("MustBeClosedChecker") // The index owns the arena.
-    static UserIndex buildIndex(Path userFile, Path indexFile, LocalDomains domains, long fingerprint)
+    static UserIndex buildIndex(Path userFile, Path temporaryFile, LocalDomains domains, long fingerprint)
             throws IOException {
-        Path temporaryFile = getTemporaryFile(indexFile);
         Files.deleteIfExists(temporaryFile);
         Arena arena = Arena.ofShared();
         boolean isBuilt = false;
@@ -140,17 +139,13 @@ final class UserIndex implements AutoCloseable {
         }
     }
 
-    /** Replaces {@code indexFile} with this index, which {@link #buildIndex} returned last. */
-    void commitIndex(Path indexFile, long epoch, boolean predatesRegistry) throws IOException {
+    /** Replaces {@code indexFile} with this index, which {@link #buildIndex} wrote to {@code temporaryFile}. */
+    void commitIndex(Path temporaryFile, Path indexFile, long epoch, boolean predatesRegistry) throws IOException {
         file.set(LONG, EPOCH_OFFSET, epoch);
         file.set(LONG, PREDATES_REGISTRY_OFFSET, predatesRegistry ? 1 : 0);
         file.set(LONG, CHECKSUM_OFFSET, computeChecksum(file));
         file.force();
-        Files.move(getTemporaryFile(indexFile), indexFile, StandardCopyOption.ATOMIC_MOVE);
-    }
-
-    private static Path getTemporaryFile(Path indexFile) {
-        return indexFile.resolveSibling(indexFile.getFileName() + ".tmp");
+        Files.move(temporaryFile, indexFile, StandardCopyOption.ATOMIC_MOVE);
     }
 
     @Override

@@ -159,6 +159,6 @@ class FileUserStoreTest {
                 testDirectory.resolve("users.index"),
                 TestCluster.DOMAINS);
         directory = cluster.startDirectory(store);
-        store.checkForChange();
+        store.synchronizeRegistry();
     }
 }

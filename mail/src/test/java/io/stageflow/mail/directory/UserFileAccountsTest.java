@@ -132,11 +132,13 @@ class UserFileAccountsTest {
         cluster.isUnavailable = true;
         node.loadFile(formatUser(CAROL, "first"), "alias bob@a.test carol@a.test");
         assertThat(node.directory.authenticate(BOB, "first").join()).isEmpty();
+        node.loadFile(formatUser(CAROL, "second"));
+        assertThat(node.directory.authenticate(CAROL, "first").join()).isEmpty();
         assertThat(node.resolveMailbox("ann@a.test")).isEqualTo("ann@a.test");
         var lookup = node.directory.resolveRecipient(CAROL);
         assertThat(lookup).isNotDone();
         cluster.isUnavailable = false;
-        node.store.checkForChange();
+        node.store.synchronizeRegistry();
         assertThat(lookup.join().getFirst().mailbox()).isEqualTo(BOB);
     }
 
@@ -205,15 +207,16 @@ class UserFileAccountsTest {
             writeFile(lines);
             store.checkForChange();
             store.checkForChange();
+            store.synchronizeRegistry();
         }
 
         String resolveMailbox(String address) {
-            store.checkForChange();
+            store.synchronizeRegistry();
             return directory.resolveRecipient(address).join().getFirst().mailbox();
         }
 
         String logIn(String address, String password) {
-            store.checkForChange();
+            store.synchronizeRegistry();
             return directory
                     .authenticate(address, password)
                     .join()
@@ -224,7 +227,7 @@ class UserFileAccountsTest {
         private void startNode(String... lines) throws IOException {
             store = new FileUserStore(writeFile(lines), indexFile, TestCluster.DOMAINS);
             directory = cluster.startDirectory(store);
-            store.checkForChange();
+            store.synchronizeRegistry();
         }
 
         private Path writeFile(String... lines) throws IOException {
