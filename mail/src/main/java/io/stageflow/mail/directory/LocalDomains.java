@@ -20,6 +20,10 @@ public final class LocalDomains {
 
     public LocalDomains(Set<String> names, String postmasterAddress) {
         for (String name : names) {
+            if (name.matches(".*[\\s;@\"].*")) {
+                throw new IllegalArgumentException(
+                        "'%s' is not a domain; separate domains with commas".formatted(name));
+            }
             String domain = Addresses.normalizeAddress(name);
             List<String> forms = prependForm(domain, Addresses.listSpellings(domain));
             forms.forEach(form -> formsByDomain.put(form, prependForm(form, forms)));

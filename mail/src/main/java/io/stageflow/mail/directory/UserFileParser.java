@@ -37,7 +37,8 @@ final class UserFileParser {
         boolean isAlias = fields.getFirst().equalsIgnoreCase("alias");
         if (fields.size() < 3 || !(isAlias || fields.getFirst().equalsIgnoreCase("user"))) {
             throw new IllegalArgumentException(
-                    "expected 'user ADDRESS PASSWORD_HASH [QUOTA]' or 'alias ADDRESS TARGET...'");
+                    "expected 'user ADDRESS PASSWORD_HASH [QUOTA]' or 'alias ADDRESS TARGET...'"
+                            + "; a title or header line must start with #");
         }
         DirectoryEntry.Builder entry =
                 DirectoryEntry.newBuilder().setAddress(parseAddress(fields.get(1), domains, isAlias));

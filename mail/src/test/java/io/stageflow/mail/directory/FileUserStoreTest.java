@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -141,6 +142,12 @@ class FileUserStoreTest {
             assertThat(directory.authenticate(address, "sécret").join()).isPresent();
         }
         assertThat(directory.resolveRecipient("bob@strasse.test").join()).isEmpty();
+    }
+
+    @Test
+    void rejectsDomainsWithoutACommaBetweenThem() {
+        assertThatThrownBy(() -> new LocalDomains(Set.of("a.test", "b.test c.test"), "ann@a.test"))
+                .hasMessageContaining("'b.test c.test' is not a domain");
     }
 
     static Account removeVersion(Account account) {
