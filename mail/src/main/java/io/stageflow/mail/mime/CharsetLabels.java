@@ -2,60 +2,55 @@ package io.stageflow.mail.mime;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.ibm.icu.charset.CharsetICU;
-import com.ibm.icu.charset.CharsetProviderICU;
 import java.nio.charset.Charset;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.htmlunit.cyberneko.xerces.util.StandardEncodingTranslator;
 
-/** Resolves the charset labels of the WHATWG Encoding Standard, and then those of ICU, which include IANA's. */
+/** Resolves charset labels: those of the WHATWG Encoding Standard, and the aliases that the JDK and ICU have. */
 final class CharsetLabels {
-    private static final Pattern LABEL = Pattern.compile("[\\w .:+-]{1,45}");
-    /** {@link Charset#forName} searches the class path for a name that the JDK lacks, which takes milliseconds. */
-    private static final Map<String, Charset> CHARSETS_BY_NAME = new ConcurrentHashMap<>();
+    /** Charsets of mail that the standard omits, or whose labels it gives another meaning. */
+    private static final List<String> OTHER_CHARSET_NAMES = List.of(
+            ("US-ASCII UTF-7 UTF-16 UTF-32 ISO-2022-KR ISO-2022-CN ISO-2022-JP-2 x-EUC-TW x-Johab x-windows-950 "
+                            + "x-windows-50220 x-windows-50221 IBM437 IBM850 IBM852 x-IBM874 x-IBM942C x-IBM949 x-IBM950")
+                    .split(" "));
+
+    // Charset.forName takes milliseconds for a name that the JDK lacks.
+    private static final Map<String, Charset> CHARSETS_BY_LABEL = indexCharsets();
 
     private CharsetLabels() {}
 
     /** Returns the superset that senders mean by {@code label}, or UTF-8 if it is unknown. */
     static Charset findCharset(String label) {
-        return CHARSETS_BY_NAME.computeIfAbsent(findName(label.toLowerCase(Locale.ROOT)), CharsetLabels::loadCharset);
+        return CHARSETS_BY_LABEL.getOrDefault(label.toLowerCase(Locale.ROOT), UTF_8);
     }
 
-    private static String findName(String label) {
-        return switch (label) {
-            case "", "us-ascii", "ascii", "ansi_x3.4-1968" -> "utf-8";
-            // The standard takes utf-16 for little-endian, and ICU takes cp932 for Chinese.
-            case "utf-16" -> label;
-            case "cp932" -> "windows-31j";
-            default -> {
-                String name = StandardEncodingTranslator.INSTANCE.encodingNameFromLabel(label);
-                if (name != null && !name.equals(StandardEncodingTranslator.REPLACEMENT)) {
-                    yield name;
-                }
-                Charset charset =
-                        LABEL.matcher(label).matches() ? new CharsetProviderICU().charsetForName(label) : null;
-                yield charset == null ? "utf-8" : charset.name();
-            }
-        };
+    private static Map<String, Charset> indexCharsets() {
+        Map<String, Charset> charsets = new HashMap<>();
+        StandardEncodingTranslator.ENCODING_FROM_LABEL.keySet().stream()
+                .collect(Collectors.groupingBy(StandardEncodingTranslator.INSTANCE::encodingNameFromLabel))
+                .forEach((name, labels) -> addLabels(Charset.forName(name, UTF_8), labels, charsets));
+        OTHER_CHARSET_NAMES.forEach(name -> addLabels(Charset.forName(name), List.of(name), charsets));
+        return charsets;
     }
 
-    private static Charset loadCharset(String name) {
+    private static void addLabels(Charset charset, List<String> labels, Map<String, Charset> charsets) {
         // Under these names the JDK has IBM's code page, or one without the vendor characters of the standard.
-        String supersetName = switch (name.toLowerCase(Locale.ROOT)) {
-            case "gbk", "gb2312" -> "GB18030";
-            case "big5", "big5-hkscs", "x-ibm950" -> "x-MS950-HKSCS";
-            case "iso-2022-jp" -> "x-windows-iso2022jp";
-            case "euc-jp" -> "x-eucJP-Open";
-            case "shift_jis" -> "windows-31j";
-            case "euc-kr", "x-ibm949", "ksc_5601" -> "x-windows-949";
-            default -> name;
+        Charset superset = switch (charset.name()) {
+            case "US-ASCII" -> UTF_8;
+            case "GBK" -> Charset.forName("GB18030");
+            case "Big5-HKSCS", "x-IBM950" -> Charset.forName("x-MS950-HKSCS");
+            case "ISO-2022-JP" -> Charset.forName("x-windows-iso2022jp");
+            case "EUC-JP" -> Charset.forName("x-eucJP-Open");
+            case "x-IBM942C" -> Charset.forName("windows-31j");
+            case "x-IBM949" -> Charset.forName("x-windows-949");
+            default -> charset;
         };
-        Charset charset = Charset.forName(supersetName, UTF_8);
-        // Mail programs do not display the other charsets that only ICU has.
-        boolean isUsedInMail = charset.name().equals("UTF-7") || charset.name().startsWith("ISO-8859-");
-        return charset instanceof CharsetICU && !isUsedInMail ? UTF_8 : charset;
+        Stream.concat(labels.stream(), charset.aliases().stream())
+                .forEach(label -> charsets.put(label.toLowerCase(Locale.ROOT), superset));
     }
 }
