@@ -2,6 +2,7 @@ package io.stageflow.server.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.server.config.Json;
 import io.stageflow.server.config.UserError;
 import io.stageflow.server.node.NodeStatus;
@@ -14,9 +15,11 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class AdminClient implements AutoCloseable {
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(2);
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
 
     private final List<URI> urls;
     private final @Nullable String token;
@@ -75,15 +79,39 @@ public final class AdminClient implements AutoCloseable {
                 HttpResponse<String> response = sendHttpRequest(method, url.resolve(target), REQUEST_TIMEOUT);
                 lastAnsweredUrl = url;
                 if (response.statusCode() != 200) {
-                    throw new UserError(
-                            Json.MAPPER.readTree(response.body()).path("error").asString());
+                    String message =
+                            Json.MAPPER.readTree(response.body()).path("error").asString();
+                    throw response.statusCode() == 503 ? createTemporaryError(message) : new UserError(message);
                 }
                 return Json.MAPPER.readValue(response.body(), responseType);
             } catch (IOException failure) {
                 lastFailure = url + ": " + failure;
             }
         }
-        throw new UserError("no node answered; " + lastFailure);
+        throw createTemporaryError("no node answered; " + lastFailure);
+    }
+
+    /** Repeats a POST request while it fails temporarily, for at most {@code timeout}. Reports each new failure. */
+    public <T> T repeatRequest(String path, Class<T> responseType, Duration timeout, Consumer<String> onFailure)
+            throws InterruptedException {
+        Instant deadline = Instant.now().plus(timeout);
+        for (String lastMessage = ""; ; Thread.sleep(RETRY_INTERVAL)) {
+            try {
+                return sendRequest("POST", path, Map.of(), responseType);
+            } catch (UserError error) {
+                if (!error.isTemporary() || Instant.now().isAfter(deadline)) {
+                    throw error;
+                }
+                if (!lastMessage.equals(error.getMessage())) {
+                    lastMessage = String.valueOf(error.getMessage());
+                    onFailure.accept(lastMessage);
+                }
+            }
+        }
+    }
+
+    private static UserError createTemporaryError(String message) {
+        return new UserError(message, new UnavailableException(message));
     }
 
     /** Returns the status of the node at {@code url}, or empty if it does not answer. */

@@ -59,6 +59,7 @@ public final class AdminServer implements AutoCloseable {
     private final @Nullable Supplier<NodeCredentials> credentials;
     private final Map<String, Handler> handlers = new ConcurrentHashMap<>();
     private final RequestThreads requestThreads = new RequestThreads();
+    private volatile @Nullable Handler defaultHandler;
     private @Nullable HttpServer runningServer;
 
     /** With {@code credentials}, the server uses HTTPS and requires the admin token. */
@@ -68,14 +69,23 @@ public final class AdminServer implements AutoCloseable {
     }
 
     public void addRoute(String method, String path, Handler handler) {
-        handlers.put(method + " " + path, exchange -> {
+        handlers.put(method + " " + path, protectHandler(handler));
+    }
+
+    /** Sets the handler of requests that match no route. */
+    public void setDefaultRoute(Handler handler) {
+        defaultHandler = protectHandler(handler);
+    }
+
+    private Handler protectHandler(Handler handler) {
+        return exchange -> {
             Response refusal = checkAccess(exchange);
             if (refusal != null) {
                 return refusal;
             }
             requestThreads.exemptCurrentThread();
             return handler.handleRequest(exchange);
-        });
+        };
     }
 
     /** Adds a GET route that needs no token. */
@@ -159,7 +169,10 @@ public final class AdminServer implements AutoCloseable {
             boolean isHead = exchange.getRequestMethod().equals("HEAD");
             String route = (isHead ? "GET" : exchange.getRequestMethod()) + " "
                     + exchange.getRequestURI().getPath();
-            Handler handler = handlers.getOrDefault(route, _ -> Response.createError(404, "no such route: " + route));
+            Handler handler = handlers.getOrDefault(
+                    route,
+                    Objects.requireNonNullElse(
+                            defaultHandler, _ -> Response.createError(404, "no such route: " + route)));
             Response response = createResponse(route, () -> handler.handleRequest(exchange));
             exchange.getResponseHeaders().set("Content-Type", response.contentType());
             exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");

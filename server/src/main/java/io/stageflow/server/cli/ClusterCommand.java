@@ -5,11 +5,13 @@ import io.stageflow.server.admin.AdminClient;
 import io.stageflow.server.local.ClusterFile;
 import io.stageflow.server.local.LocalCluster;
 import io.stageflow.server.node.ApplicationLoader;
+import io.stageflow.server.node.ClusterSize;
 import io.stageflow.server.node.ClusterStatus;
 import io.stageflow.server.node.LostIdRange;
 import io.stageflow.server.node.LostItemsPage;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -20,12 +22,38 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "cluster", description = "Show the state of any cluster, or manage a local one on loopback.")
+@Command(name = "cluster", description = "Create or inspect any cluster, or manage a local one on loopback.")
 final class ClusterCommand {
     /** The option that every subcommand has. */
     static final class DirectoryOption {
         @Option(names = "--dir", required = true, paramLabel = "DIR", description = "The cluster's directory.")
         Path directory = Path.of("");
+    }
+
+    @Command(
+            name = "create",
+            description = "Create a cluster once all its founding nodes run. Changes nothing if it exists.")
+    void createCluster(
+            @Mixin AdminOptions admin,
+            @Option(
+                            names = "--timeout-seconds",
+                            paramLabel = "S",
+                            defaultValue = "600",
+                            description = "How long to wait for the nodes (default 600).")
+                    int timeoutSeconds)
+            throws IOException, InterruptedException {
+        try (AdminClient client = admin.createClient()) {
+            ClusterSize size = client.repeatRequest(
+                    ClusterSize.CREATION_PATH,
+                    ClusterSize.class,
+                    Duration.ofSeconds(timeoutSeconds),
+                    reason -> System.err.println("Waiting: " + reason));
+            admin.printResult(
+                    size,
+                    () -> System.out.printf(
+                            "The cluster exists, with %d nodes and %d partitions.%n",
+                            size.nodeCount(), size.partitionCount()));
+        }
     }
 
     @Command(name = "start", description = "Start or reopen a cluster, and return when mail can be delivered.")

@@ -1,6 +1,7 @@
 package io.stageflow.server.cli;
 
 import io.stageflow.server.admin.NodeOperations;
+import io.stageflow.server.config.UserError;
 import io.stageflow.server.mail.MailApplication;
 import io.stageflow.server.node.ApplicationLoader;
 import io.stageflow.server.node.NodeProcess;
@@ -8,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -17,8 +19,12 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
-@Command(name = "node", description = "Run one node in the foreground, or change a running cluster's nodes.")
+@Command(
+        name = "node",
+        description = "Run one node in the foreground, or change a running cluster's nodes.",
+        exitCodeOnExecutionException = NodeProcess.DEFECT_EXIT_CODE)
 final class NodeCommand implements Callable<Integer> {
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
 
@@ -34,12 +40,20 @@ final class NodeCommand implements Callable<Integer> {
     private CommandLine.Model.@Nullable CommandSpec commandSpec;
 
     @Override
-    public Integer call() throws IOException, InterruptedException {
+    public Integer call() throws InterruptedException {
         if (configurationFile == null) {
             throw new CommandLine.ParameterException(
                     Objects.requireNonNull(commandSpec).commandLine(), "Missing --config=FILE or a subcommand");
         }
-        NodeProcess.run(configurationFile, new ApplicationLoader(MailApplication::new));
+        try {
+            NodeProcess.run(configurationFile, new ApplicationLoader(MailApplication::new));
+        } catch (UserError | IOException failure) {
+            if (failure instanceof UserError error && !error.isTemporary()) {
+                throw error;
+            }
+            System.err.println("stageflow: " + UserError.describeFailure(failure));
+            return NodeProcess.TEMPORARY_FAILURE_EXIT_CODE;
+        }
         return 0;
     }
 
@@ -81,6 +95,27 @@ final class NodeCommand implements Callable<Integer> {
     @Command(name = "undrain", description = "End a drain, so that the node takes its share again.")
     void undrainNode(@Mixin AdminOptions admin, @Mixin NodeOption node) throws IOException, InterruptedException {
         changeNode(admin, node, "undrain", "is active");
+    }
+
+    @Command(
+            name = "update",
+            description = "Change a node's address, failure domain or weight. Stop it before its address changes.")
+    void updateNode(
+            @Mixin AdminOptions admin,
+            @Mixin NodeOption node,
+            @Parameters(
+                            arity = "1..3",
+                            paramLabel = "VALUE",
+                            description = "As in nodes.ID: host:port [failure_domain [weight]].")
+                    List<String> fields)
+            throws IOException, InterruptedException {
+        admin.printResult(
+                admin.sendRequest(
+                        "POST",
+                        "/nodes/update",
+                        Map.of("id", node.nodeId, "node", String.join(" ", fields)),
+                        Object.class),
+                () -> System.out.printf("Node %d is updated.%n", node.nodeId));
     }
 
     @Command(name = "remove", description = "Remove a node that is drained, or lost and replaced. Its process stops.")

@@ -87,7 +87,7 @@ public final class Settings {
         } catch (UserError error) {
             throw error;
         } catch (Exception exception) {
-            throw createError(key, UserError.describeFailure(exception));
+            throw new UserError(describeProblem(key, UserError.describeFailure(exception)), exception);
         }
     }
 
@@ -187,7 +187,11 @@ public final class Settings {
     }
 
     public UserError createError(String key, String problem) {
+        return new UserError(describeProblem(key, problem));
+    }
+
+    private String describeProblem(String key, String problem) {
         String value = isSecret(key) ? "(hidden)" : values.getOrDefault(key, "");
-        return new UserError("%s: %s = %s: %s".formatted(file, key, value, problem));
+        return "%s: %s = %s: %s".formatted(file, key, value, problem);
     }
 }

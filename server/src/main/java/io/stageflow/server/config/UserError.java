@@ -1,6 +1,9 @@
 package io.stageflow.server.config;
 
+import io.stageflow.core.graph.UnavailableException;
 import java.io.IOException;
+import java.net.BindException;
+import java.net.UnknownHostException;
 import java.nio.file.NoSuchFileException;
 
 /** A failure that the user can correct. The command prints its message without a stack trace. */
@@ -11,6 +14,13 @@ public final class UserError extends RuntimeException {
 
     public UserError(String message, Throwable cause) {
         super(message, cause);
+    }
+
+    /** Whether the same request or start can succeed later, without a correction. */
+    public boolean isTemporary() {
+        return getCause() instanceof UnavailableException
+                || getCause() instanceof BindException
+                || getCause() instanceof UnknownHostException;
     }
 
     /**

@@ -6,6 +6,7 @@ import io.stageflow.server.config.Json;
 import io.stageflow.server.config.PrivateFiles;
 import io.stageflow.server.config.UserError;
 import io.stageflow.server.node.ApplicationLoader;
+import io.stageflow.server.node.ClusterSize;
 import io.stageflow.server.node.NodeProcess;
 import io.stageflow.server.node.NodeStatus;
 import io.stageflow.server.tls.Certificates;
@@ -44,6 +45,7 @@ public final class LocalCluster {
     private static final int DEFAULT_BASE_PORT = 2525;
     private static final int DEFAULT_HEAP_MIB = 512;
     private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
+    private static final Duration MAP_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
     private final Path directory;
@@ -67,9 +69,23 @@ public final class LocalCluster {
                 .filter(nodeId -> !processes.containsKey(nodeId))
                 .toList();
         stoppedNodeIds.forEach(nodeId -> checkPorts(layout, nodeId));
+        // Outlives an interrupted first start, and keeps a later one from creating the cluster again.
+        Path creationMarker = directory.resolve("creation-pending");
+        if (!Files.exists(getLayoutPath())) {
+            PrivateFiles.writeString(creationMarker, "");
+        } else if (!Files.exists(creationMarker)
+                && IntStream.range(0, layout.nodeCount()).noneMatch(this::hasData)) {
+            throw new UserError(
+                    "the data directories of all nodes are empty; restore them, or delete %s to create a new cluster"
+                            .formatted(directory));
+        }
         PrivateFiles.writeString(getLayoutPath(), Json.MAPPER.writeValueAsString(layout));
         ClusterFile cluster = launchNodes(layout, stoppedNodeIds);
         try {
+            if (Files.exists(creationMarker)) {
+                createCluster(cluster);
+                Files.delete(creationMarker);
+            }
             awaitNodes(
                     cluster.nodes(),
                     status -> status.ready() && status.metrics().getOrDefault("takeover_unsealed_streams", 0.0) == 0);
@@ -78,6 +94,19 @@ public final class LocalCluster {
             throw error;
         }
         return cluster;
+    }
+
+    private boolean hasData(int nodeId) {
+        String[] names = getNodePath(nodeId, "").toFile().list();
+        return names != null && names.length > 0;
+    }
+
+    private void createCluster(ClusterFile cluster) throws IOException, InterruptedException {
+        awaitNodes(cluster.nodes(), _ -> true);
+        try (AdminClient client =
+                new AdminClient(List.of(cluster.nodes().getFirst().createAdminUrl()), null)) {
+            client.repeatRequest(ClusterSize.CREATION_PATH, ClusterSize.class, START_TIMEOUT, _ -> {});
+        }
     }
 
     /** Stops a node if it runs, starts it again, and returns when it answers. It may still be catching up. */
@@ -89,7 +118,12 @@ public final class LocalCluster {
         stopProcesses(id -> id == nodeId);
         LocalLayout layout = readLayout();
         checkPorts(layout, nodeId);
-        awaitNodes(List.of(launchNodes(layout, List.of(nodeId)).nodes().get(nodeId)), _ -> true);
+        List<ClusterFile.Node> node =
+                List.of(launchNodes(layout, List.of(nodeId)).nodes().get(nodeId));
+        awaitNodes(node, _ -> true);
+        // A node with an empty disk has no front ends or metrics until it has the map, but its peers may all be down.
+        Instant deadline = Instant.now().plus(MAP_TIMEOUT);
+        awaitNodes(node, status -> !status.metrics().isEmpty() || Instant.now().isAfter(deadline));
     }
 
     /** Stops all nodes and returns how many were running. */

@@ -7,24 +7,18 @@ import io.stageflow.mail.proto.SenderRule;
 import io.stageflow.mail.sender.SenderRegistry;
 import io.stageflow.server.admin.AdminServer;
 import io.stageflow.server.admin.NodeOperations;
-import io.stageflow.server.config.PrivateFiles;
 import io.stageflow.server.config.UserError;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.slf4j.LoggerFactory;
 
-/**
- * The {@code /senders} routes of the admin API, and the file that keeps the rules across restarts: a
- * {@code SenderGossip} in Base64.
- */
+/** The {@code /senders} routes of the admin API. Every change of the rules is stored. */
 public final class SenderRoutes {
     /** A rule in the admin API. */
     public record RuleDescription(String range, SenderRule.Action action) {}
@@ -38,14 +32,12 @@ public final class SenderRoutes {
     private static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(3);
 
     private final SenderRegistry registry;
-    private final Path rulesFile;
+    private final SenderRulesFile rulesFile;
 
     SenderRoutes(SenderRegistry registry, Path rulesFile) throws IOException {
         this.registry = registry;
-        this.rulesFile = rulesFile;
-        if (Files.exists(rulesFile)) {
-            registry.mergeGossip(Base64.getMimeDecoder().decode(Files.readAllBytes(rulesFile)));
-        }
+        this.rulesFile = new SenderRulesFile(rulesFile);
+        registry.mergeGossip(this.rulesFile.readRules());
         registry.getRules()
                 .setChangeListener(() -> Thread.startVirtualThread(() -> {
                     try {
@@ -119,14 +111,11 @@ public final class SenderRoutes {
     }
 
     private synchronized void saveRules() throws IOException {
-        PrivateFiles.writeString(
-                rulesFile,
-                Base64.getMimeEncoder()
-                        .encodeToString(SenderGossip.newBuilder()
-                                .setFormatVersion(SenderRegistry.FORMAT_VERSION)
-                                .addAllRules(registry.getRules().exportRules())
-                                .build()
-                                .toByteArray()));
+        rulesFile.writeRules(SenderGossip.newBuilder()
+                .setFormatVersion(SenderRegistry.FORMAT_VERSION)
+                .addAllRules(registry.getRules().exportRules())
+                .build()
+                .toByteArray());
     }
 
     private static IpRange parseRange(HttpExchange exchange) {

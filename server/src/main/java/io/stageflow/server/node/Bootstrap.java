@@ -1,27 +1,32 @@
 package io.stageflow.server.node;
 
+import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.MapCodec;
+import io.stageflow.cluster.membership.NodeBootstrap;
 import io.stageflow.cluster.membership.NodeInfo;
 import io.stageflow.cluster.membership.Placement;
 import io.stageflow.cluster.membership.proto.MapRecord;
 import io.stageflow.cluster.transport.NettyTransport;
+import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.server.admin.AdminClient;
 import io.stageflow.server.config.Json;
-import io.stageflow.server.config.PrivateFiles;
 import io.stageflow.server.config.Settings;
 import io.stageflow.server.config.UserError;
 import java.io.IOException;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
-/** The origin of a node's first cluster map. Founding nodes compute it from one node list; a later node asks a seed. */
+/** The settings with which a node first enters its cluster: the list of founding nodes, or seeds. */
 public final class Bootstrap {
     private final NodeInfo ownNode;
     private final List<URI> seeds;
@@ -30,41 +35,49 @@ public final class Bootstrap {
 
     Bootstrap(Settings settings, int nodeId) {
         String ownKey = "nodes." + nodeId;
-        ownNode = settings.require(ownKey, value -> parseNode(ownKey, value));
+        ownNode = settings.require(ownKey, value -> parseNode(nodeId, value));
         seeds = settings.getList("seeds", AdminClient::parseUrl);
         credentialsDirectory = settings.find(NodeSettings.CREDENTIALS_KEY, settings::resolvePath)
                 .orElse(null);
         foundingMap = seeds.isEmpty() ? settings.require(ownKey, _ -> createFoundingMap(settings)) : null;
     }
 
-    /**
-     * Returns the first map. A node that has joined stores it, so that a restart needs no seed and does not end a
-     * drain.
-     */
-    ClusterMap obtainInitialMap(String clusterId, Path dataDirectory) throws IOException, InterruptedException {
-        if (foundingMap != null) {
-            return foundingMap;
+    NodeBootstrap createNodeBootstrap(NodeEnvironment environment, String clusterId) {
+        NodeBootstrap.Seed seed =
+                node -> CompletableFuture.supplyAsync(() -> requestJoin(clusterId, node), Thread::startVirtualThread)
+                        .whenCompleteAsync((_, _) -> {}, environment.getEventLoop());
+        return new NodeBootstrap(
+                environment, clusterId, ownNode, foundingMap == null ? seed : new NodeBootstrap.Founder(foundingMap));
+    }
+
+    private ClusterMap requestJoin(String clusterId, NodeInfo node) {
+        // A seed that answers may itself be waiting for the map, so each attempt starts with a random one.
+        List<URI> shuffledSeeds = new ArrayList<>(seeds);
+        Collections.shuffle(shuffledSeeds);
+        try (AdminClient client = new AdminClient(shuffledSeeds, credentialsDirectory)) {
+            return MapCodec.decodeMap(MapRecord.parseFrom(client.sendRequest(
+                    "POST",
+                    "/nodes/join",
+                    Map.of("cluster_id", clusterId, "node", Json.MAPPER.writeValueAsString(node)),
+                    byte[].class)));
+        } catch (UserError error) {
+            String message = "cannot join through seeds=%s: %s".formatted(seeds, error.getMessage());
+            throw error.isTemporary()
+                    ? new UnavailableException(message)
+                    : new IllegalArgumentException(message, error);
+        } catch (IOException | InterruptedException failure) {
+            throw new CompletionException(failure);
         }
-        Path file = dataDirectory.resolve("joined-map");
-        if (!Files.exists(file)) {
-            try (AdminClient client = new AdminClient(seeds, credentialsDirectory)) {
-                PrivateFiles.writeBytes(
-                        file,
-                        client.sendRequest(
-                                "POST",
-                                "/nodes/join",
-                                Map.of("cluster_id", clusterId, "node", Json.MAPPER.writeValueAsString(ownNode)),
-                                byte[].class));
-            } catch (UserError error) {
-                throw new UserError("cannot join through seeds=%s: %s".formatted(seeds, error.getMessage()), error);
-            }
-        }
-        return MapCodec.decodeMap(MapRecord.parseFrom(Files.readAllBytes(file)));
     }
 
     private static ClusterMap createFoundingMap(Settings settings) {
         List<NodeInfo> nodes = settings.listKeys("nodes.").stream()
-                .map(key -> settings.require(key, value -> parseNode(key, value)))
+                .map(key -> settings.require(
+                        key,
+                        value -> parseNode(
+                                Settings.createIntegerParser(0, NodeSettings.MAX_NODE_ID)
+                                        .parseValue(key.substring("nodes.".length())),
+                                value)))
                 .sorted(Comparator.comparingInt(NodeInfo::nodeId))
                 .toList();
         return Placement.createInitialMap(
@@ -75,12 +88,12 @@ public final class Bootstrap {
                         .orElse(nodes.size()));
     }
 
-    /** Parses {@code nodes.ID = host:port failureDomain weight}. The defaults of the last two are the host and 1. */
-    private static NodeInfo parseNode(String key, String value) throws Exception {
+    /** Parses {@code host:port failureDomain weight}. The defaults of the last two are the host and 1. */
+    static NodeInfo parseNode(int nodeId, String value) {
         String[] fields = value.split("\\s+", 3);
         String host = NettyTransport.parseAddress(fields[0]).getHostString().toLowerCase(Locale.ROOT);
         return new NodeInfo(
-                Settings.createIntegerParser(0, NodeSettings.MAX_NODE_ID).parseValue(key.substring("nodes.".length())),
+                nodeId,
                 fields[0],
                 fields.length > 1 ? fields[1].toLowerCase(Locale.ROOT) : host,
                 fields.length > 2 ? Double.parseDouble(fields[2]) : 1,

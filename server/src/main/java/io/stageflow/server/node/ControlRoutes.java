@@ -46,6 +46,12 @@ public final class ControlRoutes {
         addMapRoute("undrain", node -> administration.undrainNode(node.nodeId()));
         addMapRoute("remove", this::removeNode);
         addMapRoute("declare-lost", node -> administration.declareLost(node.nodeId()));
+        server.addRoute("POST", "/nodes/update", this::updateNode);
+        server.addRoute(
+                "POST",
+                ClusterSize.CREATION_PATH,
+                _ -> ClusterSize.createResponse(
+                        services.runtime().getMembership().getMap()));
         server.addRoute("POST", "/nodes/join", this::joinNode);
         server.addRoute(
                 "GET",
@@ -114,13 +120,18 @@ public final class ControlRoutes {
                 .addRoute(
                         "POST",
                         "/nodes/" + name,
-                        exchange -> AdminServer.Response.createJson(
-                                200,
-                                Map.of(
-                                        "map_epoch",
-                                        change.apply(getNodeParameter(exchange, services.runtime()))
-                                                .join()
-                                                .epoch())));
+                        exchange -> awaitEpoch(change.apply(getNodeParameter(exchange, services.runtime()))));
+    }
+
+    private static AdminServer.Response awaitEpoch(CompletableFuture<ClusterMap> change) {
+        return AdminServer.Response.createJson(
+                200, Map.of("map_epoch", change.join().epoch()));
+    }
+
+    private AdminServer.Response updateNode(HttpExchange exchange) {
+        int nodeId = getNodeParameter(exchange, services.runtime()).nodeId();
+        return awaitEpoch(administration.updateNode(
+                AdminServer.getParameter(exchange, "node", value -> Bootstrap.parseNode(nodeId, value))));
     }
 
     private AdminServer.Response joinNode(HttpExchange exchange) {
@@ -129,15 +140,6 @@ public final class ControlRoutes {
         }
         NodeInfo node =
                 AdminServer.getParameter(exchange, "node", value -> Json.MAPPER.readValue(value, NodeInfo.class));
-        NodeInfo member = services.runtime().getMembership().getMap().nodes().get(node.nodeId());
-        if (member != null
-                && services.operations()
-                                .runOnNode(node.nodeId(), "status", "", NodeStatus.class, PROBE_TIMEOUT)
-                                .join()
-                                .value()
-                        != null) {
-            throw new UserError("node_id=%d is already running at %s".formatted(node.nodeId(), member.address()));
-        }
         return AdminServer.Response.createJson(
                 200, MapCodec.encodeMap(administration.joinNode(node).join()).toByteArray());
     }

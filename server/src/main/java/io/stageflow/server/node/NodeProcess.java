@@ -1,7 +1,5 @@
 package io.stageflow.server.node;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -12,18 +10,21 @@ import io.stageflow.core.graph.Graph;
 import io.stageflow.server.admin.AdminServer;
 import io.stageflow.server.admin.AgentCheckServer;
 import io.stageflow.server.admin.NodeOperations;
-import io.stageflow.server.config.PrivateFiles;
 import io.stageflow.server.config.Settings;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import org.slf4j.LoggerFactory;
 import org.slf4j.bridge.SLF4JBridgeHandler;
 
 /** Runs an {@link Application} as one node of a cluster. */
 public final class NodeProcess {
-    /** The exit code of a node that was removed or declared lost. */
+    /** The exit code of a node that was removed or declared lost, and of a copy of another node. */
     public static final int EXCLUDED_EXIT_CODE = 69;
+
+    public static final int DEFECT_EXIT_CODE = 70;
+
+    /** The exit code of a start that failed for a busy port, an unresolved name or an I/O error. */
+    public static final int TEMPORARY_FAILURE_EXIT_CODE = 75;
 
     /** With fewer cores, front ends share the node's event loop, which saves two thread hand-offs per request. */
     private static final int MIN_CORES_FOR_FRONT_END_LOOPS = 3;
@@ -39,7 +40,6 @@ public final class NodeProcess {
         NodeSettings nodeSettings = NodeSettings.readSettings(settings);
         Application<?> application = factory.createApplication(settings, nodeSettings);
         settings.rejectUnusedKeys();
-        checkDataIdentity(settings, nodeSettings);
         startNode(settings, nodeSettings, application);
         Runtime.getRuntime().addShutdownHook(new Thread(application::stopFrontEnds, "shutdown"));
         LoggerFactory.getLogger(NodeProcess.class).info("Started nodeId={}", nodeSettings.nodeId());
@@ -49,8 +49,7 @@ public final class NodeProcess {
     private static <I> void startNode(Settings settings, NodeSettings nodeSettings, Application<I> application)
             throws IOException, InterruptedException {
         ProductionEnvironment environment = new ProductionEnvironment(nodeSettings);
-        ClusterMap initialMap =
-                nodeSettings.bootstrap().obtainInitialMap(nodeSettings.clusterId(), nodeSettings.dataDirectory());
+        ClusterMap initialMap = new BootstrapRunner(environment, nodeSettings).obtainMap();
         Graph<I> graph = application.createGraph();
         Application.Services<I> services = environment.callOnEventLoop(() -> {
             ClusterNode<I> node = new ClusterNode<>(environment, initialMap, graph);
@@ -76,7 +75,7 @@ public final class NodeProcess {
                     new AdminServer(nodeSettings.httpAddress(), nodeSettings.credentials()),
                     new NodeOperations(environment.getEventLoop(), node.getRpc(), node.getMembership()));
         });
-        environment.getTransport().listen(nodeSettings.transportAddress());
+        environment.listenForPeers();
         new MonitoringRoutes(environment, services, graph).addRoutes();
         new ControlRoutes(services, nodeSettings).addRoutes(settings);
         new FailedItemRoutes(services.runtime(), services.adminServer()).addRoutes();
@@ -87,24 +86,6 @@ public final class NodeProcess {
                     nodeSettings.agentCheckAddress(),
                     () -> services.runtime().isAccepting() ? application.getWeightPercent() : 0);
         }
-    }
-
-    /**
-     * Refuses the data directory of another node or cluster, whose votes and records this node would take for its own.
-     */
-    private static void checkDataIdentity(Settings settings, NodeSettings nodeSettings) throws IOException {
-        Path file = nodeSettings.dataDirectory().resolve("identity");
-        String identity = "node_id=%d of cluster_id=%s".formatted(nodeSettings.nodeId(), nodeSettings.clusterId());
-        if (Files.exists(file)) {
-            // A damaged file fails its hash and is replaced, like every other file of a node.
-            String[] lines = new String(Files.readAllBytes(file), UTF_8).split("\n", -1);
-            if (lines.length == 3
-                    && lines[1].equals(String.valueOf(lines[0].hashCode()))
-                    && !lines[0].equals(identity)) {
-                throw settings.createError("data_directory", "it holds the data of " + lines[0]);
-            }
-        }
-        PrivateFiles.writeString(file, identity + "\n" + identity.hashCode() + "\n");
     }
 
     private static EventLoopGroup createFrontEndLoops(ProductionEnvironment environment) {

@@ -2,6 +2,7 @@ package io.stageflow.server.node;
 
 import io.stageflow.cluster.io.Compression;
 import io.stageflow.cluster.io.Disk;
+import io.stageflow.cluster.io.DuplicateProcessException;
 import io.stageflow.cluster.io.FileDisk;
 import io.stageflow.cluster.io.KeyValueStore;
 import io.stageflow.cluster.io.Mechanism;
@@ -31,7 +32,6 @@ import org.slf4j.LoggerFactory;
 /** A node's real clock, threads, sockets and disk. */
 final class ProductionEnvironment implements NodeEnvironment {
     private static final Logger LOGGER = LoggerFactory.getLogger(ProductionEnvironment.class);
-    private static final int DEFECT_EXIT_CODE = 70;
     static final String STORE_DIRECTORY_NAME = "state";
 
     private final NodeSettings settings;
@@ -43,6 +43,7 @@ final class ProductionEnvironment implements NodeEnvironment {
     private final NettyTransport transport;
     private final FileDisk disk;
     private final KeyValueStore store;
+    private boolean isListening;
     private Runnable exclusionHandler = () -> {};
 
     ProductionEnvironment(NodeSettings settings) throws IOException {
@@ -68,6 +69,14 @@ final class ProductionEnvironment implements NodeEnvironment {
     /** {@code exclusionHandler} runs on the event loop before a node stops because it was removed or declared lost. */
     void setExclusionHandler(Runnable exclusionHandler) {
         this.exclusionHandler = exclusionHandler;
+    }
+
+    /** Starts to accept peers, unless it does already. Blocks, so it must not be called on the event loop. */
+    synchronized void listenForPeers() throws IOException {
+        if (!isListening) {
+            transport.listen(settings.transportAddress());
+            isListening = true;
+        }
     }
 
     <T> T callOnEventLoop(Supplier<T> task) {
@@ -142,8 +151,9 @@ final class ProductionEnvironment implements NodeEnvironment {
     @Override
     public void halt(Throwable cause) {
         boolean isExcluded = cause instanceof NodeExcludedException;
+        boolean isRefused = isExcluded || cause instanceof DuplicateProcessException;
         try {
-            LOGGER.error("The node stops: {}", cause.getMessage(), isExcluded ? null : cause);
+            LOGGER.error("The node stops: {}", cause.getMessage(), isRefused ? null : cause);
             if (isExcluded) {
                 exclusionHandler.run();
             } else if (RestartRequiredException.isResolvedByRestart(cause)) {
@@ -153,7 +163,7 @@ final class ProductionEnvironment implements NodeEnvironment {
         } catch (IOException exception) {
             LOGGER.error("Cannot restart", exception);
         } finally {
-            Runtime.getRuntime().halt(isExcluded ? NodeProcess.EXCLUDED_EXIT_CODE : DEFECT_EXIT_CODE);
+            Runtime.getRuntime().halt(isRefused ? NodeProcess.EXCLUDED_EXIT_CODE : NodeProcess.DEFECT_EXIT_CODE);
         }
     }
 }

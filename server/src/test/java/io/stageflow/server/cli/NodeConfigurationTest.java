@@ -1,5 +1,6 @@
 package io.stageflow.server.cli;
 
+import io.stageflow.server.node.NodeProcess;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -55,7 +56,7 @@ class NodeConfigurationTest {
     void namesTheKeyOfABusyPort() throws IOException {
         try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             runNode("smtp.listen", "127.0.0.1:" + socket.getLocalPort())
-                    .assertResult(1, "smtp.listen", "BindException");
+                    .assertResult(NodeProcess.TEMPORARY_FAILURE_EXIT_CODE, "smtp.listen", "BindException");
         }
     }
 

@@ -109,6 +109,12 @@ class OperatorCommandsTest {
     }
 
     @Test
+    void stopsACloneOfARunningNode() throws Exception {
+        assertThat(cluster.runClone(1)).isEqualTo(NodeProcess.EXCLUDED_EXIT_CODE);
+        assertThat(directory.resolve("nodes.log")).content().contains("another process runs as nodeId=1");
+    }
+
+    @Test
     void listsNoLostMessageInAnIntactCluster() {
         cluster.runCommand("cluster list-lost").assertResult(0, "0 messages have no copy left");
     }

@@ -48,6 +48,13 @@ final class ProductionCluster implements AutoCloseable {
         for (int nodeId = 0; nodeId < FOUNDER_COUNT; nodeId++) {
             startNode(nodeId);
         }
+        try {
+            runCommand("cluster create --timeout-seconds " + TIMEOUT.toSeconds())
+                    .assertResult(0, "with 3 nodes");
+        } catch (AssertionError failure) {
+            close();
+            throw failure;
+        }
     }
 
     void issueCredentials() {
@@ -79,24 +86,41 @@ final class ProductionCluster implements AutoCloseable {
         if (nodeId >= FOUNDER_COUNT) {
             configuration.append("seeds = ").append(getUrl(0));
         }
-        Path file = Files.writeString(directory.resolve(nodeId + ".conf"), configuration);
-        processes.put(
-                nodeId,
-                new ProcessBuilder(
-                                System.getProperty("java.home") + "/bin/java",
-                                "-Xmx256m",
-                                "-XX:TieredStopAtLevel=1",
-                                "-XX:ActiveProcessorCount=1",
-                                "-cp",
-                                System.getProperty("java.class.path"),
-                                StageflowCommand.class.getName(),
-                                "node",
-                                "--config",
-                                file.toString())
-                        .redirectErrorStream(true)
-                        .redirectOutput(ProcessBuilder.Redirect.appendTo(
-                                directory.resolve("nodes.log").toFile()))
-                        .start());
+        processes.put(nodeId, launchProcess(Files.writeString(directory.resolve(nodeId + ".conf"), configuration)));
+    }
+
+    /** Runs a process with the identity and the settings of a node on other ports, and returns its exit code. */
+    int runClone(int nodeId) throws IOException, InterruptedException {
+        Path dataDirectory = Files.createTempDirectory(directory, "clone");
+        Files.copy(directory.resolve("data-" + nodeId + "/identity"), dataDirectory.resolve("identity"));
+        String configuration = Files.readString(directory.resolve(nodeId + ".conf"))
+                .replace("data-" + nodeId, dataDirectory.toString())
+                .replaceAll("(listen = .*):[0-9]+", "$1:0");
+        Process clone = launchProcess(Files.writeString(directory.resolve("clone.conf"), configuration));
+        try {
+            assertThat(clone.waitFor(TIMEOUT)).as("the clone exits").isTrue();
+            return clone.exitValue();
+        } finally {
+            clone.destroyForcibly();
+        }
+    }
+
+    private Process launchProcess(Path file) throws IOException {
+        return new ProcessBuilder(
+                        System.getProperty("java.home") + "/bin/java",
+                        "-Xmx256m",
+                        "-XX:TieredStopAtLevel=1",
+                        "-XX:ActiveProcessorCount=1",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        StageflowCommand.class.getName(),
+                        "node",
+                        "--config",
+                        file.toString())
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(
+                        directory.resolve("nodes.log").toFile()))
+                .start();
     }
 
     void stopNode(int nodeId) {

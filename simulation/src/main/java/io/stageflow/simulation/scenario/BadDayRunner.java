@@ -66,6 +66,7 @@ public final class BadDayRunner {
     private void runCluster(int nodeCount) {
         ClusterMap map = SimulatedCluster.createMap(nodeCount);
         map.nodes().forEach((_, _) -> cluster.addMachine(map, 1));
+        cluster.createCluster();
         simulation.advanceTime(Duration.ofSeconds(2));
         if (isColdStart) {
             cluster.machines.getNetwork().setCpuCosts(WRITE_CPU, CONNECT_CPU);

@@ -43,6 +43,7 @@ final class FaultInjector {
         FAILED_SYNC,
         PERMANENT_LOSS,
         WRONG_LOSS_DECLARATION,
+        CLONE,
         JOIN,
         DRAIN
     }
@@ -202,6 +203,8 @@ final class FaultInjector {
                         () -> disk.setSyncFailureProbability(0));
             case PERMANENT_LOSS -> operator.destroyMachine(machine);
             case WRONG_LOSS_DECLARATION -> applyFault(() -> operator.declarePausedMachineLost(machine), () -> {});
+            case CLONE ->
+                new CloneFault(cluster, nodeId, drawImage(machine), random.nextBoolean()).start(workload::startSession);
             case JOIN -> applyFault(operator::joinMachine, () -> {});
             case DRAIN -> applyFault(() -> operator.drainMachine(machine), () -> {});
         };
@@ -220,10 +223,14 @@ final class FaultInjector {
         return dataLossMachine;
     }
 
-    private void rollBackStorage(SimulatedMachine<Client> machine) {
+    private SimulatedMachine.StorageImage drawImage(SimulatedMachine<Client> machine) {
         List<SimulatedMachine.StorageImage> images =
                 imagesByNodeId.getOrDefault(machine.getNodeId(), List.of(machine.snapshotStorage()));
-        machine.restoreStorage(images.get(random.nextInt(images.size())));
+        return images.get(random.nextInt(images.size()));
+    }
+
+    private void rollBackStorage(SimulatedMachine<Client> machine) {
+        machine.restoreStorage(drawImage(machine));
         cluster.discardDeferredResults(machine);
     }
 }

@@ -3,7 +3,6 @@ package io.stageflow.simulation.scenario;
 import io.stageflow.cluster.ClusterNode;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.NodeInfo;
-import io.stageflow.simulation.SimulatedCluster;
 import io.stageflow.simulation.SimulatedMachine;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -19,7 +18,6 @@ final class Operator {
 
     private final ScenarioCluster cluster;
     private int pendingCommandCount;
-    private int pendingJoinCount;
     private int changeCount;
 
     Operator(ScenarioCluster cluster) {
@@ -100,24 +98,7 @@ final class Operator {
     }
 
     private void requestJoin() {
-        if (pendingJoinCount++ == 0) {
-            joinNextMachine();
-        }
-    }
-
-    private void joinNextMachine() {
-        NodeInfo newNode =
-                SimulatedCluster.createNodeInfo(cluster.machines.listMachines().size());
-        repeatCommand(
-                "join nodeId=" + newNode.nodeId(),
-                node -> node.getAdministration().joinNode(newNode),
-                _ -> true,
-                map -> {
-                    cluster.addMachine(map);
-                    if (--pendingJoinCount > 0) {
-                        joinNextMachine();
-                    }
-                });
+        cluster.addMachine(null);
     }
 
     private void repeatCommand(

@@ -37,6 +37,7 @@ public final class ScaleRunner {
     private void measureCluster(int nodeCount) {
         ClusterMap map = SimulatedCluster.createMap(nodeCount);
         map.nodes().forEach((_, _) -> cluster.addMachine(map));
+        cluster.createCluster();
         long coldStartMillis = awaitEveryNode(node -> node.listProblems().isEmpty());
         long epoch = simulation
                 .awaitResult(cluster.machines.getNode(0).node.getMembership().changeMap(current -> current))

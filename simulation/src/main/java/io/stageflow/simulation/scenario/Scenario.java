@@ -55,6 +55,7 @@ public final class Scenario {
     public Outcome run(int nodeCount) {
         ClusterMap map = SimulatedCluster.createMap(nodeCount);
         map.nodes().forEach((_, _) -> cluster.addMachine(map));
+        cluster.createCluster();
         Duration faultPhaseDuration =
                 Duration.ofSeconds(FAULT_PHASE_SECONDS[simulation.getRandom().nextInt(FAULT_PHASE_SECONDS.length)]);
         Workload workload = new Workload(cluster, faultPhaseDuration.dividedBy(80));

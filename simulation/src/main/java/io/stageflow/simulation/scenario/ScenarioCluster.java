@@ -24,12 +24,15 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The machines of a scenario, each running a production {@link ClusterNode} with a {@link ListGraph}. */
 final class ScenarioCluster {
     private static final long SMALL_MEMORY_BUDGET_BYTES = 128 << 10;
+    private static final int MAX_CREATION_ATTEMPT_COUNT = 10;
 
     final Simulation simulation;
     final History history;
@@ -40,13 +43,13 @@ final class ScenarioCluster {
 
     private final SplittableRandom random;
     private final Consumer<String> trace;
-    private final Map<Integer, ClusterMap> initialMaps = new TreeMap<>();
+    private final Map<Integer, MachineBootstrap> bootstraps = new TreeMap<>();
     private final Map<Integer, ChecksumStore> stores = new TreeMap<>();
     private final BitSet retiredNodeIds = new BitSet();
     private final BitSet faultyDiskNodeIds = new BitSet();
     private final Duration replacementDelay;
     private final int minRelayNodeCount;
-    private boolean isStarting;
+    private final BitSet startingNodeIds = new BitSet();
     private @Nullable SimulatedMachine<Client> latentDamageMachine;
 
     /**
@@ -67,14 +70,22 @@ final class ScenarioCluster {
                 : ClusterAdministration.DEFAULT_REPLACEMENT_DELAY;
     }
 
-    /** Adds and starts the machine with the next node id. */
-    void addMachine(ClusterMap initialMap) {
-        addMachine(initialMap, 1 + random.nextInt(2));
+    /** Adds and starts the machine with the next node id. Without {@code foundingMap}, it joins the cluster. */
+    void addMachine(@Nullable ClusterMap foundingMap) {
+        addMachine(foundingMap, 1 + random.nextInt(2));
     }
 
-    void addMachine(ClusterMap initialMap, int coreCount) {
+    void addMachine(@Nullable ClusterMap foundingMap, int coreCount) {
         SimulatedMachine<Client> machine = machines.addMachine();
-        initialMaps.put(machine.getNodeId(), initialMap);
+        int nodeId = machine.getNodeId();
+        bootstraps.put(nodeId, new MachineBootstrap(this, SimulatedCluster.createNodeInfo(nodeId), foundingMap));
+        machine.setBootstrap((environment, startNode) -> {
+            startingNodeIds.set(nodeId);
+            getBootstrap(nodeId).runBootstrap(environment, () -> {
+                startNode.run();
+                startingNodeIds.clear(nodeId);
+            });
+        });
         machine.setCoreCount(coreCount);
         if (hasSmallMemory) {
             machine.setMemoryBudgetBytes(SMALL_MEMORY_BUDGET_BYTES);
@@ -84,12 +95,31 @@ final class ScenarioCluster {
         ensureRunning(machine);
     }
 
+    MachineBootstrap getBootstrap(int nodeId) {
+        return Objects.requireNonNull(bootstraps.get(nodeId));
+    }
+
+    CompletableFuture<ClusterMap> requestCreation(int nodeId) {
+        return CompletableFuture.supplyAsync(
+                        getBootstrap(nodeId).getBootstrap()::createCluster,
+                        machines.getMachine(nodeId).getProcess())
+                .thenCompose(Function.identity());
+    }
+
+    /** Creates the cluster, and advances the time until every founder runs. */
+    void createCluster() {
+        for (int attempt = 0;
+                attempt < MAX_CREATION_ATTEMPT_COUNT && !machines.getMachine(0).isRunning();
+                attempt++) {
+            simulation.runUntil(requestCreation(0)::isDone, Duration.ofMinutes(1));
+        }
+        listMachines().forEach(machine -> simulation.runUntil(machine::isRunning, Duration.ofMinutes(1)));
+    }
+
     void ensureRunning(SimulatedMachine<Client> machine) {
-        if (!machine.isRunning() && !isRetired(machine)) {
+        if (!machine.hasProcess() && !isRetired(machine)) {
             traceEvent("start nodeId=" + machine.getNodeId());
-            isStarting = true;
             machine.start();
-            isStarting = false;
         }
     }
 
@@ -178,10 +208,12 @@ final class ScenarioCluster {
     private Client startClient(NodeEnvironment environment) {
         ChecksumStore store = stores.computeIfAbsent(environment.getNodeId(), _ -> new ChecksumStore());
         store.discardUncommittedResults();
-        ClusterNode<Integer> node = new ClusterNode<>(
-                environment,
-                Objects.requireNonNull(initialMaps.get(environment.getNodeId())),
-                ListGraph.createGraph(environment, history, store));
+        return startClient(environment, getBootstrap(environment.getNodeId()).getObtainedMap(), store);
+    }
+
+    Client startClient(NodeEnvironment environment, ClusterMap map, ChecksumStore store) {
+        ClusterNode<Integer> node =
+                new ClusterNode<>(environment, map, ListGraph.createGraph(environment, history, store));
         node.getAdministration().setReplacementDelay(replacementDelay);
         node.getDeliveryForwarder().setMinRelayNodeCount(minRelayNodeCount);
         node.start();
@@ -194,7 +226,7 @@ final class ScenarioCluster {
                 ? isRetired(machine)
                 : faultyDiskNodeIds.get(machine.getNodeId())
                         && (cause instanceof RestartRequiredException
-                                || (isStarting
+                                || (startingNodeIds.get(machine.getNodeId())
                                         && (cause instanceof IOException || cause.getCause() instanceof IOException)));
         if (isExpected) {
             simulation.schedule(Duration.ofSeconds(1), () -> ensureRunning(machine));
