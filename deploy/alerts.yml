@@ -66,3 +66,13 @@ groups:
         for: 0m
         labels: {severity: warning}
         annotations: {summary: "The {{ $labels.certificate }} certificate expires within 30 days."}
+      - alert: StageflowFailedItems
+        expr: stageflow_keyed_failed_items > 0
+        for: 0m
+        labels: {severity: critical}
+        annotations: {summary: "Accepted items were not applied, and await a retry."}
+      - alert: StageflowReplicasDiffer
+        expr: stageflow_raft_state_mismatches > 0
+        for: 0m
+        labels: {severity: critical}
+        annotations: {summary: "The replicas of a partition hold different state."}

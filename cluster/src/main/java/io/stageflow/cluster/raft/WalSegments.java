@@ -25,7 +25,10 @@ final class WalSegments {
     private static final int MAX_RECORD_SIZE_BYTES = RaftGroups.MAX_OPERATION_SIZE_BYTES + 1024;
     private static final int MAX_SEGMENT_COUNT = 256;
     private static final int MAGIC = 0x53465257;
-    private static final int FORMAT_VERSION = 2;
+    private static final int FORMAT_VERSION = 3;
+    /** Its records lack checksums of the state, and its terms start without an operation. */
+    private static final int OLDEST_FORMAT_VERSION = 2;
+
     static final String DIRECTORY = "raft";
     private static final String SUFFIX = ".wal";
     private static final Logger LOGGER = LoggerFactory.getLogger(WalSegments.class);
@@ -79,7 +82,9 @@ final class WalSegments {
         int magic = content.getInt();
         int version = content.getInt();
         // The complement distinguishes another version from a damaged header, whose records may still be valid.
-        if (content.getInt() == ~version && magic == MAGIC && version != FORMAT_VERSION) {
+        if (content.getInt() == ~version
+                && magic == MAGIC
+                && (version < OLDEST_FORMAT_VERSION || version > FORMAT_VERSION)) {
             throw new IOException(
                     "%s has formatVersion=%d, expected %d".formatted(getPath(segmentId), version, FORMAT_VERSION));
         }

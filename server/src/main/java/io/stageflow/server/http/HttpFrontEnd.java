@@ -17,6 +17,7 @@ import io.stageflow.core.graph.Admission;
 import io.stageflow.core.graph.OverloadReason;
 import io.stageflow.core.graph.Source;
 import io.stageflow.core.graph.SourceSession;
+import io.stageflow.core.graph.StageFailureException;
 import io.stageflow.core.graph.Upload;
 import io.stageflow.server.config.Json;
 import java.io.IOException;
@@ -86,7 +87,10 @@ public final class HttpFrontEnd<I> {
         return this;
     }
 
-    /** Adds {@code GET path}: 200 with the JSON that {@code route} returns, or 503 if its future fails. */
+    /**
+     * Adds {@code GET path}: 200 with the JSON that {@code route} returns, 500 if the keyed stage throws, or 503 if its
+     * future fails otherwise.
+     */
     public HttpFrontEnd<I> addQueryRoute(String path, Route<CompletableFuture<byte[]>> route) {
         routes.put(
                 "GET " + path,
@@ -94,7 +98,7 @@ public final class HttpFrontEnd<I> {
                         .handle((json, failure) -> failure == null
                                 ? new Response(200, json)
                                 : Response.createObject(
-                                        503,
+                                        Futures.unwrapFailure(failure) instanceof StageFailureException ? 500 : 503,
                                         "error",
                                         String.valueOf(
                                                 Futures.unwrapFailure(failure).getMessage()))));
