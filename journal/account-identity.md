@@ -37,6 +37,9 @@ change without a new version of the keyed stage.
   gets the real one would detach every mailbox. Only nodes that served the file before the upgrade conclude this.
 - *The first LDAP entry that is looked up owns the mail at its address.* If the owner is replaced before its first
   lookup, the successor gets the mail. One scan binds all mail at the first start, and entries created later never take any.
+- *Load the next version of the file only when the last one is recorded.* On three nodes of one overloaded machine, adding
+  50,000 users to an upgraded cluster took 63 s to record, and removing them 37 s (single runs). A revoked password would
+  have waited that long, so loading and recording have separate threads.
 
 ## What remains
 
