@@ -9,7 +9,8 @@ import java.util.function.Consumer;
  * Computes the classifier's features of one message at a time. One thread owns it.
  *
  * <p>It reads only what the author's software writes. Trace fields, list fields, recipient addresses and dates identify
- * where and when a training corpus was collected, so their words are not features.
+ * where and when a training corpus was collected, so their words are not features. Nor is the charset, which identifies
+ * a language.
  */
 final class FeatureExtractor implements MimeHandler {
     private static final int MAX_TEXT_LENGTH = 64 * 1024;
@@ -53,10 +54,6 @@ final class FeatureExtractor implements MimeHandler {
     @Override
     public void startPart(MimePart part) {
         features.addFeature(part.mediaType().hashCode());
-        // UTF-8 is the default of current mail and rare in an old corpus, where it would only identify the year.
-        if (!part.charsetName().isEmpty() && !part.charsetName().equals("utf-8")) {
-            features.addFeature(~part.charsetName().hashCode());
-        }
         Rule.checkPart(part, hasPlainText, ruleMatches);
         hasPlainText |= part.mediaType().equals("text/plain");
     }

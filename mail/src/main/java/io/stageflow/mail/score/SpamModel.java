@@ -30,7 +30,7 @@ public final class SpamModel {
         this.weightScale = weightScale;
     }
 
-    /** Returns the model that was trained on the SpamAssassin public corpus. */
+    /** Returns the model that was trained on the SpamAssassin public corpus and {@code mail/training}. */
     public static SpamModel loadDefault() {
         try (InputStream stream = SpamModel.class.getResourceAsStream("default.model")) {
             return parseModel(Objects.requireNonNull(stream, "resource default.model is missing"));

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 public final class TrainingSet {
     // Selected by cross-validation: journal/spam-classifier.md.
     private static final double ERROR_COST = 8;
-    private static final double THRESHOLD_MARGIN = 0.2;
+    private static final double THRESHOLD_MARGIN = 0.175;
 
     /** The verdicts of a model on labelled messages. */
     public record Evaluation(int spamCount, int detectedSpamCount, int hamCount, int falsePositiveCount) {}

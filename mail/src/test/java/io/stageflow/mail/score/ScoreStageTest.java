@@ -40,6 +40,16 @@ class ScoreStageTest {
     }
 
     @Test
+    void deliversNoticesWithLegalFootersToInbox() throws IOException {
+        TrainingSet notices = new TrainingSet();
+        MessageFiles.readMessages(
+                Path.of("evaluation/notices-ham.mbox"), message -> notices.addMessage(message, false));
+        TrainingSet.Evaluation evaluation = notices.evaluateModel(SpamModel.loadDefault());
+        assertThat(evaluation.hamCount()).isEqualTo(40);
+        assertThat(evaluation.falsePositiveCount()).isLessThanOrEqualTo(1);
+    }
+
+    @Test
     void deliversSpamToJunk() throws IOException {
         assertThat(scoreMessage(SpamModel.loadDefault(), """
                 From: winner48213@example.com
