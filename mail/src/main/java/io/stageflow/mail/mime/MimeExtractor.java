@@ -17,6 +17,9 @@ public final class MimeExtractor extends MimeParser {
     /** Small, because a message may have any number of encoded messages attached. */
     private static final int STREAM_BUFFER_BYTES = 2048;
 
+    /** Each encoded message costs a pass over its content, so it counts as this many further levels. */
+    private static final int ENCODING_DEPTH = 6;
+
     private static final ThreadLocal<PartDecoder> PART_DECODER = ThreadLocal.withInitial(PartDecoder::new);
 
     private final MimeHandler handler;
@@ -138,7 +141,7 @@ public final class MimeExtractor extends MimeParser {
         if (decoder == null) {
             super.parseAttachedMessage(fields, depth);
         } else {
-            extractStream(new DecodedContent(decoder), depth, handler, partDecoder);
+            extractStream(new DecodedContent(decoder), depth + ENCODING_DEPTH, handler, partDecoder);
         }
     }
 

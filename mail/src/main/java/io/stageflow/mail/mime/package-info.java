@@ -7,6 +7,7 @@
  * events do not depend on how the input is split into reads, except for the sizes of content and text chunks.
  *
  * <p>Limits: a header field is truncated at 1 MiB and an HTML tag at 2,048 characters. An entity inside 32 others, or a
- * multipart whose boundary exceeds a line, is read as plain text. The stored message is never affected.
+ * multipart whose boundary exceeds a line, is read as plain text. An attached message with a transfer encoding counts
+ * as seven entities. The stored message is never affected.
  */
 package io.stageflow.mail.mime;
