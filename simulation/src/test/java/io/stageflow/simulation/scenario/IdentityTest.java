@@ -96,7 +96,9 @@ class IdentityTest {
         getMachine(2).kill();
         getMachine(2).start();
         waitUntil(() -> !haltCauses.isEmpty());
-        assertThat(haltCauses.getFirst()).hasMessageContaining("nodeId=2 has address=node2:7000 in the cluster map");
+        assertThat(haltCauses.getFirst())
+                .hasMessageContaining(
+                        "nodeId=2 has address=" + FOUNDING_MAP.getNode(2).address());
 
         simulation.awaitResult(getAdministration(0).updateNode(movedNode));
         getMachine(2).start();
