@@ -46,6 +46,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * One node of a cluster that runs {@code graph}. Production and the simulation both use this class. It is created and
@@ -155,6 +156,10 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
             problems.add("a slot move to this node may need nodes " + silentMemberIds);
         }
         replay.describeProblem().ifPresent(problems::add);
+        replicas.stream()
+                .flatMap(status -> Stream.ofNullable(status.incompatibility()))
+                .limit(1)
+                .forEach(problems::add);
         problems.addAll(listStateMismatches());
         return problems;
     }

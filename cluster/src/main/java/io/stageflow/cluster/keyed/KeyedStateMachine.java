@@ -30,6 +30,7 @@ import io.stageflow.core.graph.KeyValueTransaction;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.util.SequenceSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -65,9 +66,16 @@ public final class KeyedStateMachine<I> implements GroupStateMachine {
     }
 
     @Override
-    public byte[] createTermOperation() {
+    public ByteString describeCode() {
+        return versions.ownVersion.toByteString();
+    }
+
+    @Override
+    public byte[] createTermOperation(List<ByteString> memberCodes) {
+        StageVersion version = versions.selectInitialVersion(
+                memberCodes.stream().map(code -> Codec.decodeTrusted(StageVersion::parseFrom, code.toByteArray())));
         return PartitionOperation.newBuilder()
-                .setInitialVersion(versions.ownVersion)
+                .setInitialVersion(version)
                 .build()
                 .toByteArray();
     }

@@ -1,10 +1,13 @@
 package io.stageflow.cluster.keyed;
 
 import io.stageflow.cluster.keyed.proto.StageVersion;
+import io.stageflow.cluster.raft.IncompatibleCodeException;
 import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.Graph;
 import io.stageflow.core.graph.KeyValueReader;
 import io.stageflow.core.graph.KeyValueTransaction;
+import java.util.Comparator;
+import java.util.stream.Stream;
 
 /** Compares this node's keyed stage with the version that is in effect in a partition (I14). */
 final class StageVersions {
@@ -18,7 +21,7 @@ final class StageVersions {
         oldestNumber = vertex.stage().getOldestVersion();
         int number = vertex.stage().getVersion();
         if (oldestNumber < 1 || oldestNumber > number) {
-            throw new IncompatibleStageException("stage=%s needs 1 <= getOldestVersion()=%d <= getVersion()=%d"
+            throw new IncompatibleCodeException("stage=%s needs 1 <= getOldestVersion()=%d <= getVersion()=%d"
                     .formatted(stageName, oldestNumber, number));
         }
         ownVersion = StageVersion.newBuilder()
@@ -51,6 +54,14 @@ final class StageVersions {
             requireApplicableNumber(partitionId, state);
             checkDeclared(partitionId, readVersion(state));
         }
+    }
+
+    /** Returns the version with which a partition starts, when its members have {@code memberVersions}. */
+    StageVersion selectInitialVersion(Stream<StageVersion> memberVersions) {
+        return Stream.concat(Stream.of(ownVersion), memberVersions)
+                .filter(version -> version.getNumber() >= oldestNumber)
+                .min(Comparator.comparingInt(StageVersion::getNumber))
+                .orElseThrow();
     }
 
     /** Records {@code version} if it is the partition's first, or if it is higher and not only an initial one. */
@@ -98,8 +109,8 @@ final class StageVersions {
         return Codec.decodeTrusted(StageVersion::parseFrom, state.get(PartitionLayout.STAGE_VERSION_KEY));
     }
 
-    private IncompatibleStageException createRefusal(int partitionId, int number, String reason) {
-        return new IncompatibleStageException(
+    private IncompatibleCodeException createRefusal(int partitionId, int number, String reason) {
+        return new IncompatibleCodeException(
                 "partitionId=%d runs version=%d of stage=%s, but %s".formatted(partitionId, number, stageName, reason));
     }
 }

@@ -46,7 +46,7 @@ final class GroupMember {
     private final RaftNodeImpl node;
     private final Elections elections;
     private @Nullable Leadership leadership;
-    private @Nullable UncheckedIOException storageFailure;
+    private @Nullable RuntimeException stopCause;
     private boolean isRunning;
 
     GroupMember(RaftContext context, int groupId, GroupLog log, GroupState state, VoteRestriction restriction) {
@@ -86,10 +86,10 @@ final class GroupMember {
         node.terminate().join();
     }
 
-    /** Returns the failure of the key-value store that stopped this member, if any. */
+    /** Returns the failure of the key-value store or the incompatibility that stopped this member, if any. */
     @Nullable
-    UncheckedIOException getStorageFailure() {
-        return storageFailure;
+    RuntimeException getStopCause() {
+        return stopCause;
     }
 
     @Nullable
@@ -239,9 +239,9 @@ final class GroupMember {
     /** MicroRaft logs and ignores an exception from a callback, which would let the replica diverge. */
     private <T> @Nullable T callGuarded(Supplier<@Nullable T> callback) {
         try {
-            return storageFailure == null ? callback.get() : null;
-        } catch (UncheckedIOException failure) {
-            storageFailure = failure;
+            return stopCause == null ? callback.get() : null;
+        } catch (UncheckedIOException | IncompatibleCodeException failure) {
+            stopCause = failure;
             isRunning = false;
         } catch (RuntimeException | Error defect) {
             isRunning = false;

@@ -44,6 +44,7 @@ final class GroupState {
     private final GroupStateMachine stateMachine;
     private AppliedState applied;
     private PrefixedReader reader;
+    private List<ByteString> memberCodes = List.of();
     private boolean hasChangedResults;
 
     GroupState(int groupId, KeyValueStore store, GroupStateMachine stateMachine) {
@@ -81,7 +82,15 @@ final class GroupState {
     }
 
     ByteString createTermOperation() {
-        return ByteString.copyFrom(stateMachine.createTermOperation());
+        return ByteString.copyFrom(stateMachine.createTermOperation(memberCodes));
+    }
+
+    ByteString describeCode() {
+        return stateMachine.describeCode();
+    }
+
+    void setMemberCodes(List<ByteString> memberCodes) {
+        this.memberCodes = memberCodes;
     }
 
     /** Returns null until the group has started its checksum. */

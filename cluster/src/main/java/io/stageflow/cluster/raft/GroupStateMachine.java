@@ -1,7 +1,9 @@
 package io.stageflow.cluster.raft;
 
+import com.google.protobuf.ByteString;
 import io.stageflow.core.graph.KeyValueReader;
 import io.stageflow.core.graph.KeyValueTransaction;
+import java.util.List;
 
 /**
  * The deterministic state machine of Raft groups. It runs on the event loop and keeps all state in the group's entries,
@@ -21,15 +23,25 @@ public interface GroupStateMachine {
      */
     default void applyPossibleLoss(int groupId, KeyValueTransaction state, boolean hasLostMajority) {}
 
+    /** Identifies this node's code for {@link #createTermOperation} on other nodes. */
+    default ByteString describeCode() {
+        return ByteString.EMPTY;
+    }
+
     /**
      * Returns the operation with which this node starts each of its terms as leader, or no bytes for none. Members
      * compare checksums of their writes from the group's first such operation on.
+     *
+     * @param memberCodes what {@link #describeCode} returned on the members, when this replica last probed them
      */
-    default byte[] createTermOperation() {
+    default byte[] createTermOperation(List<ByteString> memberCodes) {
         return new byte[0];
     }
 
-    /** Throws if this node must not run with {@code state}, which it has loaded from its disk or copied from a peer. */
+    /**
+     * Throws an {@link IncompatibleCodeException} if this node must not run with {@code state}, which it has loaded
+     * from its disk or copied from a peer.
+     */
     default void checkState(int groupId, KeyValueReader state) {}
 
     /**

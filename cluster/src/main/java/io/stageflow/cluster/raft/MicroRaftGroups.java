@@ -25,7 +25,6 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -274,11 +273,7 @@ public final class MicroRaftGroups implements RaftGroups {
 
     /** While a group moves, some of its members share no copyset, and exchange no node heartbeats. */
     private void sendHeartbeatsOutsidePartners(Replica replica) {
-        Leadership leadership = replica.getLeadership();
-        List<Integer> peerIds = leadership != null
-                ? leadership.listFollowerIds()
-                : Stream.ofNullable(replica.getLeaderId()).toList();
-        for (int peerId : peerIds) {
+        for (int peerId : replica.listPeerIds()) {
             GroupMessage heartbeat = partnerIds.contains(peerId) ? null : replica.createHeartbeat(peerId);
             if (heartbeat != null) {
                 context.sendMessage(peerId, heartbeat);

@@ -1,5 +1,6 @@
 package io.stageflow.cluster.raft;
 
+import com.google.protobuf.ByteString;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.raft.proto.GroupMembers;
@@ -92,6 +93,10 @@ final class RecoveryProbe {
             nodeIds.addAll(map.nodes().keySet());
         }
         return nodeIds.stream().filter(isAwaited).toList();
+    }
+
+    List<ByteString> listMemberCodes() {
+        return reports.values().stream().map(ReplicaReport::getCode).toList();
     }
 
     int getHighestTerm() {

@@ -38,6 +38,7 @@ final class Replica {
     private @Nullable RecoveryProbe probe;
     private @Nullable GroupMember member;
     private @Nullable StateReceiver receiver;
+    private @Nullable String incompatibility;
     private boolean isRestarting;
     private boolean isRemoved;
     private boolean isRaisingMark;
@@ -165,6 +166,7 @@ final class Replica {
                 .setTerm(log.getCurrentTerm())
                 .setLast(log.getLastPosition())
                 .setApplied(state.getApplied())
+                .setCode(state.describeCode())
                 .addAllVoterIds(listLatestVoterIds())
                 .setHighWaterMark(context.highWaterMarks.getMark(groupId))
                 .setIsLogComplete(restriction.allowsVoteFor(log.getLastPosition())
@@ -195,13 +197,14 @@ final class Replica {
                 state.getIndex(),
                 state.getApplied().getMembers().getVoterIdsList(),
                 awaitedNodeIds,
-                checksums.retainDivergentPeers(listPeerIds()));
+                checksums.retainDivergentPeers(listPeerIds()),
+                incompatibility);
     }
 
     void onTick(boolean isLogFailing) {
         try {
             if (member != null) {
-                UncheckedIOException failure = member.getStorageFailure();
+                RuntimeException failure = member.getStopCause();
                 if (failure != null) {
                     throw failure;
                 }
@@ -215,7 +218,19 @@ final class Replica {
             }
         } catch (UncheckedIOException failure) {
             stopAfterStorageFailure(failure);
+        } catch (IncompatibleCodeException failure) {
+            suspendReplica(failure);
         }
+    }
+
+    /** The replica then only answers probes, and notices when the group leaves this node. */
+    private void suspendReplica(IncompatibleCodeException cause) {
+        incompatibility = cause.getMessage();
+        LOGGER.error("The replica of groupId={} is suspended: {}", groupId, incompatibility);
+        stopMember();
+        receiver = null;
+        probe = null;
+        restriction = VoteRestriction.forbidAll();
     }
 
     private void raiseHighWaterMark() {
@@ -266,6 +281,10 @@ final class Replica {
                     this::stopAfterStorageFailure);
             return;
         }
+        if (incompatibility != null) {
+            return;
+        }
+        state.setMemberCodes(outcome.listMemberCodes());
         restriction = new VoteRestriction(outcome.getBestPosition(), restriction.getLossSuspicion());
         restriction.raiseLossSuspicion(outcome.getLossSuspicion());
         context.highWaterMarks.raiseMark(groupId, outcome.getBestPosition());

@@ -1,6 +1,7 @@
 package io.stageflow.cluster.raft;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The condition of one replica on this node.
@@ -8,6 +9,7 @@ import java.util.List;
  * @param voterIds the voters according to the last membership entry that this replica has applied
  * @param awaitedNodeIds the nodes that must return, or be declared lost, before this replica can serve
  * @param divergentNodeIds the leader, or the leader's followers, whose state checksum differs from this replica's
+ * @param incompatibility why this node's code cannot run the replica, or null if it can
  */
 public record ReplicaStatus(
         int groupId,
@@ -16,7 +18,8 @@ public record ReplicaStatus(
         long appliedIndex,
         List<Integer> voterIds,
         List<Integer> awaitedNodeIds,
-        List<Integer> divergentNodeIds) {
+        List<Integer> divergentNodeIds,
+        @Nullable String incompatibility) {
     /** Only a follower and a leader count as up in their copyset. */
     public enum Phase {
         PROBING,

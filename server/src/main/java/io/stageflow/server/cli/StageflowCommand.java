@@ -1,6 +1,8 @@
 package io.stageflow.server.cli;
 
+import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.log.MessageId;
+import io.stageflow.cluster.raft.IncompatibleCodeException;
 import io.stageflow.server.config.UserError;
 import java.io.IOException;
 import picocli.CommandLine;
@@ -49,10 +51,13 @@ public final class StageflowCommand {
                         "  demo          Run the main job on a temporary cluster and verify it.",
                         "  bench         Run a benchmark scenario.");
         commandLine.setExecutionExceptionHandler((exception, _, _) -> {
-            if (!(exception instanceof UserError || exception instanceof IOException)) {
+            Exception failure = Futures.unwrapFailure(exception) instanceof Exception cause ? cause : exception;
+            if (!(failure instanceof UserError
+                    || failure instanceof IOException
+                    || failure instanceof IncompatibleCodeException)) {
                 throw exception;
             }
-            System.err.println("stageflow: " + UserError.describeFailure(exception));
+            System.err.println("stageflow: " + UserError.describeFailure(failure));
             return 1;
         });
         return commandLine.execute(arguments);

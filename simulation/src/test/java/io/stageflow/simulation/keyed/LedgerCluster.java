@@ -35,6 +35,10 @@ final class LedgerCluster {
     private LedgerStage installedStage = new LedgerStage();
 
     LedgerCluster() {
+        this(new LedgerStage(), new LedgerStage(), new LedgerStage());
+    }
+
+    LedgerCluster(LedgerStage... stages) {
         machines = new SimulatedCluster<>(1, 3, environment -> {
             ClusterNode<Integer> node = new ClusterNode<>(environment, map, createGraph());
             node.start();
@@ -42,7 +46,10 @@ final class LedgerCluster {
         });
         simulation = machines.getSimulation();
         machines.listMachines().forEach(machine -> machine.setHaltHandler(haltCauses::add));
-        machines.startNodes();
+        for (int nodeId = 0; nodeId < stages.length; nodeId++) {
+            installedStage = stages[nodeId];
+            machines.getMachine(nodeId).start();
+        }
         simulation.advanceTime(Duration.ofSeconds(5));
     }
 

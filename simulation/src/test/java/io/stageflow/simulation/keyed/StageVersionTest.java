@@ -55,7 +55,25 @@ class StageVersionTest {
         };
         assertRefused(changedStage, "its code or parameters have changed");
         cluster.machines.getMachine(0).wipeStorage();
-        assertRefused(changedStage, "its code or parameters have changed");
+        cluster.restartNode(0, changedStage);
+        cluster.sendAmounts(-10);
+
+        assertThat(cluster.machines.getNode(0).listProblems()).anyMatch(problem -> problem.contains("have changed"));
+        assertThat(cluster.machines.getMachine(0).getProcess().sumMetric("keyed_applied_items"))
+                .isZero();
+        assertThat(cluster.readBalances()).containsExactly(890, 890, 890);
+    }
+
+    @Test
+    void startsANewClusterWithTheLowestVersionOfItsNodes() {
+        LedgerCluster mixedCluster =
+                new LedgerCluster(new LedgerStage.WithFee(), new LedgerStage.WithFee(), new LedgerStage());
+
+        mixedCluster.sendAmounts(10);
+
+        assertThat(mixedCluster.readBalances()).containsExactly(10, 10, 10);
+        assertThat(mixedCluster.machines.listRunningNodes())
+                .allMatch(node -> node.listProblems().isEmpty());
     }
 
     @Test
