@@ -1,3 +1,5 @@
-# cluster/src/main/java/io/stageflow/cluster/log/PairAppender.java
+# source: cluster/src/main/java/io/stageflow/cluster/log/PairAppender.java
+# faults: KILL
+# seed: 0
 s/first\.thenAcceptBoth\(second,/first.thenAcceptBoth(first,/
 s/one\.getIncarnation\(\) != other\.getPeerIncarnation\(\)|other\.getIncarnation\(\) != one\.getPeerIncarnation\(\)/false/

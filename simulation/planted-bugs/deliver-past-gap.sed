@@ -1,2 +1,4 @@
-# cluster/src/main/java/io/stageflow/cluster/execution/StreamTakeover.java
+# source: cluster/src/main/java/io/stageflow/cluster/execution/StreamTakeover.java
+# faults: POWER_LOSS,FRAME_LOSS
+# seed: 0
 s/predecessor == 0 \|\| finishedSequences\.contains\(predecessor\)/!resequencersBySequence.containsKey(predecessor)/

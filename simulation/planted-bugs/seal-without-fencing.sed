@@ -1,2 +1,4 @@
-# cluster/src/main/java/io/stageflow/cluster/log/StreamTable.java
+# source: cluster/src/main/java/io/stageflow/cluster/log/StreamTable.java
+# faults: REPLACED_WRITER
+# seed: 0
 /stream\.isFenced \|= /d

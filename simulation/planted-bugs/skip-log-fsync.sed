@@ -1,2 +1,4 @@
-# cluster/src/main/java/io/stageflow/cluster/log/SegmentFiles.java
+# source: cluster/src/main/java/io/stageflow/cluster/log/SegmentFiles.java
+# faults: KILL
+# seed: 0
 /file\.sync\(\);/d

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 
 /**
  * The sectors of a simulated file, in the page cache and on the device. A sector that is not dirty is immutable, so
@@ -95,6 +96,25 @@ final class FileContent {
                 sectors.set(sectorIndex, sector);
             }
         }
+    }
+
+    /** Replaces a range in the cache and on the device, without making any other write durable. */
+    void overwrite(long startOffset, long endOffset, IntSupplier byteSource) {
+        for (List<byte[]> sectors : List.of(cachedSectors, durableSectors)) {
+            for (long offset = startOffset; offset < endOffset && getSectorIndex(offset) < sectors.size(); offset++) {
+                int sectorIndex = getSectorIndex(offset);
+                if (offset == startOffset || offset % SECTOR_SIZE_BYTES == 0) {
+                    sectors.set(sectorIndex, sectors.get(sectorIndex).clone());
+                }
+                sectors.get(sectorIndex)[(int) (offset % SECTOR_SIZE_BYTES)] = (byte) byteSource.getAsInt();
+            }
+        }
+    }
+
+    void truncateDurably(long newSizeBytes) {
+        truncate(newSizeBytes);
+        durableSizeBytes = Math.min(durableSizeBytes, newSizeBytes);
+        resizeSectors(durableSectors, durableSizeBytes);
     }
 
     FileContent copyDurableContent() {

@@ -166,6 +166,30 @@ public final class SimulatedDisk implements Disk {
         return !candidates.isEmpty();
     }
 
+    /** Deletes a file durably, from outside the process. Handles that are open keep its content. */
+    public void destroyFile(String path) {
+        FileContent content = files.remove(path);
+        DirectoryChange deletion =
+                new DirectoryChange(getDirectoryPrefix(path), target -> target.remove(path, content));
+        durableFiles.remove(path);
+        directoryChanges.add(deletion);
+    }
+
+    public void truncateRandomly(String path) {
+        FileContent content = Objects.requireNonNull(files.get(path), path);
+        content.truncateDurably(random.nextInt(4) == 0 ? 0 : random.nextLong(content.getSizeBytes() + 1));
+    }
+
+    /** Replaces a random range of the file with zeros or with random bytes. */
+    public void overwriteRandomRange(String path) {
+        FileContent content = Objects.requireNonNull(files.get(path), path);
+        long startOffset = random.nextInt(4) == 0 ? 0 : random.nextLong(content.getSizeBytes() + 1);
+        content.overwrite(
+                startOffset,
+                random.nextLong(startOffset, content.getSizeBytes() + 1),
+                random.nextBoolean() ? () -> 0 : random::nextInt);
+    }
+
     /** Applies a power loss: a prefix of the unsynced directory changes and a part of the unsynced writes survive. */
     public void discardUnsyncedWrites() {
         directoryChanges

@@ -17,14 +17,23 @@ import org.jspecify.annotations.Nullable;
  * An in-memory {@link KeyValueStore}. The end of a process loses a random suffix of the batches after the last flush.
  */
 public final class SimulatedKeyValueStore implements KeyValueStore {
-    private record MapReader(NavigableMap<byte[], byte[]> entries) implements Snapshot {
+    /** An injected I/O error of a read. */
+    public static final class ReadException extends UncheckedIOException {
+        ReadException() {
+            super(new IOException("A read of the key-value store failed"));
+        }
+    }
+
+    private record MapReader(NavigableMap<byte[], byte[]> entries, Runnable readListener) implements Snapshot {
         @Override
         public byte @Nullable [] get(byte[] entryKey) {
+            readListener.run();
             return entries.get(entryKey);
         }
 
         @Override
         public void scan(byte[] startKey, byte[] endKey, EntryVisitor visitor) {
+            readListener.run();
             visitEntries(selectRange(startKey, endKey), visitor);
         }
 
@@ -48,7 +57,7 @@ public final class SimulatedKeyValueStore implements KeyValueStore {
 
     private final SimulatedDisk disk;
     private final NavigableMap<byte[], byte[]> entries = new TreeMap<>(Arrays::compareUnsigned);
-    private final MapReader reader = new MapReader(entries);
+    private final MapReader reader = new MapReader(entries, this::countRead);
 
     /** The previous values of the entries that each unflushed batch changed. */
     private final List<List<Mutation>> undoLog = new ArrayList<>();
@@ -60,6 +69,8 @@ public final class SimulatedKeyValueStore implements KeyValueStore {
     private boolean hasFailed;
 
     private boolean isStalled;
+    private int readFailureInterval;
+    private long readCount;
 
     /** A flush takes the time of a sync of {@code disk}, and fails when that fails or {@code disk} is full. */
     public SimulatedKeyValueStore(SimulatedDisk disk) {
@@ -94,7 +105,7 @@ public final class SimulatedKeyValueStore implements KeyValueStore {
 
     @Override
     public Snapshot openSnapshot() {
-        return new MapReader(new TreeMap<>(entries));
+        return new MapReader(new TreeMap<>(entries), this::countRead);
     }
 
     @Override
@@ -129,6 +140,17 @@ public final class SimulatedKeyValueStore implements KeyValueStore {
 
     public void setStalled(boolean isStalled) {
         this.isStalled = isStalled;
+    }
+
+    /** Makes one in {@code readFailureInterval} reads fail, or none if it is 0. */
+    public void setReadFailureInterval(int readFailureInterval) {
+        this.readFailureInterval = readFailureInterval;
+    }
+
+    private void countRead() {
+        if (readFailureInterval > 0 && ++readCount % readFailureInterval == 0) {
+            throw new ReadException();
+        }
     }
 
     private void checkWriteStatus() {

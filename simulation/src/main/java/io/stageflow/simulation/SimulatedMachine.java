@@ -3,6 +3,7 @@ package io.stageflow.simulation;
 import io.stageflow.cluster.io.Mechanism;
 import io.stageflow.cluster.io.NodeEnvironment;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -148,6 +149,15 @@ public final class SimulatedMachine<N> {
         cutPower();
         disk.replaceFiles(image.files);
         store.replaceEntries(image.entries);
+    }
+
+    /**
+     * Kills the process and replaces only the key-value store, as damage to it does: by that of {@code image}, or by an
+     * empty one.
+     */
+    public void replaceKeyValueStore(@Nullable StorageImage image) {
+        kill();
+        store.replaceEntries(image == null ? Collections.emptyNavigableMap() : image.entries);
     }
 
     /** Cuts the power and empties the storage. */

@@ -14,8 +14,8 @@ import java.util.TreeMap;
 /**
  * Injects a random subset of the fault kinds at random times.
  *
- * <p>Faults that destroy nothing durable hit any number of machines at once. Faults that do destroy durable data hit
- * one machine, and move to another only when every copyset is complete again: that is the condition of the guarantees.
+ * <p>Faults that destroy nothing durable hit any number of machines at once. The {@link DataLossGuard} limits the
+ * others.
  */
 final class FaultInjector {
     enum Fault {
@@ -43,6 +43,13 @@ final class FaultInjector {
         FAILED_SYNC,
         PERMANENT_LOSS,
         WRONG_LOSS_DECLARATION,
+        FILE_DAMAGE,
+        DISK_REPLACEMENT,
+        STORE_LOSS,
+        STORE_WRITE_ERROR,
+        STORE_READ_ERRORS,
+        STORE_STALL,
+        REPLACED_WRITER,
         CLONE,
         JOIN,
         DRAIN
@@ -60,23 +67,30 @@ final class FaultInjector {
     private final Duration maxFaultInterval;
     private final List<Runnable> pendingRecoveries = new ArrayList<>();
     private final Map<Integer, List<SimulatedMachine.StorageImage>> imagesByNodeId = new TreeMap<>();
-    private SimulatedMachine<Client> dataLossMachine;
+    private final DataLossGuard dataLossGuard;
+    private final StoreFaults storeFaults;
+    private final ReplacedWriter replacedWriter;
 
     private boolean isStopped;
     private int faultCount;
 
-    FaultInjector(ScenarioCluster cluster, Workload workload, Operator operator) {
+    /** Injects {@code faults}, or kinds that the seed selects if that list is empty. */
+    FaultInjector(ScenarioCluster cluster, Workload workload, Operator operator, List<Fault> faults) {
         this.cluster = cluster;
         this.simulation = cluster.simulation;
         this.network = cluster.machines.getNetwork();
         this.workload = workload;
         this.operator = operator;
         this.random = simulation.getRandom().split();
-        this.enabledFaults = random.ints(1 + random.nextInt(16), 0, Fault.values().length)
-                .mapToObj(index -> Fault.values()[index])
-                .toList();
+        this.enabledFaults = !faults.isEmpty()
+                ? faults
+                : random.ints(1 + random.nextInt(16), 0, Fault.values().length)
+                        .mapToObj(index -> Fault.values()[index])
+                        .toList();
         this.maxFaultInterval = Duration.ofMillis(300L << random.nextInt(5));
-        this.dataLossMachine = cluster.drawMachine();
+        this.dataLossGuard = new DataLossGuard(cluster);
+        this.replacedWriter = new ReplacedWriter(cluster, workload);
+        this.storeFaults = new StoreFaults(cluster, random);
     }
 
     /** Before each fault, saves an image of every disk for later rollbacks. */
@@ -110,11 +124,17 @@ final class FaultInjector {
 
     private void injectFault(Fault fault, SimulatedMachine<Client> drawnMachine) {
         SimulatedMachine<Client> machine = switch (fault) {
-            case ROLLBACK, WIPE, BIT_FLIP, FAILED_SYNC, PERMANENT_LOSS, WRONG_LOSS_DECLARATION ->
-                selectDataLossMachine(drawnMachine);
+            case ROLLBACK,
+                    WIPE,
+                    FILE_DAMAGE,
+                    STORE_LOSS,
+                    BIT_FLIP,
+                    FAILED_SYNC,
+                    PERMANENT_LOSS,
+                    WRONG_LOSS_DECLARATION -> dataLossGuard.selectMachine(drawnMachine);
             default -> drawnMachine;
         };
-        if (cluster.isRetired(machine)) {
+        if (machine == null || cluster.isRetired(machine)) {
             return;
         }
         Duration duration = cluster.drawDuration(MAX_FAULT_DURATION.dividedBy(1L << random.nextInt(8)));
@@ -201,10 +221,20 @@ final class FaultInjector {
                 applyFault(
                         () -> disk.setSyncFailureProbability(random.nextDouble()),
                         () -> disk.setSyncFailureProbability(0));
+            case FILE_DAMAGE ->
+                applyFault(() -> new FileDamage(cluster, dataLossGuard, random).damageRandomFile(machine), restart);
+            case DISK_REPLACEMENT -> new DiskReplacement(cluster, dataLossGuard, machine)::end;
+            case STORE_LOSS ->
+                applyFault(
+                        () -> machine.replaceKeyValueStore(random.nextBoolean() ? null : drawImage(machine)), restart);
+            case STORE_WRITE_ERROR -> storeFaults.failWrites(machine);
+            case STORE_READ_ERRORS -> storeFaults.failReads(machine);
+            case STORE_STALL -> storeFaults.stallWrites(machine);
             case PERMANENT_LOSS -> operator.destroyMachine(machine);
             case WRONG_LOSS_DECLARATION -> applyFault(() -> operator.declarePausedMachineLost(machine), () -> {});
             case CLONE ->
                 new CloneFault(cluster, nodeId, drawImage(machine), random.nextBoolean()).start(workload::startSession);
+            case REPLACED_WRITER -> applyFault(() -> replacedWriter.isolateWriter(machine), () -> {});
             case JOIN -> applyFault(operator::joinMachine, () -> {});
             case DRAIN -> applyFault(() -> operator.drainMachine(machine), () -> {});
         };
@@ -213,14 +243,6 @@ final class FaultInjector {
     private static Runnable applyFault(Runnable fault, Runnable recovery) {
         fault.run();
         return recovery;
-    }
-
-    private SimulatedMachine<Client> selectDataLossMachine(SimulatedMachine<Client> drawnMachine) {
-        if (cluster.getLatentDamageMachine().isEmpty()
-                && cluster.listRedundancyGaps().isEmpty()) {
-            dataLossMachine = drawnMachine;
-        }
-        return dataLossMachine;
     }
 
     private SimulatedMachine.StorageImage drawImage(SimulatedMachine<Client> machine) {

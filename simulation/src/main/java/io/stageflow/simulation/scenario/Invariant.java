@@ -2,6 +2,7 @@ package io.stageflow.simulation.scenario;
 
 import io.stageflow.simulation.Simulation;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** The properties that a scenario checks. The numbers are those of {@code docs/guarantees.md}. */
 enum Invariant {
@@ -35,5 +36,11 @@ enum Invariant {
         if (!holds) {
             simulation.reportFailure(name() + " is violated: " + detail.get(), null);
         }
+    }
+
+    /** Whether {@code failure} of a run names an invariant, as opposed to a halt or a defect of the simulation. */
+    static boolean isViolation(Throwable failure) {
+        return Stream.of(values())
+                .anyMatch(invariant -> String.valueOf(failure.getMessage()).contains(invariant.name()));
     }
 }

@@ -31,11 +31,18 @@ public final class Scenario {
     private final ScenarioCluster cluster;
     private final Simulation simulation;
     private final History history;
+    private final List<FaultInjector.Fault> faults;
     private final ApplicationUpgrade upgrade;
     private final boolean hasUpgrade;
 
     /** {@code trace} receives one line for each fault, restart and administrative command. */
     public Scenario(long seed, Consumer<String> trace) {
+        this(seed, List.of(), trace);
+    }
+
+    /** With {@code faultNames}, injects only those kinds instead of the ones that the seed selects. */
+    public Scenario(long seed, List<String> faultNames, Consumer<String> trace) {
+        this.faults = faultNames.stream().map(FaultInjector.Fault::valueOf).toList();
         this.cluster = new ScenarioCluster(seed, /* hasRandomSettings= */ true, trace);
         this.simulation = cluster.simulation;
         this.history = cluster.history;
@@ -60,7 +67,7 @@ public final class Scenario {
                 Duration.ofSeconds(FAULT_PHASE_SECONDS[simulation.getRandom().nextInt(FAULT_PHASE_SECONDS.length)]);
         Workload workload = new Workload(cluster, faultPhaseDuration.dividedBy(80));
         Operator operator = new Operator(cluster);
-        FaultInjector injector = new FaultInjector(cluster, workload, operator);
+        FaultInjector injector = new FaultInjector(cluster, workload, operator, faults);
         workload.runActionsRepeatedly();
         injector.injectFaultsRepeatedly();
         if (hasUpgrade) {
@@ -178,6 +185,9 @@ public final class Scenario {
     private void checkBodies() {
         awaitLiveness(Invariant.I11_EVERY_MEMBER_CATCHES_UP, cluster::listRedundancyGaps);
         SimulatedMachine<Client> machine = cluster.getLatentDamageMachine().orElseGet(cluster::drawMachine);
+        if (!cluster.isRetired(machine)) {
+            awaitSafeStop(machine);
+        }
         cluster.traceEvent("final kill nodeId=" + machine.getNodeId());
         machine.kill();
         cluster.retireMachine(machine);
@@ -197,6 +207,16 @@ public final class Scenario {
                         })));
             }
             return unreadOperations;
+        });
+    }
+
+    private void awaitSafeStop(SimulatedMachine<Client> machine) {
+        List<List<String>> answers = new ArrayList<>(List.of(List.of("check-stop has not answered")));
+        awaitLiveness(Invariant.I11_EVERY_MEMBER_CATCHES_UP, () -> {
+            cluster.runClient(machine, client -> {
+                var _ = client.node.checkStop(machine.getNodeId()).thenAccept(answers::add);
+            });
+            return answers.getLast();
         });
     }
 
@@ -221,7 +241,10 @@ public final class Scenario {
                     simulation,
                     simulation.getNanoTime() < deadlineNanos,
                     () -> "pendingCount=" + items.size() + " "
-                            + items.stream().limit(4).toList());
+                            + items.stream().limit(4).toList() + " problems="
+                            + cluster.machines.listRunningNodes().stream()
+                                    .map(client -> client.node.listProblems())
+                                    .toList());
             simulation.advanceTime(POLL_INTERVAL);
         }
     }

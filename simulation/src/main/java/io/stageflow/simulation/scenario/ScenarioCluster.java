@@ -1,6 +1,7 @@
 package io.stageflow.simulation.scenario;
 
 import io.stageflow.cluster.ClusterNode;
+import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.io.RestartRequiredException;
 import io.stageflow.cluster.keyed.DeliveryForwarder;
@@ -9,6 +10,7 @@ import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.Copyset;
 import io.stageflow.cluster.membership.NodeExcludedException;
 import io.stageflow.simulation.SimulatedCluster;
+import io.stageflow.simulation.SimulatedKeyValueStore;
 import io.stageflow.simulation.SimulatedMachine;
 import io.stageflow.simulation.SimulatedProcess;
 import io.stageflow.simulation.Simulation;
@@ -193,8 +195,8 @@ final class ScenarioCluster {
             for (Copyset copyset : map.listCopysets(machine.getNodeId())) {
                 if (copyset.move() != null
                         || copyset.nodeIds().stream().anyMatch(retiredNodeIds::get)
-                        || !node.isCopysetComplete(copyset.copysetId())) {
-                    gaps.add("nodeId=" + machine.getNodeId() + " " + copyset + " " + node.listProblems());
+                        || !node.isCopysetIntact(copyset.copysetId())) {
+                    gaps.add("nodeId=" + machine.getNodeId() + " " + copyset);
                 }
             }
         }
@@ -228,7 +230,7 @@ final class ScenarioCluster {
                         && (cause instanceof RestartRequiredException
                                 || (startingNodeIds.get(machine.getNodeId())
                                         && (cause instanceof IOException || cause.getCause() instanceof IOException)));
-        if (isExpected) {
+        if (isExpected || Futures.unwrapFailure(cause) instanceof SimulatedKeyValueStore.ReadException) {
             simulation.schedule(Duration.ofSeconds(1), () -> ensureRunning(machine));
         } else {
             simulation.reportFailure("A node halted: " + cause + " nodeId=" + machine.getNodeId(), cause);

@@ -1,0 +1,26 @@
+package io.stageflow.simulation.scenario;
+
+import io.stageflow.simulation.SimulatedMachine;
+import java.util.SplittableRandom;
+
+/** The I/O errors and stalls of a node's key-value store. Each method returns the action that ends its fault. */
+record StoreFaults(ScenarioCluster cluster, SplittableRandom random) {
+    /** The node must recover from this one by itself. */
+    Runnable failWrites(SimulatedMachine<Client> machine) {
+        cluster.markDiskFaulty(machine);
+        if (machine.isRunning()) {
+            machine.getKeyValueStore().failInBackground();
+        }
+        return () -> {};
+    }
+
+    Runnable failReads(SimulatedMachine<Client> machine) {
+        machine.getKeyValueStore().setReadFailureInterval(1 << random.nextInt(8));
+        return () -> machine.getKeyValueStore().setReadFailureInterval(0);
+    }
+
+    Runnable stallWrites(SimulatedMachine<Client> machine) {
+        machine.getKeyValueStore().setStalled(machine.isRunning());
+        return () -> machine.getKeyValueStore().setStalled(false);
+    }
+}
