@@ -51,6 +51,8 @@ class OperatorCommandsTest {
                         .body())
                 .contains(
                         "# TYPE stageflow_source_accepted_requests_total counter",
+                        "stageflow_certificate_expiry_timestamp_seconds{certificate=\"node\"}",
+                        "stageflow_certificate_expiry_timestamp_seconds{certificate=\"public\"}",
                         "stageflow_stage_queued_items{stage=\"score\"}");
         CommandResult.runCommand("queue", "--url", cluster.getUrl(1), "--credentials", directory.resolve("authority"))
                 .assertResult(0, "undelivered");
