@@ -106,21 +106,7 @@ final class ProductionCluster implements AutoCloseable {
     }
 
     private Process launchProcess(Path file) throws IOException {
-        return new ProcessBuilder(
-                        System.getProperty("java.home") + "/bin/java",
-                        "-Xmx256m",
-                        "-XX:TieredStopAtLevel=1",
-                        "-XX:ActiveProcessorCount=1",
-                        "-cp",
-                        System.getProperty("java.class.path"),
-                        StageflowCommand.class.getName(),
-                        "node",
-                        "--config",
-                        file.toString())
-                .redirectErrorStream(true)
-                .redirectOutput(ProcessBuilder.Redirect.appendTo(
-                        directory.resolve("nodes.log").toFile()))
-                .start();
+        return NodeLauncher.startProcess(file);
     }
 
     void stopNode(int nodeId) {
