@@ -24,10 +24,9 @@ public enum Compression {
 
     public static final Compression DEFAULT = ZSTD;
 
-    private static final ThreadLocal<ZstdCompressCtx> ZSTD_COMPRESSOR =
-            ThreadLocal.withInitial(() -> new ZstdCompressCtx().setLevel(1));
-    private static final ThreadLocal<ZstdDecompressCtx> ZSTD_DECOMPRESSOR =
-            ThreadLocal.withInitial(ZstdDecompressCtx::new);
+    private static final ContextPool<ZstdCompressCtx> ZSTD_COMPRESSOR =
+            new ContextPool<>(() -> new ZstdCompressCtx().setLevel(1));
+    private static final ContextPool<ZstdDecompressCtx> ZSTD_DECOMPRESSOR = new ContextPool<>(ZstdDecompressCtx::new);
 
     /** Returns a size that holds the result of {@link #compressBytes} for any source of {@code sizeBytes}. */
     public static int getMaxCompressedSizeBytes(int sizeBytes) {
@@ -38,7 +37,9 @@ public enum Compression {
     public int compressBytes(byte[] source, byte[] target) {
         return switch (this) {
             case NONE -> ByteBuffer.wrap(target).put(source).position();
-            case ZSTD -> ZSTD_COMPRESSOR.get().compressByteArray(target, 0, target.length, source, 0, source.length);
+            case ZSTD ->
+                ZSTD_COMPRESSOR.callWithContext(
+                        context -> context.compressByteArray(target, 0, target.length, source, 0, source.length));
             case LZ4 -> LZ4Factory.nativeInstance().fastCompressor().compress(source, target);
         };
     }
@@ -53,7 +54,9 @@ public enum Compression {
                     System.arraycopy(source, offset, target, 0, Math.min(length, sizeBytes));
                     yield length;
                 }
-                case ZSTD -> ZSTD_DECOMPRESSOR.get().decompressByteArray(target, 0, sizeBytes, source, offset, length);
+                case ZSTD ->
+                    ZSTD_DECOMPRESSOR.callWithContext(
+                            context -> context.decompressByteArray(target, 0, sizeBytes, source, offset, length));
                 case LZ4 ->
                     LZ4Factory.nativeInstance().safeDecompressor().decompress(source, offset, length, target, 0);
             };

@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Long polls for changes of a key, held by a replica of its partition. Owned by the event loop. */
+@SuppressWarnings("UndefinedEquals") // A CompletableFuture equals only itself.
 public final class KeyWatchers {
     private static final RpcMethod<ChangeWatch, Empty> WATCH =
             new RpcMethod<>(80, "watch-key", ChangeWatch.parser(), Empty.parser());
