@@ -7,9 +7,11 @@
   <packaging>pom</packaging>
 
   <modules>
-    <module>core</module>
+    <module>control</module>
+    <module>api</module>
     <module>cluster</module>
     <module>simulation</module>
+    <module>node</module>
     <module>mail</module>
     <module>server</module>
     <module>bench</module>

@@ -11,7 +11,7 @@
   <dependencies>
     <dependency>
       <groupId>io.stageflow</groupId>
-      <artifactId>stageflow-core</artifactId>
+      <artifactId>stageflow-api</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

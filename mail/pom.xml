@@ -11,7 +11,7 @@
   <dependencies>
     <dependency>
       <groupId>io.stageflow</groupId>
-      <artifactId>stageflow-core</artifactId>
+      <artifactId>stageflow-node</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -1,4 +1,4 @@
-# source: cluster/src/main/java/io/stageflow/cluster/log/PairAppender.java
+# source: cluster/src/main/java/io/stageflow/cluster/log/append/PairAppender.java
 # faults: KILL
 # seed: 0
 s/first\.thenAcceptBoth\(second,/first.thenAcceptBoth(first,/

@@ -1,7 +1,10 @@
 package io.stageflow.server;
 
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
@@ -24,21 +27,32 @@ class ArchitectureTest {
     void modulesDependOnlyOnLowerModules() {
         layeredArchitecture()
                 .consideringOnlyDependenciesInLayers()
-                .layer("core")
+                .layer("control")
+                .definedBy("io.stageflow.control..")
+                .layer("api")
                 .definedBy("io.stageflow.core..")
                 .layer("cluster")
                 .definedBy("io.stageflow.cluster..")
+                .layer("node")
+                .definedBy(resideInAPackage("io.stageflow.server..").and(resideOutsideOfPackage("..cli")))
                 .layer("mail")
-                .definedBy("io.stageflow.mail..")
-                .layer("server")
-                .definedBy("io.stageflow.server..")
-                .whereLayer("core")
+                .definedBy(resideInAPackage("io.stageflow.mail..").and(resideOutsideOfPackage("..application")))
+                .whereLayer("control")
                 .mayNotAccessAnyLayer()
+                .whereLayer("api")
+                .mayOnlyAccessLayers("control")
                 .whereLayer("cluster")
-                .mayOnlyAccessLayers("core")
+                .mayOnlyAccessLayers("api", "control")
+                .whereLayer("node")
+                .mayOnlyAccessLayers("api", "control", "cluster")
                 .whereLayer("mail")
-                .mayOnlyAccessLayers("core")
+                .mayOnlyAccessLayers("api", "control")
                 .check(CLASSES);
+    }
+
+    @Test
+    void packagesHaveNoCycle() {
+        slices().matching("io.stageflow.(**)").should().beFreeOfCycles().check(CLASSES);
     }
 
     @Test

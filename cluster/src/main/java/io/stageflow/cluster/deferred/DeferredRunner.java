@@ -2,9 +2,9 @@ package io.stageflow.cluster.deferred;
 
 import io.stageflow.cluster.io.MemoryShare;
 import io.stageflow.cluster.io.NodeEnvironment;
-import io.stageflow.cluster.keyed.PartitionOutputs;
-import io.stageflow.cluster.log.RecordPush;
+import io.stageflow.cluster.log.read.RecordPush;
 import io.stageflow.cluster.membership.Membership;
+import io.stageflow.cluster.partition.PartitionOutputs;
 import io.stageflow.cluster.proto.DeferredTarget;
 import io.stageflow.cluster.raft.RaftGroups;
 import io.stageflow.cluster.rpc.Packet;

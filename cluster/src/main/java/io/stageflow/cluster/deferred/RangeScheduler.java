@@ -3,7 +3,7 @@ package io.stageflow.cluster.deferred;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.Mechanism;
 import io.stageflow.cluster.keyed.proto.PushedRecord;
-import io.stageflow.cluster.log.RecordPush;
+import io.stageflow.cluster.log.read.RecordPush;
 import io.stageflow.cluster.proto.HolderOutcome;
 import io.stageflow.cluster.proto.ProcessRangeRequest;
 import io.stageflow.cluster.proto.ProcessRangeRequest.Urgency;

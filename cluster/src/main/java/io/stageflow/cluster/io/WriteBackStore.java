@@ -1,6 +1,6 @@
 package io.stageflow.cluster.io;
 
-import io.stageflow.core.util.OverlayTransaction;
+import io.stageflow.core.graph.OverlayTransaction;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenCustomHashMap;
 import java.util.ArrayList;

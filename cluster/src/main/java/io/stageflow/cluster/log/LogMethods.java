@@ -20,32 +20,32 @@ import io.stageflow.cluster.rpc.RpcMethod;
 import java.time.Duration;
 
 /** The requests of the message log. */
-final class LogMethods {
-    static final RpcMethod<AppendRequest, AppendResponse> APPEND =
+public final class LogMethods {
+    public static final RpcMethod<AppendRequest, AppendResponse> APPEND =
             new RpcMethod<>(20, "log-append", AppendRequest.parser(), AppendResponse.parser());
-    static final RpcMethod<ReadRequest, ReadResponse> READ =
+    public static final RpcMethod<ReadRequest, ReadResponse> READ =
             new RpcMethod<>(21, "log-read", ReadRequest.parser(), ReadResponse.parser());
-    static final RpcMethod<StreamExchange, StreamExchange> EXCHANGE =
+    public static final RpcMethod<StreamExchange, StreamExchange> EXCHANGE =
             new RpcMethod<>(22, "log-exchange", StreamExchange.parser(), StreamExchange.parser());
-    static final RpcMethod<StreamState, ScanResponse> SCAN =
+    public static final RpcMethod<StreamState, ScanResponse> SCAN =
             new RpcMethod<>(23, "log-scan", StreamState.parser(), ScanResponse.parser());
-    static final RpcMethod<ListRequest, ListResponse> LIST =
+    public static final RpcMethod<ListRequest, ListResponse> LIST =
             new RpcMethod<>(24, "log-list", ListRequest.parser(), ListResponse.parser());
 
-    static final RpcMethod<InventoryRequest, InventoryResponse> INVENTORY =
+    public static final RpcMethod<InventoryRequest, InventoryResponse> INVENTORY =
             new RpcMethod<>(30, "log-inventory", InventoryRequest.parser(), InventoryResponse.parser());
-    static final RpcMethod<WindowRequest, WindowResponse> WINDOW =
+    public static final RpcMethod<WindowRequest, WindowResponse> WINDOW =
             new RpcMethod<>(31, "log-window", WindowRequest.parser(), WindowResponse.parser());
-    static final RpcMethod<ReleaseList, ReleaseResponse> RELEASE =
+    public static final RpcMethod<ReleaseList, ReleaseResponse> RELEASE =
             new RpcMethod<>(32, "log-release", ReleaseList.parser(), ReleaseResponse.parser());
 
-    static final RpcMethod<InventoryRequest, StreamExchange> LOST_PAIR_STREAMS =
+    public static final RpcMethod<InventoryRequest, StreamExchange> LOST_PAIR_STREAMS =
             new RpcMethod<>(33, "log-lost-pair-streams", InventoryRequest.parser(), StreamExchange.parser());
 
-    static final RpcMethod<RecordCopies, RecordCopies> FIND_COPIES =
+    public static final RpcMethod<RecordCopies, RecordCopies> FIND_COPIES =
             new RpcMethod<>(34, "log-find-copies", RecordCopies.parser(), RecordCopies.parser());
 
-    static final Duration TIMEOUT = Duration.ofSeconds(5);
+    public static final Duration TIMEOUT = Duration.ofSeconds(5);
 
     private LogMethods() {}
 }

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.zip.CRC32C;
 
 /** The bytes of one record. The writer computes the checksum, and every replica verifies it when it reads. */
-final class RecordCodec {
+public final class RecordCodec {
     private static final int PREFIX_SIZE_BYTES = 8;
 
     private static final int MIN_COMPRESSED_SIZE_BYTES = 256;
@@ -26,7 +26,7 @@ final class RecordCodec {
 
     private RecordCodec() {}
 
-    static byte[] encodeRecord(MessageId messageId, RecordContent content, Compression compression) {
+    public static byte[] encodeRecord(MessageId messageId, RecordContent content, Compression compression) {
         RecordHeader.Builder builder = RecordHeader.newBuilder()
                 .addAllKeys(content.keys())
                 .setPredecessorSequence(content.predecessorSequence())
@@ -56,13 +56,13 @@ final class RecordCodec {
         return record.putInt(0, computeChecksum(messageId, record.array())).array();
     }
 
-    static boolean isIntact(MessageId messageId, byte[] record) {
+    public static boolean isIntact(MessageId messageId, byte[] record) {
         return record.length >= PREFIX_SIZE_BYTES
                 && ByteBuffer.wrap(record).getInt() == computeChecksum(messageId, record);
     }
 
     /** Decodes an intact record. */
-    static RecordContent decodeRecord(byte[] record) {
+    public static RecordContent decodeRecord(byte[] record) {
         RecordHeader header = decodeHeader(record);
         List<BodyReference> chunks = header.getChunkReferencesList().stream()
                 .map(chunk -> new BodyReference(chunk.toByteArray()))
@@ -75,7 +75,7 @@ final class RecordCodec {
                 decodeTail(record));
     }
 
-    static RecordHeader decodeHeader(byte[] record) {
+    public static RecordHeader decodeHeader(byte[] record) {
         int headerSize = record.length < PREFIX_SIZE_BYTES ? -1 : getHeaderSize(record);
         checkRange("headerSize", headerSize, record.length - PREFIX_SIZE_BYTES);
         try {
@@ -88,7 +88,7 @@ final class RecordCodec {
         }
     }
 
-    static byte[] decodeTail(byte[] record) {
+    public static byte[] decodeTail(byte[] record) {
         RecordHeader header = decodeHeader(record);
         try {
             return COMPRESSIONS

@@ -18,8 +18,8 @@ import java.util.List;
  *
  * @param isCopy whether a takeover stored it; such copies form batches of their own
  */
-record RecordLocation(int copysetId, int excludedSlot, boolean isCopy, MessageId messageId) {
-    static final byte INDEX_PREFIX = (byte) 0xF0;
+public record RecordLocation(int copysetId, int excludedSlot, boolean isCopy, MessageId messageId) {
+    public static final byte INDEX_PREFIX = (byte) 0xF0;
     private static final byte BATCH_TABLE = 1;
     private static final int VARIANT_COUNT = 6;
     private static final int MAX_ENCODED_SIZE_BYTES = 1 + 4 * 10;
@@ -28,7 +28,7 @@ record RecordLocation(int copysetId, int excludedSlot, boolean isCopy, MessageId
      * Decodes {@code variant copysetId nodeId epoch sequence}, all varints. Variants from 6 are reserved for later
      * formats.
      */
-    static RecordLocation decode(byte[] encoded) {
+    public static RecordLocation decode(byte[] encoded) {
         try {
             CodedInputStream input = CodedInputStream.newInstance(encoded);
             int variant = input.readUInt32();
@@ -45,42 +45,42 @@ record RecordLocation(int copysetId, int excludedSlot, boolean isCopy, MessageId
         }
     }
 
-    static RecordLocation getFirst(BatchHeader batch) {
+    public static RecordLocation getFirst(BatchHeader batch) {
         return decode(batch.getFirstLocation().toByteArray());
     }
 
-    static RecordLocation getLast(BatchHeader batch) {
+    public static RecordLocation getLast(BatchHeader batch) {
         return getFirst(batch).addToSequence(batch.getRecordSizesCount() - 1);
     }
 
     /** Returns the lowest index key of a pair; {@code excludedSlot + 1} gives the end of its range. */
-    static byte[] createPairKey(int copysetId, int excludedSlot) {
+    public static byte[] createPairKey(int copysetId, int excludedSlot) {
         return new RecordLocation(copysetId, excludedSlot, false, new MessageId(new StreamId(0, 0), 0)).toIndexKey();
     }
 
-    RecordLocation addToSequence(long offset) {
+    public RecordLocation addToSequence(long offset) {
         return new RecordLocation(
                 copysetId, excludedSlot, isCopy, new MessageId(messageId.streamId(), messageId.sequence() + offset));
     }
 
-    boolean isIn(BatchHeader batch) {
+    public boolean isIn(BatchHeader batch) {
         RecordLocation first = getFirst(batch);
         long offset = messageId.sequence() - first.messageId.sequence();
         return offset >= 0 && offset < batch.getRecordSizesCount() && equals(first.addToSequence(offset));
     }
 
     /** Returns the index of this record in {@code batch}, which contains it. */
-    int getIndexIn(BatchHeader batch) {
+    public int getIndexIn(BatchHeader batch) {
         return Math.toIntExact(
                 messageId.sequence() - getFirst(batch).messageId().sequence());
     }
 
     /** Whether {@code map} is recent enough to have this location's copyset. */
-    boolean isKnownTo(ClusterMap map) {
+    public boolean isKnownTo(ClusterMap map) {
         return copysetId < map.copysets().size();
     }
 
-    List<Integer> listNodeIds(ClusterMap map) {
+    public List<Integer> listNodeIds(ClusterMap map) {
         if (!isKnownTo(map)) {
             throw new UnavailableException("mapEpoch=" + map.epoch() + " lacks copysetId=" + copysetId);
         }
@@ -88,7 +88,7 @@ record RecordLocation(int copysetId, int excludedSlot, boolean isCopy, MessageId
         return List.of(nodeIds.get((excludedSlot + 1) % 3), nodeIds.get((excludedSlot + 2) % 3));
     }
 
-    BodyReference toReference() {
+    public BodyReference toReference() {
         byte[] buffer = new byte[MAX_ENCODED_SIZE_BYTES];
         CodedOutputStream output = CodedOutputStream.newInstance(buffer);
         try {
@@ -107,16 +107,16 @@ record RecordLocation(int copysetId, int excludedSlot, boolean isCopy, MessageId
         return new BodyReference(Arrays.copyOf(buffer, output.getTotalBytesWritten()));
     }
 
-    ByteString toByteString() {
+    public ByteString toByteString() {
         return UnsafeByteOperations.unsafeWrap(toReference().encoded());
     }
 
     /** Whether {@code entryKey}, a key of the {@link LogIndex}, is that of a batch. */
-    static boolean isIndexKey(byte[] entryKey) {
+    public static boolean isIndexKey(byte[] entryKey) {
         return entryKey[1] == BATCH_TABLE;
     }
 
-    byte[] toIndexKey() {
+    public byte[] toIndexKey() {
         return ByteBuffer.allocate(27)
                 .put(INDEX_PREFIX)
                 .put(BATCH_TABLE)
@@ -129,7 +129,7 @@ record RecordLocation(int copysetId, int excludedSlot, boolean isCopy, MessageId
     }
 
     /** Returns an index key above all those of this stream on this pair. */
-    byte[] toStreamEndKey() {
+    public byte[] toStreamEndKey() {
         return addToSequence(Long.MAX_VALUE - messageId.sequence()).toIndexKey();
     }
 

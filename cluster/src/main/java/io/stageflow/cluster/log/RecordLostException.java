@@ -8,9 +8,9 @@ public final class RecordLostException extends UnavailableException {
      * Whether a member has discarded this copy. After a partition has lost two members, its keys can refer to such a
      * copy.
      */
-    final boolean isDiscarded;
+    public final boolean isDiscarded;
 
-    RecordLostException(String message, boolean isDiscarded) {
+    public RecordLostException(String message, boolean isDiscarded) {
         super(message);
         this.isDiscarded = isDiscarded;
     }

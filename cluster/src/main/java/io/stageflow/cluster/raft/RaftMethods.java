@@ -11,23 +11,23 @@ import io.stageflow.cluster.rpc.RpcMethod;
 import java.util.List;
 
 /** The requests between the Raft components of different nodes. */
-final class RaftMethods {
-    static final RpcMethod<GroupMessageBatch, GroupMessageBatch> MESSAGES =
+public final class RaftMethods {
+    public static final RpcMethod<GroupMessageBatch, GroupMessageBatch> MESSAGES =
             new RpcMethod<>(50, "raft.messages", GroupMessageBatch.parser(), GroupMessageBatch.parser());
-    static final RpcMethod<GroupRequest, LeaderHint> REPLICATE =
+    public static final RpcMethod<GroupRequest, LeaderHint> REPLICATE =
             new RpcMethod<>(51, "raft.replicate", GroupRequest.parser(), LeaderHint.parser());
-    static final RpcMethod<GroupRequest, LeaderHint> QUERY =
+    public static final RpcMethod<GroupRequest, LeaderHint> QUERY =
             new RpcMethod<>(52, "raft.query", GroupRequest.parser(), LeaderHint.parser());
-    static final RpcMethod<GroupRequest, LeaderHint> FIND_LEADER =
+    public static final RpcMethod<GroupRequest, LeaderHint> FIND_LEADER =
             new RpcMethod<>(53, "raft.findLeader", GroupRequest.parser(), LeaderHint.parser());
-    static final RpcMethod<GroupRequest, ReplicaReport> PROBE =
+    public static final RpcMethod<GroupRequest, ReplicaReport> PROBE =
             new RpcMethod<>(54, "raft.probe", GroupRequest.parser(), ReplicaReport.parser());
-    static final RpcMethod<StateChunkRequest, StateChunk> READ_STATE =
+    public static final RpcMethod<StateChunkRequest, StateChunk> READ_STATE =
             new RpcMethod<>(55, "raft.readState", StateChunkRequest.parser(), StateChunk.parser());
 
     private RaftMethods() {}
 
-    static Packet<GroupRequest> createRequest(int groupId, List<byte[]> attachments) {
+    public static Packet<GroupRequest> createRequest(int groupId, List<byte[]> attachments) {
         return new Packet<>(GroupRequest.newBuilder().setGroupId(groupId).build(), attachments);
     }
 }

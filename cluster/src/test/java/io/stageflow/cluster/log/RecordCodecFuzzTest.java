@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.cluster.io.Compression;
+import io.stageflow.cluster.log.read.StoredBody;
 import io.stageflow.core.graph.Body;
 import java.util.Base64;
 import java.util.HexFormat;

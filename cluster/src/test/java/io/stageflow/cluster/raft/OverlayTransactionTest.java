@@ -4,8 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.cluster.io.KeyValueStore;
 import io.stageflow.cluster.io.RocksDbStore;
+import io.stageflow.cluster.raft.wal.PrefixedReader;
 import io.stageflow.core.graph.KeyValueReader;
-import io.stageflow.core.util.OverlayTransaction;
+import io.stageflow.core.graph.OverlayTransaction;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

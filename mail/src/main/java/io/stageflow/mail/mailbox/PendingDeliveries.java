@@ -5,7 +5,7 @@ import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.KeyValueTransaction;
 import io.stageflow.core.graph.KeyedState;
 import io.stageflow.core.graph.KeyedView;
-import io.stageflow.core.util.OverlayTransaction;
+import io.stageflow.core.graph.OverlayTransaction;
 import io.stageflow.mail.proto.FolderEntry;
 import io.stageflow.mail.proto.MailboxReply;
 import io.stageflow.mail.proto.PendingDelivery;

@@ -1,6 +1,6 @@
 package io.stageflow.mail.sender;
 
-import io.stageflow.core.control.AdmissionController;
+import io.stageflow.control.admission.AdmissionController;
 import io.stageflow.core.graph.Admission;
 import io.stageflow.core.graph.OverloadReason;
 import io.stageflow.core.graph.Source;

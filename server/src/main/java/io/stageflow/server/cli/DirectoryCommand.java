@@ -1,10 +1,10 @@
 package io.stageflow.server.cli;
 
+import io.stageflow.mail.application.DirectoryRoutes;
 import io.stageflow.mail.directory.FileUserStore;
 import io.stageflow.mail.directory.LocalDomains;
 import io.stageflow.server.config.Json;
 import io.stageflow.server.config.UserError;
-import io.stageflow.server.mail.DirectoryRoutes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,9 +1,9 @@
 package io.stageflow.server.cli;
 
+import io.stageflow.mail.application.MigrationRoutes;
 import io.stageflow.mail.maildir.TransferProgress;
 import io.stageflow.server.admin.AdminClient;
 import io.stageflow.server.config.UserError;
-import io.stageflow.server.mail.MigrationRoutes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

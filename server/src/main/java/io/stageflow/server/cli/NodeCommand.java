@@ -1,8 +1,8 @@
 package io.stageflow.server.cli;
 
+import io.stageflow.mail.application.MailApplication;
 import io.stageflow.server.admin.NodeOperations;
 import io.stageflow.server.config.UserError;
-import io.stageflow.server.mail.MailApplication;
 import io.stageflow.server.node.ApplicationLoader;
 import io.stageflow.server.node.NodeProcess;
 import java.io.IOException;

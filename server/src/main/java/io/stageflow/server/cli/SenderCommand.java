@@ -1,6 +1,6 @@
 package io.stageflow.server.cli;
 
-import io.stageflow.server.mail.SenderRoutes;
+import io.stageflow.mail.application.SenderRoutes;
 import java.io.IOException;
 import java.util.Map;
 import picocli.CommandLine.Command;

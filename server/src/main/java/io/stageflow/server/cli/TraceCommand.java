@@ -1,8 +1,8 @@
 package io.stageflow.server.cli;
 
 import io.stageflow.cluster.log.MessageId;
+import io.stageflow.mail.application.MessageTrace;
 import io.stageflow.server.config.UserError;
-import io.stageflow.server.mail.MessageTrace;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.Callable;

@@ -1,7 +1,7 @@
 package io.stageflow.simulation.scenario;
 
 import io.stageflow.cluster.io.Futures;
-import io.stageflow.cluster.keyed.FailedItemClient;
+import io.stageflow.cluster.partition.FailedItemClient;
 import io.stageflow.simulation.SimulatedMachine;
 import java.time.Duration;
 import java.util.List;

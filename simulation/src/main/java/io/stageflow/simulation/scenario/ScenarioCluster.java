@@ -1,10 +1,10 @@
 package io.stageflow.simulation.scenario;
 
 import io.stageflow.cluster.ClusterNode;
+import io.stageflow.cluster.delivery.DeliveryForwarder;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.io.RestartRequiredException;
-import io.stageflow.cluster.keyed.DeliveryForwarder;
 import io.stageflow.cluster.membership.ClusterAdministration;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.Copyset;

@@ -2,10 +2,10 @@ package io.stageflow.simulation.deferred;
 
 import io.stageflow.cluster.deferred.DeferredRunner;
 import io.stageflow.cluster.io.NodeEnvironment;
-import io.stageflow.cluster.keyed.PartitionOutputs;
-import io.stageflow.cluster.log.RecordPush;
+import io.stageflow.cluster.log.read.RecordPush;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.MembershipService;
+import io.stageflow.cluster.partition.PartitionOutputs;
 import io.stageflow.cluster.raft.RaftGroups;
 import io.stageflow.cluster.rpc.Rpc;
 import io.stageflow.core.graph.Body;

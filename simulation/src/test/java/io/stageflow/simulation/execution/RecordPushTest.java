@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.stageflow.cluster.ClusterNode;
 import io.stageflow.cluster.keyed.proto.PushedRecord;
-import io.stageflow.cluster.log.RecordPush;
+import io.stageflow.cluster.log.read.RecordPush;
 import io.stageflow.core.graph.BodyReference;
 import io.stageflow.simulation.SimulatedMachine;
 import java.time.Duration;

@@ -3,7 +3,7 @@ package io.stageflow.simulation.execution;
 import static io.stageflow.simulation.execution.LoadFixture.computePercentile;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stageflow.cluster.execution.UndeliveredRequest;
+import io.stageflow.cluster.delivery.UndeliveredRequest;
 import io.stageflow.cluster.log.StreamId;
 import io.stageflow.simulation.SimulatedProcess;
 import java.time.Duration;

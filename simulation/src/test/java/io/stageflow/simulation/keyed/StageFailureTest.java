@@ -5,8 +5,8 @@ import static io.stageflow.simulation.keyed.LedgerCluster.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.cluster.io.Futures;
-import io.stageflow.cluster.keyed.FailedItemClient;
-import io.stageflow.cluster.keyed.FailedItemClient.Item;
+import io.stageflow.cluster.partition.FailedItemClient;
+import io.stageflow.cluster.partition.FailedItemClient.Item;
 import io.stageflow.core.graph.KeyedClient;
 import io.stageflow.core.graph.KeyedView;
 import io.stageflow.core.graph.StageFailureException;

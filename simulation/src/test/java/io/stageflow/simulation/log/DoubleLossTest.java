@@ -3,12 +3,12 @@ package io.stageflow.simulation.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.cluster.ClusterNode;
-import io.stageflow.cluster.keyed.LostItemFinder;
 import io.stageflow.cluster.keyed.proto.LostItem;
 import io.stageflow.cluster.keyed.proto.LostItemsResponse;
 import io.stageflow.cluster.log.MessageId;
 import io.stageflow.cluster.log.StreamGaps;
 import io.stageflow.cluster.membership.ClusterMap;
+import io.stageflow.cluster.partition.LostItemFinder;
 import io.stageflow.core.graph.Admission;
 import io.stageflow.core.graph.SourceSession;
 import io.stageflow.core.graph.Upload;

@@ -3,7 +3,6 @@ package io.stageflow.simulation.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.cluster.ClusterNode;
-import io.stageflow.cluster.keyed.LostItemFinder;
 import io.stageflow.cluster.keyed.proto.LostItem;
 import io.stageflow.cluster.log.MessageId;
 import io.stageflow.cluster.log.StreamGaps;
@@ -11,6 +10,7 @@ import io.stageflow.cluster.log.StreamId;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.Copyset;
 import io.stageflow.cluster.membership.NodeInfo;
+import io.stageflow.cluster.partition.LostItemFinder;
 import io.stageflow.core.graph.SourceSession;
 import io.stageflow.simulation.SimulatedCluster;
 import io.stageflow.simulation.SimulatedDisk;

@@ -12,7 +12,7 @@ import io.stageflow.cluster.membership.MembershipService;
 import io.stageflow.cluster.membership.NodeExcludedException;
 import io.stageflow.cluster.membership.StopCheck;
 import io.stageflow.cluster.membership.proto.StorageReport;
-import io.stageflow.cluster.raft.MicroRaftGroups;
+import io.stageflow.cluster.raft.replica.MicroRaftGroups;
 import io.stageflow.cluster.rpc.Rpc;
 import io.stageflow.simulation.SimulatedCluster;
 import io.stageflow.simulation.Simulation;

@@ -1,0 +1,18 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.stageflow</groupId>
+    <artifactId>stageflow-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>stageflow-api</artifactId>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.stageflow</groupId>
+      <artifactId>stageflow-control</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

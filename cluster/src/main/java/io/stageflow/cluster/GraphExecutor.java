@@ -1,0 +1,118 @@
+package io.stageflow.cluster;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.stageflow.cluster.deferred.DeferredRunner;
+import io.stageflow.cluster.delivery.DeliveryForwarder;
+import io.stageflow.cluster.delivery.DeliveryRouter;
+import io.stageflow.cluster.delivery.UndeliveredRequest;
+import io.stageflow.cluster.execution.proto.ExecutionHeartbeat;
+import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.log.MessageLog;
+import io.stageflow.cluster.log.RecordContent;
+import io.stageflow.cluster.log.StreamRecovery;
+import io.stageflow.cluster.membership.Membership;
+import io.stageflow.cluster.queue.ExecutionContext;
+import io.stageflow.cluster.queue.StatelessPipeline;
+import io.stageflow.cluster.raft.RaftGroups;
+import io.stageflow.cluster.rpc.Rpc;
+import io.stageflow.cluster.source.DurableSource;
+import io.stageflow.cluster.takeover.TakeoverCoordinator;
+import io.stageflow.core.graph.Graph;
+import io.stageflow.core.graph.OverloadReason;
+import io.stageflow.core.graph.Source;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Connects the source, the stateless stages, delivery and takeover of one node. Owned by the event loop. */
+public final class GraphExecutor<I> {
+    private static final int MAX_REPORTED_PARTITION_COUNT = 16;
+
+    private final ExecutionContext<I> context;
+    private final DurableSource<I> source;
+    private final TakeoverCoordinator<I> takeovers;
+
+    public GraphExecutor(
+            NodeEnvironment environment,
+            Rpc rpc,
+            Membership membership,
+            RaftGroups groups,
+            DeliveryForwarder forwarder,
+            MessageLog log,
+            StreamRecovery recovery,
+            Graph<I> graph) {
+        StatelessPipeline<I> pipeline = new StatelessPipeline<>(environment, rpc, membership, log, graph);
+        DeliveryRouter router = new DeliveryRouter(environment, membership, forwarder);
+        context = new ExecutionContext<>(environment, graph.source().codec(), log, pipeline, router);
+        source = new DurableSource<>(context);
+        takeovers = new TakeoverCoordinator<>(context, rpc, membership, groups, recovery);
+        membership.registerHeartbeatExtension(Membership.HeartbeatTopic.EXECUTION, new Membership.HeartbeatExtension() {
+            @Override
+            public ByteString createPayload(int partnerNodeId) {
+                return ExecutionHeartbeat.newBuilder()
+                        .setVersion(1)
+                        .setBacklogAgeNanos(source.backlogAges.getOwnAgeNanos())
+                        .addAllReports(pipeline.createReports())
+                        .addAllStalledPartitionIds(router.listStalledPartitions(MAX_REPORTED_PARTITION_COUNT))
+                        .build()
+                        .toByteString();
+            }
+
+            @Override
+            public void onPayload(int partnerNodeId, ByteString payload) throws InvalidProtocolBufferException {
+                ExecutionHeartbeat heartbeat = ExecutionHeartbeat.parseFrom(payload);
+                pipeline.updateReports(partnerNodeId, heartbeat.getReportsList());
+                source.backlogAges.setPartnerAgeNanos(partnerNodeId, heartbeat.getBacklogAgeNanos());
+                takeovers.setStalledPartitions(partnerNodeId, heartbeat.getStalledPartitionIdsList());
+            }
+        });
+    }
+
+    /** Starts admission and takeover. */
+    public void start(DeferredRunner deferredRunner, Membership membership) {
+        source.start(deferredRunner, membership);
+        takeovers.start();
+    }
+
+    /**
+     * Runs a record of the message log through the stateless stages, and returns the encoded input of the keyed stage.
+     */
+    public CompletableFuture<byte[]> processStoredRecord(RecordContent content) {
+        return context.processStoredRecord(content, false);
+    }
+
+    public Stream<UndeliveredRequest> streamUndeliveredRequests() {
+        return Stream.concat(takeovers.streamUndeliveredRequests(), source.streamUndeliveredRequests());
+    }
+
+    public Source<I> getSource() {
+        return source;
+    }
+
+    /** Returns the source's load, and at least 1 while a front end refuses clients. */
+    public double getOfferedLoad() {
+        return source.getOfferedLoad();
+    }
+
+    /** Returns why the node admits nothing whatever its load, or null. Thread-safe. */
+    public @Nullable OverloadReason getClosedReason() {
+        return source.getClosedReason();
+    }
+
+    /** Returns the number of earlier streams known here that may still hold undelivered records. */
+    public int countUnsealedStreams() {
+        return takeovers.countUnsealedStreams();
+    }
+
+    /** See {@link io.stageflow.core.graph.GraphRuntime#addOutputListener}. */
+    @SuppressWarnings("unchecked") // The caller names the stage and therefore its types.
+    public <S, O> void addOutputListener(String stageName, BiConsumer<S, O> listener) {
+        context.pipeline()
+                .findQueue(stageName)
+                .orElseThrow(() ->
+                        new IllegalArgumentException("the graph has no stateless stage with stageName=" + stageName))
+                .addOutputListener((BiConsumer<Object, Object>) listener);
+    }
+}

@@ -1,0 +1,280 @@
+package io.stageflow.cluster.delivery;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.keyed.proto.BatchOutcome;
+import io.stageflow.cluster.keyed.proto.DeliveryBatch;
+import io.stageflow.cluster.keyed.proto.RoutedBatch;
+import io.stageflow.cluster.keyed.proto.StreamKey;
+import io.stageflow.cluster.log.MessageId;
+import io.stageflow.cluster.log.StreamId;
+import io.stageflow.cluster.log.read.RecordPush;
+import io.stageflow.cluster.membership.ClusterMap;
+import io.stageflow.cluster.membership.Membership;
+import io.stageflow.cluster.partition.PartitionLayout;
+import io.stageflow.core.graph.BodyReference;
+import io.stageflow.core.metrics.Metrics;
+import io.stageflow.core.scheduler.EventLoop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * Sends delivery records to partitions until they are applied. Owned by the event loop.
+ *
+ * <p>A request costs many times more than a record in it. All queues therefore flush together, at most once per
+ * interval of the {@link DeliverySchedule}.
+ */
+public final class DeliveryRouter {
+    /** The largest encoded item, and the largest total size of the keys of one request. Both fit in one operation. */
+    public static final int MAX_ITEM_SIZE_BYTES = 448 * 1024;
+
+    static final long SLOW_PARTITION_AGE_NANOS = Duration.ofSeconds(1).toNanos();
+
+    /** Longer than an election, so that a failover refuses nothing. */
+    private static final long STALLED_PARTITION_AGE_NANOS =
+            Duration.ofMillis(2500).toNanos();
+
+    private static final Duration REJECTION_RETRY_DELAY = Duration.ofMillis(500);
+
+    /** The partitions of one message. */
+    public static final class Route {
+        final MessageId messageId;
+        private final Map<Integer, PartitionQueue.Entry> entries = new TreeMap<>();
+        private int unappliedCount;
+        private boolean mayBeDuplicate;
+        private Runnable onApplied = () -> {};
+
+        private Route(MessageId messageId) {
+            this.messageId = messageId;
+        }
+
+        /** Whether a partition may have applied another delivery of the message, which may refer to another copy. */
+        public boolean mayBeDuplicate() {
+            return mayBeDuplicate;
+        }
+
+        void completeEntry(boolean hasDuplicates) {
+            mayBeDuplicate |= hasDuplicates;
+            if (--unappliedCount == 0) {
+                onApplied.run();
+            }
+        }
+    }
+
+    private final EventLoop eventLoop;
+    private final Membership membership;
+    private final DeliveryForwarder forwarder;
+    private final Map<Integer, PartitionQueue> queues = new HashMap<>();
+    private final Set<PartitionQueue> nonEmptyQueues = new LinkedHashSet<>();
+    private final ArrayDeque<PartitionQueue> flushableQueues = new ArrayDeque<>();
+
+    /** The newest floor of each node, by the count of floors that had been announced when it was. */
+    private final TreeMap<Integer, StreamKey> floors = new TreeMap<>();
+
+    private volatile Set<Integer> behindPartitionIds = Set.of();
+    private long lastFlushNanos;
+    private boolean pushesRecords = true;
+
+    public DeliveryRouter(NodeEnvironment environment, Membership membership, DeliveryForwarder forwarder) {
+        this.eventLoop = environment.getEventLoop();
+        this.membership = membership;
+        this.forwarder = forwarder;
+        this.lastFlushNanos = eventLoop.getNanoTime();
+        Metrics metrics = environment.getMetrics();
+        metrics.registerGauge(
+                "delivery_queued_items",
+                "Deliveries that wait for a partition",
+                () -> nonEmptyQueues.stream()
+                        .mapToInt(PartitionQueue::getReadyCount)
+                        .sum());
+        metrics.registerGauge(
+                "delivery_behind_partitions",
+                "Partitions for which this node refuses new requests",
+                () -> behindPartitionIds.size());
+    }
+
+    /** Returns the route of a record that this node has just appended. The watermarks of its partitions wait for it. */
+    public Route createOwnRoute(MessageId messageId, List<String> keys) {
+        Route route = createRoute(messageId, keys);
+        route.entries.values().forEach(entry -> entry.queue.addOwnEntry(entry));
+        return route;
+    }
+
+    /** Returns the route of a record that a takeover found. */
+    public Route createRoute(MessageId messageId, List<String> keys) {
+        Route route = new Route(messageId);
+        ClusterMap map = membership.getMap();
+        for (String key : keys) {
+            route.entries
+                    .computeIfAbsent(
+                            map.findPartitionId(key),
+                            partitionId -> new PartitionQueue.Entry(getQueue(partitionId), route))
+                    .record
+                    .addKeys(key);
+        }
+        return route;
+    }
+
+    /**
+     * Queues the message behind all earlier ones; {@code onApplied} runs when every partition of the route has applied
+     * it.
+     */
+    public void deliverItem(Route route, byte[] item, BodyReference body, Runnable onApplied) {
+        route.onApplied = onApplied;
+        route.unappliedCount = route.entries.size();
+        long dueNanos = eventLoop.getNanoTime() + getExtraLingerNanos();
+        for (PartitionQueue.Entry entry : route.entries.values()) {
+            entry.record
+                    .setSequence(route.messageId.sequence())
+                    .setItem(UnsafeByteOperations.unsafeWrap(item))
+                    .setBodyReference(UnsafeByteOperations.unsafeWrap(body.encoded()));
+            entry.queue.addReadyEntry(entry, dueNanos);
+            if (!entry.queue.isBusy) {
+                scheduleFlush(entry.queue);
+            }
+        }
+    }
+
+    /**
+     * Tells each partition, with the next delivery to it, that the streams of {@code floor.nodeId()} below
+     * {@code floor} are closed.
+     */
+    public void announceFloor(StreamId floor) {
+        int floorCount = floors.isEmpty() ? 1 : floors.lastKey() + 1;
+        floors.values().removeIf(other -> other.getNodeId() == floor.nodeId() && other.getEpoch() <= floor.epoch());
+        floors.put(floorCount, PartitionLayout.encodeStreamId(floor));
+    }
+
+    /** Thread-safe. */
+    public boolean isPartitionBehind(String key) {
+        Set<Integer> partitionIds = behindPartitionIds;
+        return !partitionIds.isEmpty()
+                && partitionIds.contains(membership.getMap().findPartitionId(key));
+    }
+
+    public boolean isPartitionBehind(int partitionId) {
+        return behindPartitionIds.contains(partitionId);
+    }
+
+    /** Returns up to {@code maxCount} partitions to which this node's deliveries make no progress. */
+    public List<Integer> listStalledPartitions(int maxCount) {
+        long nowNanos = eventLoop.getNanoTime();
+        return behindPartitionIds.stream()
+                .sorted()
+                .filter(partitionId -> getQueue(partitionId).getOldestAgeNanos(nowNanos) > STALLED_PARTITION_AGE_NANOS)
+                .limit(maxCount)
+                .toList();
+    }
+
+    /** Marks the partitions whose oldest delivery is late, or that hold more than {@code maxQueuedCount} deliveries. */
+    public void updateBehindPartitions(int maxQueuedCount) {
+        long nowNanos = eventLoop.getNanoTime();
+        Set<Integer> partitionIds = new HashSet<>();
+        for (PartitionQueue queue : nonEmptyQueues) {
+            long maxAgeNanos = queue.isSlow() ? SLOW_PARTITION_AGE_NANOS : STALLED_PARTITION_AGE_NANOS;
+            if (queue.getOldestAgeNanos(nowNanos) > maxAgeNanos || queue.getReadyCount() > maxQueuedCount) {
+                partitionIds.add(queue.partitionId);
+            }
+        }
+        behindPartitionIds = partitionIds;
+    }
+
+    /** Sets the admission load, with which deliveries linger longer. */
+    public void setSourceLoad(double sourceLoad) {
+        forwarder.setSourceLoad(sourceLoad);
+    }
+
+    /** Returns how much longer than in the smallest cluster a delivery may wait to share requests. */
+    public long getExtraLingerNanos() {
+        return forwarder.getSchedule().getExtraLingerNanos();
+    }
+
+    /**
+     * While deferred stages wait, a push spends the CPU of an overload to save a read after it. Only a cluster with
+     * relays, where such reads do not batch, gains from that.
+     */
+    public void setDeferredBacklog(long ageNanos, long newOutputWaitNanos) {
+        boolean usesSpool = forwarder.getSchedule().usesRelays();
+        pushesRecords = usesSpool || newOutputWaitNanos < RecordPush.MEMORY_RETENTION_NANOS;
+        forwarder.recordPush.setSpoolEnabled(usesSpool);
+        forwarder.recordPush.setBacklogAgeNanos(ageNanos);
+    }
+
+    private PartitionQueue getQueue(int partitionId) {
+        return queues.computeIfAbsent(partitionId, PartitionQueue::new);
+    }
+
+    private void scheduleFlush(PartitionQueue queue) {
+        queue.isBusy = queue.getReadyCount() > 0;
+        if (!queue.isBusy) {
+            nonEmptyQueues.remove(queue);
+            return;
+        }
+        nonEmptyQueues.add(queue);
+        if (flushableQueues.isEmpty()) {
+            eventLoop.schedule(
+                    forwarder.getSchedule().getWriterDelayNanos(eventLoop.getNanoTime() - lastFlushNanos),
+                    this::flushQueues);
+        }
+        flushableQueues.add(queue);
+    }
+
+    private void flushQueues() {
+        lastFlushNanos = eventLoop.getNanoTime();
+        List<PartitionQueue> flushedQueues = List.copyOf(flushableQueues);
+        flushableQueues.clear();
+        flushedQueues.forEach(this::sendBatch);
+    }
+
+    private void sendBatch(PartitionQueue queue) {
+        DeliveryBatch.Builder batch = DeliveryBatch.newBuilder()
+                .addAllFloors(floors.tailMap(queue.appliedFloorCount, false).values());
+        int floorCount = floors.isEmpty() ? 0 : floors.lastKey();
+        List<ByteString> bodyReferences = new ArrayList<>();
+        int entryCount = queue.fillBatch(batch, bodyReferences);
+        RoutedBatch.Builder routedBatch = RoutedBatch.newBuilder()
+                .setPartitionId(queue.partitionId)
+                .setBatch(batch.build().toByteString());
+
+        if (pushesRecords) {
+            forwarder.attachRecords(routedBatch, bodyReferences);
+        }
+
+        forwarder.submitBatch(new PendingBatch(routedBatch.build(), outcome -> {
+            switch (outcome) {
+                case BATCH_APPLIED, BATCH_APPLIED_WITH_DUPLICATES -> {
+                    queue.appliedFloorCount = floorCount;
+                    queue.completeEntries(
+                            entryCount, outcome == BatchOutcome.BATCH_APPLIED_WITH_DUPLICATES, eventLoop.getNanoTime());
+                    scheduleFlush(queue);
+                }
+                case BATCH_REJECTED -> eventLoop.schedule(REJECTION_RETRY_DELAY.toNanos(), () -> scheduleFlush(queue));
+                default -> scheduleFlush(queue);
+            }
+        }));
+    }
+
+    /** Names the partitions of {@code keys} that are behind, or else all of them, with their nodes. */
+    public String describeWait(List<String> keys) {
+        ClusterMap map = membership.getMap();
+        List<Integer> partitionIds =
+                keys.stream().map(map::findPartitionId).distinct().toList();
+        boolean isBehind = partitionIds.stream().anyMatch(behindPartitionIds::contains);
+        return partitionIds.stream()
+                .filter(partitionId -> !isBehind || behindPartitionIds.contains(partitionId))
+                .map(partitionId -> "partition " + partitionId + " on nodes "
+                        + map.getGroupCopyset(partitionId).nodeIds())
+                .collect(Collectors.joining(
+                        ", ", "waiting for ", isBehind ? " (behind)" : ", or for an earlier request of its session"));
+    }
+}

@@ -1,0 +1,246 @@
+package io.stageflow.cluster.delivery;
+
+import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.io.MemoryShare;
+import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.keyed.proto.BatchOutcome;
+import io.stageflow.cluster.keyed.proto.HopProgress;
+import io.stageflow.cluster.keyed.proto.HopRequest;
+import io.stageflow.cluster.keyed.proto.RoutedBatch;
+import io.stageflow.cluster.raft.RaftGroups;
+import io.stageflow.cluster.rpc.Packet;
+import io.stageflow.cluster.rpc.Rpc;
+import io.stageflow.cluster.rpc.RpcMethod;
+import io.stageflow.core.metrics.Metrics;
+import io.stageflow.core.scheduler.EventLoop;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/**
+ * Passes batches to another node and their outcomes back. Owned by the event loop.
+ *
+ * <p>The receiver answers a request once, when all its batches have an outcome. If some are late, it reports new
+ * outcomes soon, and otherwise at intervals that double. A slow partition therefore does not hold back the rest of a
+ * request, and the sender can tell a busy receiver, which must not get duplicates, from a silent one.
+ */
+final class HopChannel {
+    static final RpcMethod<HopRequest, HopProgress> TO_LEADER =
+            new RpcMethod<>(96, "delivery.toLeader", HopRequest.parser(), HopProgress.parser());
+    static final RpcMethod<HopRequest, HopProgress> TO_RELAY =
+            new RpcMethod<>(97, "delivery.toRelay", HopRequest.parser(), HopProgress.parser());
+    private static final RpcMethod<HopProgress, HopProgress> PROGRESS =
+            new RpcMethod<>(98, "delivery.progress", HopProgress.parser(), HopProgress.parser());
+
+    private static final long PROGRESS_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
+    private static final long MAX_REPORT_INTERVAL_NANOS = Duration.ofSeconds(3).toNanos();
+
+    /** One partition may hold this fraction of the received bytes. */
+    private static final int PARTITION_BUDGET_DIVISOR = 4;
+
+    private final NodeEnvironment environment;
+    private final EventLoop eventLoop;
+    private final Rpc rpc;
+    private final RaftGroups groups;
+    private final Map<Long, SentRequest> incompleteRequests = new HashMap<>();
+    private final Map<Integer, Integer> heldBytesByPartitionId = new HashMap<>();
+    private final SilenceTimeouts timeouts = new SilenceTimeouts();
+    private long heldBytes;
+    private long nextRequestId;
+    private long sentRequestCount;
+
+    HopChannel(NodeEnvironment environment, Rpc rpc, RaftGroups groups) {
+        this.environment = environment;
+        this.eventLoop = environment.getEventLoop();
+        this.rpc = rpc;
+        this.groups = groups;
+        // A random origin keeps a report to an earlier process of this node from matching a new request.
+        this.nextRequestId = environment.getRandom().nextLong();
+        rpc.registerListener(PROGRESS, (_, packet) -> {
+            SentRequest request = incompleteRequests.get(packet.message().getRequestId());
+            if (request != null) {
+                request.applyProgress(packet.message());
+            }
+        });
+        Metrics metrics = environment.getMetrics();
+        metrics.registerCounter(
+                "delivery_hop_requests", "Requests that carried deliveries to a relay or a leader", () ->
+                        (double) sentRequestCount);
+        metrics.registerGauge(
+                "delivery_forwarded_bytes", "Deliveries that this node holds as a relay or a leader", () ->
+                        (double) heldBytes);
+    }
+
+    /**
+     * Passes each batch that arrives through {@code method} to {@code receiver}, which normally takes up to
+     * {@code lingerNanos} and a commit.
+     */
+    void registerReceiver(
+            RpcMethod<HopRequest, HopProgress> method, LongSupplier lingerNanos, Consumer<PendingBatch> receiver) {
+        rpc.registerHandler(method, (senderId, packet) -> {
+            ReceivedRequest request = new ReceivedRequest(senderId, packet.message(), lingerNanos.getAsLong());
+            for (int index = 0; index < packet.message().getBatchesCount(); index++) {
+                receiveBatch(request, index, packet.message().getBatches(index), receiver);
+            }
+            return request.response;
+        });
+    }
+
+    /**
+     * Sends {@code batches} to a receiver that may linger for {@code lingerNanos}. {@code onResponse} gets whether that
+     * node answered and is not slow.
+     */
+    void sendBatches(
+            int nodeId,
+            RpcMethod<HopRequest, HopProgress> method,
+            List<PendingBatch> batches,
+            long lingerNanos,
+            Consumer<Boolean> onResponse) {
+        long timeoutNanos = timeouts.getTimeoutNanos(nodeId);
+        long dueNanos = eventLoop.getNanoTime() + lingerNanos + PROGRESS_INTERVAL_NANOS;
+        SentRequest request = new SentRequest(batches, timeoutNanos);
+        HopRequest.Builder message = HopRequest.newBuilder().setRequestId(request.requestId);
+        batches.forEach(batch -> message.addBatches(batch.batch()));
+        incompleteRequests.put(request.requestId, request);
+        sentRequestCount++;
+        Futures.handleResult(
+                environment,
+                rpc.call(nodeId, method, Packet.of(message.build()), Duration.ofNanos(lingerNanos + timeoutNanos))
+                        .whenComplete((_, _) -> timeouts.recordLateness(nodeId, eventLoop.getNanoTime() - dueNanos)),
+                response -> {
+                    onResponse.accept(!response.message().getIsSenderSlow());
+                    request.applyProgress(response.message());
+                },
+                _ -> {
+                    onResponse.accept(false);
+                    request.failPendingBatches();
+                });
+    }
+
+    /** The bounds may be exceeded by one batch, so that no batch is too large to pass. */
+    private void receiveBatch(
+            ReceivedRequest request, int index, RoutedBatch receivedBatch, Consumer<PendingBatch> receiver) {
+        long maxBytes = MemoryShare.FORWARDED_DELIVERIES.getBytes(environment);
+        long usedBytes = Math.max(
+                heldBytes,
+                (long) PARTITION_BUDGET_DIVISOR
+                        * heldBytesByPartitionId.getOrDefault(receivedBatch.getPartitionId(), 0));
+        if (usedBytes > maxBytes) {
+            request.setOutcome(index, BatchOutcome.BATCH_FAILED);
+            return;
+        }
+        // Pushed records are optional, so they must not displace deliveries.
+        RoutedBatch batch = usedBytes + receivedBatch.getSerializedSize() > maxBytes / 2
+                ? receivedBatch.toBuilder().clearPushedRecords().build()
+                : receivedBatch;
+        addHeldBytes(batch.getPartitionId(), batch.getSerializedSize());
+        receiver.accept(new PendingBatch(batch, outcome -> {
+            addHeldBytes(batch.getPartitionId(), -batch.getSerializedSize());
+            request.setOutcome(index, outcome);
+        }));
+    }
+
+    private void addHeldBytes(int partitionId, int deltaBytes) {
+        heldBytes += deltaBytes;
+        heldBytesByPartitionId.merge(partitionId, deltaBytes, Integer::sum);
+    }
+
+    private final class SentRequest {
+        final long requestId = nextRequestId++;
+        private final List<PendingBatch> batches;
+        private final long timeoutNanos;
+        private final BitSet completedIndexes = new BitSet();
+        private EventLoop.Timer silenceTimer = () -> {};
+
+        SentRequest(List<PendingBatch> batches, long timeoutNanos) {
+            this.timeoutNanos = timeoutNanos;
+            this.batches = batches;
+        }
+
+        void applyProgress(HopProgress progress) {
+            silenceTimer.cancel();
+            for (int index = 0; index < Math.min(batches.size(), progress.getOutcomesCount()); index++) {
+                completeBatch(index, progress.getOutcomes(index));
+            }
+            if (completedIndexes.cardinality() == batches.size()) {
+                incompleteRequests.remove(requestId);
+            } else {
+                silenceTimer = eventLoop.schedule(
+                        TimeUnit.MILLISECONDS.toNanos(progress.getNextReportMillis()) + timeoutNanos,
+                        this::failPendingBatches);
+            }
+        }
+
+        void failPendingBatches() {
+            incompleteRequests.remove(requestId);
+            for (int index = 0; index < batches.size(); index++) {
+                completeBatch(index, BatchOutcome.BATCH_FAILED);
+            }
+        }
+
+        private void completeBatch(int index, BatchOutcome outcome) {
+            if (outcome != BatchOutcome.BATCH_PENDING && !completedIndexes.get(index)) {
+                completedIndexes.set(index);
+                batches.get(index).onOutcome().accept(outcome);
+            }
+        }
+    }
+
+    private final class ReceivedRequest {
+        final CompletableFuture<Packet<HopProgress>> response = new CompletableFuture<>();
+        private final int senderId;
+        private final HopProgress.Builder progress;
+        private final long outcomeDelayNanos;
+        private long reportIntervalNanos;
+        private long nextReportNanos;
+        private int pendingCount;
+        private EventLoop.Timer progressTimer = () -> {};
+
+        ReceivedRequest(int senderId, HopRequest request, long lingerNanos) {
+            this.senderId = senderId;
+            this.pendingCount = request.getBatchesCount();
+            this.progress = HopProgress.newBuilder()
+                    .setRequestId(request.getRequestId())
+                    .addAllOutcomes(Collections.nCopies(pendingCount, BatchOutcome.BATCH_PENDING));
+            this.outcomeDelayNanos = Math.max(PROGRESS_INTERVAL_NANOS, lingerNanos / 2);
+            this.reportIntervalNanos = outcomeDelayNanos;
+            scheduleReport(pendingCount == 0 ? 0 : lingerNanos + PROGRESS_INTERVAL_NANOS);
+        }
+
+        void setOutcome(int index, BatchOutcome outcome) {
+            progress.setOutcomes(index, outcome);
+            if (--pendingCount == 0) {
+                progressTimer.cancel();
+                reportProgress();
+            } else if (response.isDone() && nextReportNanos - eventLoop.getNanoTime() > outcomeDelayNanos) {
+                scheduleReport(outcomeDelayNanos);
+            }
+        }
+
+        private void scheduleReport(long delayNanos) {
+            progressTimer.cancel();
+            progressTimer = eventLoop.schedule(delayNanos, this::reportProgress);
+            nextReportNanos = eventLoop.getNanoTime() + delayNanos;
+        }
+
+        private void reportProgress() {
+            if (pendingCount > 0) {
+                reportIntervalNanos = Math.min(MAX_REPORT_INTERVAL_NANOS, 2 * reportIntervalNanos);
+                progress.setNextReportMillis((int) TimeUnit.NANOSECONDS.toMillis(reportIntervalNanos));
+                scheduleReport(reportIntervalNanos);
+            }
+            Packet<HopProgress> packet =
+                    Packet.of(progress.setIsSenderSlow(groups.isLocalNodeSlow()).build());
+            if (!response.complete(packet)) {
+                rpc.send(senderId, PROGRESS, packet);
+            }
+        }
+    }
+}

@@ -1,0 +1,132 @@
+package io.stageflow.cluster.delivery;
+
+import com.google.protobuf.ByteString;
+import io.stageflow.cluster.keyed.proto.DeliveryBatch;
+import io.stageflow.cluster.keyed.proto.DeliveryRecord;
+import io.stageflow.cluster.keyed.proto.StreamDeliveries;
+import io.stageflow.cluster.log.MessageId;
+import io.stageflow.cluster.log.StreamId;
+import io.stageflow.cluster.partition.PartitionLayout;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The deliveries of one node to one partition. Owned by the event loop.
+ *
+ * <p>A request is a prefix of the queue and only one is outstanding, so a delivery is sent only behind all earlier ones
+ * that are not known to be applied (I7).
+ */
+final class PartitionQueue {
+    private static final int MAX_REQUEST_SIZE_BYTES = 64 * 1024;
+
+    /** The part of a message that belongs to one partition. */
+    static final class Entry {
+        final PartitionQueue queue;
+        final DeliveryRouter.Route route;
+        final DeliveryRecord.Builder record = DeliveryRecord.newBuilder();
+        private boolean isSent;
+        /** The start of the entry's age, which excludes the time that it may linger in a large cluster. */
+        private long dueNanos;
+
+        Entry(PartitionQueue queue, DeliveryRouter.Route route) {
+            this.queue = queue;
+            this.route = route;
+        }
+    }
+
+    final int partitionId;
+
+    /** Whether the queue waits for a flush or for a response. */
+    boolean isBusy;
+
+    /** The number of the router's floors that the partition has applied. */
+    int appliedFloorCount;
+
+    private final ArrayDeque<Entry> readyEntries = new ArrayDeque<>();
+
+    /** The entries of this node's current stream in sequence order, from the lowest that no request has carried. */
+    private final ArrayDeque<Entry> ownEntries = new ArrayDeque<>();
+
+    private @Nullable MessageId lastOwnMessageId;
+    private int lateRequestCount;
+
+    PartitionQueue(int partitionId) {
+        this.partitionId = partitionId;
+    }
+
+    /** Holds the watermark at or below an entry of this node's stream. Entries are added in sequence order. */
+    void addOwnEntry(Entry entry) {
+        if (lastOwnMessageId != null && !lastOwnMessageId.streamId().equals(entry.route.messageId.streamId())) {
+            ownEntries.clear(); // The watermark of the previous stream never advances again; sealing ends that stream.
+        }
+        lastOwnMessageId = entry.route.messageId;
+        ownEntries.add(entry);
+    }
+
+    void addReadyEntry(Entry entry, long dueNanos) {
+        entry.dueNanos = dueNanos;
+        readyEntries.add(entry);
+    }
+
+    int getReadyCount() {
+        return readyEntries.size();
+    }
+
+    long getOldestAgeNanos(long nowNanos) {
+        return readyEntries.isEmpty() ? 0 : nowNanos - readyEntries.element().dueNanos;
+    }
+
+    /** Whether several requests in a row were late; an election delays only two. */
+    boolean isSlow() {
+        return lateRequestCount > 2;
+    }
+
+    /**
+     * Adds a prefix of the queue and the watermark to {@code batch}, and returns the number of entries added.
+     * {@code newBodyReferences} receives the bodies of the entries that are sent for the first time.
+     */
+    int fillBatch(DeliveryBatch.Builder batch, List<ByteString> newBodyReferences) {
+        int entryCount = 0;
+        int sizeBytes = 0;
+        StreamId streamId = null;
+        StreamDeliveries.Builder deliveries = null;
+        for (Entry entry : readyEntries) {
+            DeliveryRecord record = entry.record.build();
+            sizeBytes += record.getSerializedSize();
+            if (entryCount > 0 && sizeBytes > MAX_REQUEST_SIZE_BYTES) {
+                break;
+            }
+            if (deliveries == null || !entry.route.messageId.streamId().equals(streamId)) {
+                streamId = entry.route.messageId.streamId();
+                deliveries = batch.addStreamsBuilder().setStream(PartitionLayout.encodeStreamId(streamId));
+            }
+            deliveries.addRecords(record);
+            if (!entry.isSent) {
+                newBodyReferences.add(record.getBodyReference());
+            }
+            entry.isSent = true;
+            entryCount++;
+        }
+        // A sent entry is either applied or in this batch, because a retry sends at least the same prefix.
+        while (!ownEntries.isEmpty() && ownEntries.element().isSent) {
+            ownEntries.remove();
+        }
+        if (lastOwnMessageId != null) {
+            batch.setWatermarkStream(PartitionLayout.encodeStreamId(lastOwnMessageId.streamId()));
+            batch.setWatermark(
+                    ownEntries.isEmpty()
+                            ? lastOwnMessageId.sequence() + 1
+                            : ownEntries.element().route.messageId.sequence());
+        }
+        return entryCount;
+    }
+
+    void completeEntries(int entryCount, boolean hasDuplicates, long nowNanos) {
+        lateRequestCount =
+                getOldestAgeNanos(nowNanos) > DeliveryRouter.SLOW_PARTITION_AGE_NANOS / 2 ? lateRequestCount + 1 : 0;
+        for (int index = 0; index < entryCount; index++) {
+            readyEntries.remove().route.completeEntry(hasDuplicates);
+        }
+    }
+}

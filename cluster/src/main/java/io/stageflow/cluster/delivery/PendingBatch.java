@@ -1,0 +1,23 @@
+package io.stageflow.cluster.delivery;
+
+import io.stageflow.cluster.keyed.proto.BatchOutcome;
+import io.stageflow.cluster.keyed.proto.RoutedBatch;
+import java.util.function.Consumer;
+
+/** A batch on its way to a partition. {@code onOutcome} is called exactly once, never with {@code BATCH_PENDING}. */
+record PendingBatch(RoutedBatch batch, Consumer<BatchOutcome> onOutcome) {
+    int getPartitionId() {
+        return batch.getPartitionId();
+    }
+
+    /** Returns a copy that runs {@code retry} instead of reporting a failure. */
+    PendingBatch withRetry(Runnable retry) {
+        return new PendingBatch(batch, outcome -> {
+            if (outcome == BatchOutcome.BATCH_FAILED) {
+                retry.run();
+            } else {
+                onOutcome.accept(outcome);
+            }
+        });
+    }
+}

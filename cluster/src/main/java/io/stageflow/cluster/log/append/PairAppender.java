@@ -1,0 +1,256 @@
+package io.stageflow.cluster.log.append;
+
+import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.io.Mechanism;
+import io.stageflow.cluster.log.LogMethods;
+import io.stageflow.cluster.log.MessageId;
+import io.stageflow.cluster.log.RecordLocation;
+import io.stageflow.cluster.log.proto.AppendRequest;
+import io.stageflow.cluster.log.proto.AppendResponse;
+import io.stageflow.cluster.log.proto.BatchHeader;
+import io.stageflow.cluster.log.reclaim.ReleaseSender;
+import io.stageflow.cluster.log.store.LogContext;
+import io.stageflow.cluster.log.store.PeerTable;
+import io.stageflow.cluster.log.store.StreamTable.KnownStream;
+import io.stageflow.cluster.membership.Copyset;
+import io.stageflow.cluster.membership.Placement;
+import io.stageflow.cluster.rpc.Packet;
+import io.stageflow.core.graph.OverloadReason;
+import io.stageflow.core.graph.UnavailableException;
+import io.stageflow.core.scheduler.EventLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stores a batch on the pair with the lowest expected latency, and on another pair when that one is late. The first
+ * complete pair counts. Owned by the event loop.
+ */
+public final class PairAppender {
+    private static final double MIN_HEDGE_DELAY_NANOS = 30e6;
+    private static final double MAX_HEDGE_DELAY_NANOS = 2e9;
+    private static final long RETRY_DELAY_NANOS = Duration.ofMillis(20).toNanos();
+    private static final int MAX_COPY_ATTEMPT_COUNT = 8;
+
+    /** A pair without this node sends every byte twice, so it must be this many times faster, and save this much. */
+    private static final double REMOTE_PAIR_FACTOR = 3;
+
+    private static final double REMOTE_PAIR_PENALTY_NANOS = 10e6;
+
+    /** Spreads batches over pairs of about equal latency, so that disks fill evenly. */
+    private static final double JITTER_NANOS = 2e6;
+
+    /** Encoded records with consecutive sequences; see {@code BatchHeader} for {@code predecessorDistances}. */
+    public record Batch(MessageId firstMessageId, List<byte[]> records, List<Long> predecessorDistances) {}
+
+    private final LogContext context;
+    private final ReleaseSender releases;
+    private List<Copyset> ownCopysets;
+    private long hedgedCount;
+
+    public PairAppender(LogContext context, ReleaseSender releases) {
+        this.releases = releases;
+        this.context = context;
+        ownCopysets = context.getMap().listCopysets(context.getNodeId());
+        context.membership().addMapListener(map -> ownCopysets = map.listCopysets(context.getNodeId()));
+        context.environment()
+                .getMetrics()
+                .registerCounter("log_hedged_appends", "Batches that were late and went to another pair", () ->
+                        (double) hedgedCount);
+    }
+
+    public List<Integer> listOwnCopysetIds() {
+        return ownCopysets.stream().map(Copyset::copysetId).toList();
+    }
+
+    public @Nullable OverloadReason checkWritable() {
+        OverloadReason reason = OverloadReason.NOT_READY;
+        for (Copyset copyset : ownCopysets) {
+            List<Integer> liveNodeIds = copyset.nodeIds().stream()
+                    .filter(nodeId -> isLive(nodeId, copyset.copysetId()))
+                    .toList();
+            if (liveNodeIds.stream().filter(nodeId -> !isFull(nodeId)).count() >= 2) {
+                return null;
+            }
+            reason = liveNodeIds.size() >= 2 ? OverloadReason.STORAGE_FULL : reason;
+        }
+        return reason;
+    }
+
+    /**
+     * Returns the location of the batch's first record. With a {@code stream}, retries until the stream is fenced.
+     * Without one, stores a takeover's copy and fails after a few attempts.
+     */
+    public CompletableFuture<RecordLocation> appendBatch(Batch batch, @Nullable KnownStream stream) {
+        Append append = new Append(batch, stream);
+        append.startAttempt();
+        return append.durable;
+    }
+
+    private boolean isLive(int nodeId, int copysetId) {
+        return context.peers().getPeer(nodeId).readyCopysetIds.contains(copysetId)
+                && !(nodeId == context.getNodeId() && context.store().isIndexBlocked())
+                && !context.membership().isSuspected(nodeId)
+                && !context.isLost(nodeId);
+    }
+
+    private boolean isFull(int nodeId) {
+        return nodeId == context.getNodeId()
+                ? context.store().isFull()
+                : context.peers().getPeer(nodeId).isFull;
+    }
+
+    private double estimateLatencyNanos(int nodeId, long nowNanos) {
+        PeerTable.Peer peer = context.peers().getPeer(nodeId);
+        long oldestAgeNanos = peer.appendStartNanos.isEmpty() ? 0 : nowNanos - peer.appendStartNanos.element();
+        return Math.max(peer.appendLatency.getNanos(nowNanos), (double) oldestAgeNanos);
+    }
+
+    private final class Append {
+        private final @Nullable KnownStream stream;
+        private final CompletableFuture<RecordLocation> durable = new CompletableFuture<>();
+
+        /** Cleared on completion, so that a paused replica's outstanding call does not retain the records. */
+        private @Nullable Batch pendingBatch;
+
+        private EventLoop.Timer nextAttemptTimer = () -> {};
+        private int attemptCount;
+        private final List<RecordLocation> attemptedLocations = new ArrayList<>(1);
+
+        Append(Batch batch, @Nullable KnownStream stream) {
+            this.pendingBatch = batch;
+            this.stream = stream;
+        }
+
+        void startAttempt() {
+            Batch batch = pendingBatch;
+            if (batch == null) {
+                return;
+            }
+            if (stream == null ? attemptCount >= MAX_COPY_ATTEMPT_COUNT : stream.isFenced) {
+                pendingBatch = null;
+                durable.completeExceptionally(
+                        new UnavailableException("no pair stored messageId=" + batch.firstMessageId()));
+                return;
+            }
+            int attempt = ++attemptCount;
+            long nowNanos = context.getNanoTime();
+            RecordLocation location = selectPair(batch.firstMessageId(), nowNanos);
+            if (location == null) {
+                retryAfterFailure(attempt);
+                return;
+            }
+            List<Integer> nodeIds = location.listNodeIds(context.getMap());
+            double expectedNanos = Math.max(
+                    estimateLatencyNanos(nodeIds.get(0), nowNanos), estimateLatencyNanos(nodeIds.get(1), nowNanos));
+            if (context.environment().isEnabled(Mechanism.PAIR_SELECTION)) {
+                nextAttemptTimer = context.schedule(
+                        (long) Math.min(
+                                MAX_HEDGE_DELAY_NANOS,
+                                Math.scalb(MIN_HEDGE_DELAY_NANOS + 4 * expectedNanos, attempt - 1)),
+                        () -> {
+                            hedgedCount++;
+                            startAttempt();
+                        });
+            }
+            if (!attemptedLocations.contains(location)) {
+                attemptedLocations.add(location);
+            }
+            Packet<AppendRequest> request = createRequest(batch, location);
+            CompletableFuture<AppendResponse> first = sendRequest(nodeIds.get(0), request, attempt);
+            CompletableFuture<AppendResponse> second = sendRequest(nodeIds.get(1), request, attempt);
+            List<Long> predecessorDistances = batch.predecessorDistances();
+            first.thenAcceptBoth(second, (one, other) -> {
+                // I11: a member that restarted after its response may have lost the batch, and has not copied it.
+                if (one.getIncarnation() != other.getPeerIncarnation()
+                        || other.getIncarnation() != one.getPeerIncarnation()) {
+                    retryAfterFailure(attempt);
+                    return;
+                }
+                pendingBatch = null;
+                nextAttemptTimer.cancel();
+                if (stream != null && !durable.isDone() && attemptedLocations.size() > 1) {
+                    releases.addHedgedBatch(predecessorDistances, location, attemptedLocations);
+                }
+                durable.complete(location);
+            });
+        }
+
+        private void retryAfterFailure(int attempt) {
+            if (attempt == attemptCount) {
+                nextAttemptTimer.cancel();
+                nextAttemptTimer = context.schedule(RETRY_DELAY_NANOS * Math.min(attempt - 1, 25), this::startAttempt);
+            }
+        }
+
+        private Packet<AppendRequest> createRequest(Batch batch, RecordLocation location) {
+            BatchHeader.Builder header = BatchHeader.newBuilder()
+                    .setFirstLocation(location.toByteString())
+                    .addAllPredecessorDistances(batch.predecessorDistances());
+            batch.records().forEach(record -> header.addRecordSizes(record.length));
+            AppendRequest.Builder request = AppendRequest.newBuilder().setBatch(header);
+            if (stream != null) {
+                request.setStream(stream.encodeIdentity());
+            }
+            return new Packet<>(request.build(), batch.records());
+        }
+
+        private CompletableFuture<AppendResponse> sendRequest(int nodeId, Packet<AppendRequest> request, int attempt) {
+            PeerTable.Peer peer = context.peers().getPeer(nodeId);
+            long startNanos = context.getNanoTime();
+            peer.appendStartNanos.add(startNanos);
+            CompletableFuture<AppendResponse> response = context.rpc()
+                    .call(nodeId, LogMethods.APPEND, request, LogMethods.TIMEOUT)
+                    .thenApply(Packet::message);
+            Futures.handleResult(
+                    context.environment(),
+                    response,
+                    _ -> {
+                        // A replica answers in order, so an older request that is still unanswered was lost.
+                        peer.appendStartNanos.removeIf(otherNanos -> otherNanos - startNanos <= 0);
+                        peer.appendLatency.recordSample(
+                                (double) (context.getNanoTime() - startNanos), context.getNanoTime());
+                    },
+                    _ -> {
+                        peer.appendStartNanos.removeFirstOccurrence(startNanos);
+                        peer.appendLatency.recordFailure(context.getNanoTime());
+                        retryAfterFailure(attempt);
+                    });
+            return response;
+        }
+
+        private @Nullable RecordLocation selectPair(MessageId messageId, long nowNanos) {
+            RecordLocation best = null;
+            double bestCost = Double.POSITIVE_INFINITY;
+            double[] latencies = new double[Placement.COPYSET_SIZE];
+            for (int copysetId : stream == null ? listOwnCopysetIds() : stream.copysetIds) {
+                List<Integer> nodeIds =
+                        context.getMap().copysets().get(copysetId).nodeIds();
+                for (int slot = 0; slot < latencies.length; slot++) {
+                    int nodeId = nodeIds.get(slot);
+                    boolean isUsable = isLive(nodeId, copysetId) && (stream == null || !isFull(nodeId));
+                    double latencyNanos = context.environment().isEnabled(Mechanism.PAIR_SELECTION)
+                            ? estimateLatencyNanos(nodeId, nowNanos)
+                                    + context.membership().getRoutingPenaltyNanos(nodeId)
+                            : 0;
+                    latencies[slot] = isUsable ? latencyNanos : Double.POSITIVE_INFINITY;
+                }
+                for (int excludedSlot = 0; excludedSlot < latencies.length; excludedSlot++) {
+                    double cost = latencies[(excludedSlot + 1) % 3]
+                            + latencies[(excludedSlot + 2) % 3]
+                            + context.environment().getRandom().nextDouble(JITTER_NANOS);
+                    if (nodeIds.get(excludedSlot) == context.getNodeId()) {
+                        cost = REMOTE_PAIR_FACTOR * cost + REMOTE_PAIR_PENALTY_NANOS;
+                    }
+                    if (cost < bestCost) {
+                        bestCost = cost;
+                        best = new RecordLocation(copysetId, excludedSlot, stream == null, messageId);
+                    }
+                }
+            }
+            return best;
+        }
+    }
+}

@@ -1,0 +1,161 @@
+package io.stageflow.cluster.log.append;
+
+import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.log.LogMethods;
+import io.stageflow.cluster.log.proto.StreamExchange;
+import io.stageflow.cluster.log.proto.StreamState;
+import io.stageflow.cluster.log.store.LogContext;
+import io.stageflow.cluster.log.store.PeerTable;
+import io.stageflow.cluster.log.store.StreamTable.KnownStream;
+import io.stageflow.cluster.membership.ClusterMap;
+import io.stageflow.core.graph.UnavailableException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a stream open for this node. Owned by the event loop.
+ *
+ * <p>A stream is registered on a majority of the partners before its first append, and a new epoch exceeds all that a
+ * majority knows. Epochs therefore increase even if this node loses its disk and its clock. An epoch also exceeds the
+ * wall clock and ends in random bits, which covers the loss of the partners' disks too.
+ */
+public final class StreamOpener {
+    private static final int RANDOM_BIT_COUNT = 16;
+    private static final Duration FORMER_PARTNER_TIMEOUT = Duration.ofSeconds(2);
+
+    /**
+     * Sessions pause at a change of stream. After gaining a copyset, nodes therefore change at different times, and
+     * after the leaders have moved.
+     */
+    private static final long MIN_GROWTH_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
+
+    private final LogContext context;
+    private final PeerTable.Peer self;
+    private @Nullable KnownStream currentStream;
+    private boolean isOpening;
+    private @Nullable Long growthDeadlineNanos;
+
+    public StreamOpener(LogContext context) {
+        this.context = context;
+        this.self = context.peers().getPeer(context.getNodeId());
+        self.currentEpoch = 0;
+    }
+
+    public @Nullable KnownStream getCurrentStream() {
+        return currentStream == null || currentStream.isFenced ? null : currentStream;
+    }
+
+    /** Opens a stream, at once or at a later call, unless the current one has exactly {@code copysetIds}. */
+    public void ensureStream(List<Integer> copysetIds) {
+        KnownStream stream = getCurrentStream();
+        if (isOpening
+                || self.readyCopysetIds.isEmpty()
+                || (stream != null
+                        && stream.streamId.epoch() == self.currentEpoch
+                        && canKeepStream(stream, copysetIds))) {
+            return;
+        }
+        growthDeadlineNanos = null;
+        isOpening = true;
+        CompletableFuture<KnownStream> opened = askFormerPartners()
+                .thenCompose(_ -> exchangeWithMajority(List.of()))
+                .thenCompose(_ -> {
+                    KnownStream candidate = createStream(copysetIds);
+                    return exchangeWithMajority(List.of(candidate.encodeState()))
+                            .thenApply(_ -> candidate);
+                });
+        Futures.handleResult(
+                context.environment(),
+                opened.whenComplete((_, _) -> isOpening = false),
+                candidate -> currentStream = candidate,
+                _ -> {});
+    }
+
+    private boolean canKeepStream(KnownStream stream, List<Integer> copysetIds) {
+        if (stream.copysetIds.equals(copysetIds)) {
+            return true;
+        }
+        if (growthDeadlineNanos == null) {
+            growthDeadlineNanos = context.getNanoTime()
+                    + context.environment().getRandom().nextLong(MIN_GROWTH_DELAY_NANOS, 4 * MIN_GROWTH_DELAY_NANOS);
+        }
+        return copysetIds.containsAll(stream.copysetIds) && context.getNanoTime() - growthDeadlineNanos < 0;
+    }
+
+    private KnownStream createStream(List<Integer> copysetIds) {
+        List<KnownStream> earlierStreams =
+                context.streams().listStreams(stream -> stream.streamId.nodeId() == context.getNodeId());
+        long lastEpoch =
+                earlierStreams.isEmpty() ? 0 : earlierStreams.getLast().streamId.epoch();
+        long counter = Math.max(
+                (lastEpoch >> RANDOM_BIT_COUNT) + 1,
+                context.environment().getEventLoop().getEpochMillis() / 1000);
+        self.currentEpoch =
+                counter << RANDOM_BIT_COUNT | context.environment().getRandom().nextInt(1 << RANDOM_BIT_COUNT);
+        return context.streams()
+                .mergeState(StreamState.newBuilder()
+                        .setNodeId(context.getNodeId())
+                        .setEpoch(self.currentEpoch)
+                        .addAllCopysetIds(copysetIds)
+                        .build());
+    }
+
+    /**
+     * After slots have moved, the present partners may know none of this node's earlier streams. A process therefore
+     * asks every node once, until two members of each copyset have answered or the timeout expires.
+     */
+    private CompletableFuture<Void> askFormerPartners() {
+        ClusterMap map = context.getMap();
+        if (self.currentEpoch != 0 || map.epoch() == 1) {
+            return CompletableFuture.allOf();
+        }
+        StreamExchange request = StreamExchange.newBuilder()
+                .setIncarnation(self.incarnation)
+                .setWriterNodeId(context.getNodeId())
+                .build();
+        List<Integer> nodeIds = map.nodes().keySet().stream()
+                .filter(nodeId -> !map.isLost(nodeId))
+                .toList();
+        return context.rpc()
+                .callAll(
+                        nodeIds,
+                        LogMethods.EXCHANGE,
+                        request,
+                        FORMER_PARTNER_TIMEOUT,
+                        responses -> map.copysets().stream()
+                                .allMatch(copyset -> copyset.nodeIds().stream()
+                                                .filter(responses::containsKey)
+                                                .count()
+                                        >= 2))
+                .thenAccept(responses -> responses
+                        .values()
+                        .forEach(response -> response.getStreamsList().forEach(context.streams()::mergeState)));
+    }
+
+    private CompletableFuture<Void> exchangeWithMajority(List<StreamState> states) {
+        List<Integer> partnerIds = context.getMap().listPartners(context.getNodeId()).stream()
+                .filter(nodeId -> !context.isLost(nodeId))
+                .toList();
+        StreamExchange request = StreamExchange.newBuilder()
+                .addAllStreams(states)
+                .setIncarnation(self.incarnation)
+                .setWriterNodeId(context.getNodeId())
+                .build();
+        Predicate<Map<Integer, StreamExchange>> isMajority = responses -> 2 * responses.size() > partnerIds.size();
+        return context.rpc()
+                .callAll(partnerIds, LogMethods.EXCHANGE, request, LogMethods.TIMEOUT, isMajority)
+                .thenAccept(responses -> {
+                    responses
+                            .values()
+                            .forEach(response -> response.getStreamsList().forEach(context.streams()::mergeState));
+                    if (!isMajority.test(responses)) {
+                        throw new UnavailableException(
+                                "only nodeIds=" + responses.keySet() + " of partnerIds=" + partnerIds + " answered");
+                    }
+                });
+    }
+}

@@ -1,0 +1,142 @@
+package io.stageflow.cluster.log.append;
+
+import io.stageflow.cluster.io.Compression;
+import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.log.MessageId;
+import io.stageflow.cluster.log.MessageLog;
+import io.stageflow.cluster.log.RecordCodec;
+import io.stageflow.cluster.log.RecordContent;
+import io.stageflow.cluster.log.StreamId;
+import io.stageflow.cluster.log.read.RecordPush;
+import io.stageflow.cluster.log.store.LogContext;
+import io.stageflow.cluster.log.store.StreamTable.KnownStream;
+import io.stageflow.control.batch.BatchController;
+import io.stageflow.core.graph.Body;
+import io.stageflow.core.scheduler.EventLoop;
+import io.stageflow.core.scheduler.Priority;
+import io.stageflow.core.scheduler.TaskExecutor;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Assigns the sequences of one stream and collects its records into batches. Owned by the event loop.
+ *
+ * <p>A batch costs two fsyncs and a round trip whatever its size, so batches start at most once per
+ * {@link #BATCH_INTERVAL_NANOS}. A record that arrives after a quiet interval is sent at once.
+ */
+public final class StreamWriter {
+    private static final long BATCH_INTERVAL_NANOS = Duration.ofMillis(2).toNanos();
+    private static final long MAX_BATCH_INTERVAL_NANOS = Duration.ofMillis(32).toNanos();
+    /** Before compression. */
+    private static final int MAX_BATCH_SIZE_BYTES = 2 * Body.CHUNK_SIZE_BYTES;
+    /** Compressing a smaller batch costs less than passing it to a worker. */
+    private static final int MIN_WORKER_BATCH_SIZE_BYTES = 32 << 10;
+
+    private final LogContext context;
+    private final PairAppender appender;
+    private final RecordPush recordPush;
+    private final KnownStream stream;
+    private final List<RecordContent> contents = new ArrayList<>();
+    private final List<Long> predecessorDistances = new ArrayList<>();
+    private final List<MessageLog.Append> appends = new ArrayList<>();
+    private EventLoop.Timer flushTimer = () -> {};
+    private CompletableFuture<Void> flushedBatches = CompletableFuture.completedFuture(null);
+    private int batchSizeBytes;
+    private long lastSequence;
+    private long lastFlushNanos;
+
+    public StreamWriter(LogContext context, PairAppender appender, RecordPush recordPush, KnownStream stream) {
+        this.recordPush = recordPush;
+        this.context = context;
+        this.appender = appender;
+        this.stream = stream;
+        this.lastFlushNanos = context.getNanoTime();
+    }
+
+    /** Returns the last message id so far, once every append up to it is durable or has failed. */
+    public CompletableFuture<MessageId> awaitSettled() {
+        MessageId last = new MessageId(stream.streamId, lastSequence);
+        return (appends.isEmpty()
+                        ? flushedBatches
+                        : CompletableFuture.allOf(
+                                flushedBatches, appends.getLast().durable()))
+                .handle((_, _) -> last);
+    }
+
+    public StreamId getStreamId() {
+        return stream.streamId;
+    }
+
+    public MessageLog.Append append(RecordContent content, double sourceLoad) {
+        MessageLog.Append append =
+                new MessageLog.Append(new MessageId(stream.streamId, ++lastSequence), new CompletableFuture<>());
+        if (content.input() == null) {
+            stream.checkpoint.add(lastSequence);
+            predecessorDistances.add(-1L);
+        } else {
+            predecessorDistances.add(
+                    content.predecessorSequence() == 0 ? 0 : lastSequence - content.predecessorSequence());
+        }
+        appends.add(append);
+        contents.add(content);
+        batchSizeBytes += content.tail().length;
+        long intervalNanos = BatchController.scaleInterval(BATCH_INTERVAL_NANOS, MAX_BATCH_INTERVAL_NANOS, sourceLoad);
+        // An upload waits for its chunks, so they linger on a saturated node only.
+        if (batchSizeBytes >= MAX_BATCH_SIZE_BYTES
+                || (content.tail().length == Body.CHUNK_SIZE_BYTES && intervalNanos < MAX_BATCH_INTERVAL_NANOS)) {
+            flushTimer.cancel();
+            flushBatch();
+        } else if (appends.size() == 1) {
+            flushTimer = context.schedule(
+                    Math.max(0, lastFlushNanos + intervalNanos - context.getNanoTime()), this::flushBatch);
+        }
+        return append;
+    }
+
+    private CompletableFuture<PairAppender.Batch> encodeBatch() {
+        MessageId first = appends.getFirst().messageId();
+        List<RecordContent> batchContents = List.copyOf(contents);
+        List<Long> distances = List.copyOf(predecessorDistances);
+        Compression compression = context.environment().getBodyCompression();
+        Supplier<PairAppender.Batch> encoder = () -> {
+            List<byte[]> records = new ArrayList<>(batchContents.size());
+            for (RecordContent content : batchContents) {
+                records.add(RecordCodec.encodeRecord(
+                        new MessageId(first.streamId(), first.sequence() + records.size()), content, compression));
+            }
+            return new PairAppender.Batch(first, records, distances);
+        };
+        TaskExecutor workers = context.environment().getWorkers();
+        return workers.getThreadCount() > 1 && batchSizeBytes >= MIN_WORKER_BATCH_SIZE_BYTES
+                ? workers.submit(Priority.INTERACTIVE, encoder::get)
+                : CompletableFuture.completedFuture(encoder.get());
+    }
+
+    private void flushBatch() {
+        List<MessageLog.Append> flushed = List.copyOf(appends);
+        CompletableFuture<PairAppender.Batch> encoded = encodeBatch();
+        flushedBatches =
+                CompletableFuture.allOf(flushedBatches, flushed.getLast().durable());
+        appends.clear();
+        contents.clear();
+        predecessorDistances.clear();
+        batchSizeBytes = 0;
+        stream.lastAppendEpochMillis = context.environment().getEventLoop().getEpochMillis();
+        lastFlushNanos = context.getNanoTime();
+        Futures.handleResult(
+                context.environment(),
+                encoded.thenCompose(batch -> appender.appendBatch(batch, stream)),
+                first -> {
+                    recordPush.addAppendedRecords(first, encoded.resultNow().records());
+                    for (int index = 0; index < flushed.size(); index++) {
+                        flushed.get(index)
+                                .durable()
+                                .complete(first.addToSequence(index).toReference());
+                    }
+                },
+                failure -> flushed.forEach(append -> append.durable().completeExceptionally(failure)));
+    }
+}

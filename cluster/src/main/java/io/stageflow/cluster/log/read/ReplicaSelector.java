@@ -1,0 +1,267 @@
+package io.stageflow.cluster.log.read;
+
+import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.io.Mechanism;
+import io.stageflow.cluster.log.LogMethods;
+import io.stageflow.cluster.log.RecordCodec;
+import io.stageflow.cluster.log.RecordLocation;
+import io.stageflow.cluster.log.RecordLostException;
+import io.stageflow.cluster.log.proto.ReadRequest;
+import io.stageflow.cluster.log.proto.ReadResponse;
+import io.stageflow.cluster.log.store.LogContext;
+import io.stageflow.cluster.log.store.LogStore;
+import io.stageflow.cluster.log.store.PeerTable;
+import io.stageflow.cluster.rpc.Packet;
+import io.stageflow.core.graph.BodyReclaimedException;
+import io.stageflow.core.graph.UnavailableException;
+import io.stageflow.core.metrics.Metrics;
+import io.stageflow.core.scheduler.EventLoop;
+import io.stageflow.core.scheduler.Priority;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+
+/**
+ * Graduated declustering: sends each read to the copy with the earliest expected completion, which under saturation
+ * splits reads in proportion to speed. A late, missing or corrupt record is read from the other copy. Owned by the
+ * event loop; callers bound their outstanding reads.
+ */
+public final class ReplicaSelector {
+    private static final int MAX_BATCH_SIZE = 16;
+
+    /** The lowest estimate of one read, so that an unmeasured replica does not get every read at once. */
+    private static final double MIN_READ_NANOS = 20e3;
+
+    private static final double MIN_HEDGE_DELAY_NANOS = 100e6;
+
+    /** A remote read costs CPU on two nodes, so it must be this many times faster, and save this much. */
+    private static final double REMOTE_FACTOR = 4;
+
+    private static final double REMOTE_PENALTY_NANOS = 50e6;
+
+    private static final class Read {
+        final RecordLocation location;
+        final Priority priority;
+        final long mapEpoch;
+        final List<Integer> untriedNodeIds;
+        final CompletableFuture<byte[]> record = new CompletableFuture<>();
+        int outstandingCount;
+        boolean hasUnansweredCopy;
+        boolean mayStillArrive;
+        boolean isReclaimed;
+        boolean isDiscarded;
+
+        Read(RecordLocation location, Priority priority, long mapEpoch, List<Integer> nodeIds) {
+            this.mapEpoch = mapEpoch;
+            this.location = location;
+            this.priority = priority;
+            this.untriedNodeIds = new ArrayList<>(nodeIds);
+        }
+    }
+
+    /** Every member of the pair answered without the record, but a repair or a newer map may still provide it. */
+    static final class RecordAbsentException extends UnavailableException {
+        RecordAbsentException(String message) {
+            super(message);
+        }
+    }
+
+    private record Destination(int nodeId, Priority priority) {}
+
+    private final LogContext context;
+    private final RecordPush recordPush;
+    private Map<Destination, List<Read>> pendingReads = new LinkedHashMap<>();
+    private long remoteCount;
+    private long localCount;
+    private long hedgedCount;
+
+    public ReplicaSelector(LogContext context, RecordPush recordPush) {
+        this.recordPush = recordPush;
+        this.context = context;
+        Metrics metrics = context.environment().getMetrics();
+        metrics.registerCounter(
+                "log_reads", "Record reads that this node issued", () -> (double) localCount, "replica", "local");
+        metrics.registerCounter(
+                "log_reads", "Record reads that this node issued", () -> (double) remoteCount, "replica", "remote");
+        metrics.registerCounter("log_hedged_reads", "Record reads that were late", () -> (double) hedgedCount);
+    }
+
+    public CompletableFuture<byte[]> readRecord(RecordLocation location, Priority priority) {
+        // Deferred stages read at these priorities. Repair and the search for lost bodies must see the disks.
+        return priority == Priority.DEFERRED || priority == Priority.ACCEPTED
+                ? recordPush.takeReceivedRecord(location, () -> readStoredRecord(location, priority))
+                : readStoredRecord(location, priority);
+    }
+
+    private CompletableFuture<byte[]> readStoredRecord(RecordLocation location, Priority priority) {
+        if (!location.isKnownTo(context.getMap())) {
+            return CompletableFuture.failedFuture(
+                    new UnavailableException("this node's map lacks copysetId=" + location.copysetId()));
+        }
+        Read read = new Read(location, priority, context.getMap().epoch(), location.listNodeIds(context.getMap()));
+        read.untriedNodeIds.addAll(
+                context.getMap().copysets().get(location.copysetId()).listPairSources(location.excludedSlot()));
+        tryNextCopy(read);
+        return read.record;
+    }
+
+    private void tryNextCopy(Read read) {
+        if (read.record.isDone()) {
+            return;
+        }
+        if (read.untriedNodeIds.isEmpty()) {
+            if (read.outstandingCount == 0) {
+                read.record.completeExceptionally(createFailure(read));
+            }
+            return;
+        }
+        boolean prefersSecond = read.untriedNodeIds.size() >= 2
+                && context.environment().isEnabled(Mechanism.GRADUATED_DECLUSTERING)
+                && estimateCost(read.untriedNodeIds.get(1), read.priority)
+                        < estimateCost(read.untriedNodeIds.get(0), read.priority);
+        int nodeId = read.untriedNodeIds.remove(/* index */ prefersSecond ? 1 : 0);
+        read.outstandingCount++;
+        context.peers().getPeer(nodeId).outstandingReadCount++;
+        if (pendingReads.isEmpty()) {
+            context.environment().getEventLoop().execute(this::sendReads);
+        }
+        pendingReads
+                .computeIfAbsent(new Destination(nodeId, read.priority), _ -> new ArrayList<>())
+                .add(read);
+    }
+
+    private UnavailableException createFailure(Read read) {
+        String message = "messageId=" + read.location.messageId() + " is not available on nodeIds="
+                + read.location.listNodeIds(context.getMap());
+        if (read.isReclaimed) {
+            return new BodyReclaimedException(message);
+        }
+        if (read.isDiscarded) {
+            return new RecordLostException(message, true);
+        }
+        if (read.hasUnansweredCopy) {
+            return new UnavailableException(message);
+        }
+        return read.mayStillArrive || read.mapEpoch != context.getMap().epoch()
+                ? new RecordAbsentException(message)
+                : new RecordLostException(message, false);
+    }
+
+    private double estimateCost(int nodeId, Priority priority) {
+
+        // A batch counts once it is full. Choosing anew for each read would split every batch, down to single reads.
+        int partialBatchSize = pendingReads
+                        .getOrDefault(new Destination(nodeId, priority), List.of())
+                        .size()
+                % MAX_BATCH_SIZE;
+        PeerTable.Peer peer = context.peers().getPeer(nodeId);
+        double completionNanos = (peer.outstandingReadCount - partialBatchSize + 1) * estimateReadNanos(peer);
+        return nodeId == context.getNodeId()
+                ? completionNanos
+                : REMOTE_FACTOR * completionNanos
+                        + REMOTE_PENALTY_NANOS
+                        + context.membership().getRoutingPenaltyNanos(nodeId);
+    }
+
+    private double estimateReadNanos(PeerTable.Peer peer) {
+        return Math.max(MIN_READ_NANOS, peer.readLatencyPerRecord.getNanos(context.getNanoTime()));
+    }
+
+    private void sendReads() {
+        Map<Destination, List<Read>> readsByDestination = pendingReads;
+        pendingReads = new LinkedHashMap<>();
+        readsByDestination.forEach((destination, reads) -> {
+            for (int start = 0; start < reads.size(); start += MAX_BATCH_SIZE) {
+                sendBatch(destination, reads.subList(start, Math.min(reads.size(), start + MAX_BATCH_SIZE)));
+            }
+        });
+    }
+
+    /**
+     * Hedges once the replica has answered nothing for a whole delay. A replica that is merely busy keeps its reads,
+     * because repeating them would double the load of a saturated pair.
+     */
+    private void scheduleHedge(PeerTable.Peer peer, List<Read> reads, AtomicReference<EventLoop.Timer> timer) {
+        long answeredCount = peer.answeredReadCount;
+        double delayNanos = MIN_HEDGE_DELAY_NANOS + 2 * peer.outstandingReadCount * estimateReadNanos(peer);
+        timer.set(context.schedule((long) delayNanos, () -> {
+            if (peer.answeredReadCount != answeredCount) {
+                scheduleHedge(peer, reads, timer);
+            } else if (context.environment().isEnabled(Mechanism.GRADUATED_DECLUSTERING)) {
+                hedgedCount += reads.size();
+                peer.readLatencyPerRecord.recordSample(delayNanos / peer.outstandingReadCount, context.getNanoTime());
+                reads.forEach(this::tryNextCopy);
+            }
+        }));
+    }
+
+    private void sendBatch(Destination destination, List<Read> reads) {
+        PeerTable.Peer peer = context.peers().getPeer(destination.nodeId());
+        long startNanos = context.getNanoTime();
+        int queuedCount = peer.outstandingReadCount;
+        AtomicReference<EventLoop.Timer> hedgeTimer = new AtomicReference<>();
+        scheduleHedge(peer, reads, hedgeTimer);
+        Consumer<List<byte[]>> completeReads = records -> {
+            Objects.requireNonNull(hedgeTimer.get()).cancel();
+            peer.answeredReadCount += reads.size();
+            peer.outstandingReadCount -= reads.size();
+            for (int index = 0; index < reads.size(); index++) {
+                Read read = reads.get(index);
+                read.outstandingCount--;
+                read.isReclaimed |= records.get(index).length == LogStore.RECLAIMED_RECORD.length;
+                read.isDiscarded |= records.get(index).length == LogStore.DISCARDED_RECORD.length;
+                if (RecordCodec.isIntact(read.location.messageId(), records.get(index))) {
+                    read.record.complete(records.get(index));
+                }
+                tryNextCopy(read);
+            }
+        };
+        Futures.handleResult(
+                context.environment(),
+                requestRecords(
+                        destination, reads.stream().map(read -> read.location).toList()),
+                response -> {
+                    peer.readLatencyPerRecord.recordSample(
+                            (double) (context.getNanoTime() - startNanos) / queuedCount, context.getNanoTime());
+                    reads.forEach(read ->
+                            read.mayStillArrive |= !isAbsenceFinal(read, destination.nodeId(), response.message()));
+                    completeReads.accept(response.attachments());
+                },
+                _ -> {
+                    peer.readLatencyPerRecord.recordFailure(context.getNanoTime());
+                    reads.forEach(read -> read.hasUnansweredCopy |= !context.isLost(destination.nodeId()));
+                    completeReads.accept(Collections.nCopies(reads.size(), LogStore.NO_RECORD));
+                });
+    }
+
+    /**
+     * Whether a record that {@code nodeId} lacks will not arrive there, and the reader asked the right nodes. Repair
+     * cannot wait for its own end, so for it the map suffices.
+     */
+    private boolean isAbsenceFinal(Read read, int nodeId, ReadResponse response) {
+        return response.getMapEpoch() == read.mapEpoch
+                && (read.priority == Priority.REPAIR
+                        || response.getRepairedCopysetIdsList().contains(read.location.copysetId())
+                        || !read.location.listNodeIds(context.getMap()).contains(nodeId));
+    }
+
+    private CompletableFuture<Packet<ReadResponse>> requestRecords(
+            Destination destination, List<RecordLocation> locations) {
+        if (destination.nodeId() == context.getNodeId()) {
+            localCount += locations.size();
+            return context.readLocalRecords(locations, destination.priority());
+        }
+        remoteCount += locations.size();
+        ReadRequest.Builder request =
+                ReadRequest.newBuilder().setPriority(destination.priority().name());
+        locations.forEach(location -> request.addLocations(location.toByteString()));
+        return context.rpc()
+                .call(destination.nodeId(), LogMethods.READ, Packet.of(request.build()), LogMethods.TIMEOUT);
+    }
+}

@@ -1,0 +1,177 @@
+package io.stageflow.cluster.log.reclaim;
+
+import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.log.RecordLocation;
+import io.stageflow.cluster.log.proto.BatchHeader;
+import io.stageflow.cluster.log.proto.IndexedBatch;
+import io.stageflow.cluster.log.store.LogContext;
+import io.stageflow.cluster.log.store.LogIndex;
+import io.stageflow.cluster.log.store.LogReplica;
+import io.stageflow.cluster.membership.ClusterMap;
+import io.stageflow.core.scheduler.Priority;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
+
+/**
+ * Returns the space of dead records to the file system. Owned by the event loop.
+ *
+ * <p>A round finds the live batches of its segments in the index, not in the segments, where one corrupt entry would
+ * hide all later ones.
+ */
+public final class LogCompactor {
+    private static final Duration ROUND_INTERVAL = Duration.ofSeconds(5);
+    /** A round is followed by a pause of this many times its duration, unless the disk is full. */
+    private static final int PAUSE_FACTOR = 4;
+
+    private static final int COPY_STEP_BATCH_COUNT = 16;
+
+    private final LogContext context;
+    private final Function<BatchHeader, CompletableFuture<Void>> batchCopier;
+    private final Runnable repairTrigger;
+    private long deletedBytes;
+    private boolean isEvacuated;
+
+    public LogCompactor(
+            LogContext context, Function<BatchHeader, CompletableFuture<Void>> batchCopier, Runnable repairTrigger) {
+        this.context = context;
+        this.batchCopier = batchCopier;
+        this.repairTrigger = repairTrigger;
+        context.environment()
+                .getMetrics()
+                .registerCounter("log_deleted_bytes", "Bytes of the segments that compaction deleted", () ->
+                        (double) deletedBytes);
+    }
+
+    /** Whether this node has no slot, and has deleted every segment that held a record. */
+    public boolean isEvacuated() {
+        return isEvacuated;
+    }
+
+    public void start() {
+        context.membership().addMapListener(map -> isEvacuated &= !map.holdsData(context.getNodeId()));
+        context.schedule(ROUND_INTERVAL.toNanos(), this::runRound);
+    }
+
+    private void runRound() {
+        long startNanos = context.getNanoTime();
+        Runnable scheduleRound = () -> context.schedule(
+                ROUND_INTERVAL.toNanos()
+                        + (context.store().isFull() ? 0 : PAUSE_FACTOR * (context.getNanoTime() - startNanos)),
+                this::runRound);
+        Futures.handleResult(
+                context.environment(),
+                listStoredPairs()
+                        .thenCompose(pairs -> Futures.runSequentially(
+                                context.environment(),
+                                pairs.stream().filter(this::isFormerPair).toList(),
+                                this::dropPair))
+                        .thenCompose(_ -> context.store().selectSparseSegments())
+                        .thenCompose(this::compactSegments)
+                        .thenCompose(_ -> deleteSegmentsIfUnused()),
+                _ -> scheduleRound.run(),
+                _ -> scheduleRound.run());
+    }
+
+    private CompletableFuture<List<RecordLocation>> listStoredPairs() {
+        return context.store().queryIndex(Priority.REPAIR, LogIndex::listFirstOfEachPair);
+    }
+
+    /** A node without a slot or a batch deletes all segments, however little space that gains. */
+    private CompletableFuture<Void> deleteSegmentsIfUnused() {
+        ClusterMap map = context.getMap();
+        if (isEvacuated || map.holdsData(context.getNodeId())) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return context.store()
+                .awaitPendingEntries()
+                .thenCompose(_ -> listStoredPairs())
+                .thenCompose(pairs -> pairs.isEmpty()
+                        ? compactSegments(context.store().listSegmentIds())
+                                .thenRun(() -> isEvacuated = context.getMap().epoch() == map.epoch())
+                        : CompletableFuture.completedFuture(null));
+    }
+
+    private CompletableFuture<Void> compactSegments(Set<Long> segmentIds) {
+        if (segmentIds.isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return context.store()
+                .closeSegments(segmentIds)
+                .thenCompose(_ -> visitPages(
+                        RecordLocation.createPairKey(0, 0),
+                        RecordLocation.createPairKey(Integer.MAX_VALUE, 0),
+                        page -> Futures.runSequentially(
+                                context.environment(),
+                                page.stream()
+                                        .filter(batch -> segmentIds.contains(batch.getPosition() >>> 32))
+                                        .gather(Gatherers.windowFixed(COPY_STEP_BATCH_COUNT))
+                                        .toList(),
+                                step -> Futures.collectResults(step.stream()
+                                        .map(batch -> moveBatch(batch, segmentIds))
+                                        .toList()))))
+                .thenCompose(_ -> context.streams().rewriteStreams())
+                .thenCompose(_ -> context.store().deleteSegments(segmentIds))
+                .thenAccept(sizeBytes -> deletedBytes += sizeBytes);
+    }
+
+    /** A batch with a record that has no intact copy stays, and so does its segment. */
+    private CompletableFuture<Void> moveBatch(IndexedBatch batch, Set<Long> segmentIds) {
+        return Futures.recoverFromOperatingError(
+                batchCopier.apply(batch.getHeader()), () -> segmentIds.remove(batch.getPosition() >>> 32));
+    }
+
+    private boolean isFormerPair(RecordLocation pair) {
+        return pair.listNodeIds(context.getMap()).stream()
+                .noneMatch(nodeId -> nodeId == context.getNodeId() || context.isLost(nodeId));
+    }
+
+    /** Removes the batches that both current members of the pair hold. */
+    private CompletableFuture<Void> dropPair(RecordLocation pair) {
+        byte[] endKey = RecordLocation.createPairKey(pair.copysetId(), pair.excludedSlot() + 1);
+        return Futures.recoverFromOperatingError(
+                visitPages(
+                        pair.toIndexKey(),
+                        endKey,
+                        page -> new PairHandover(context, pair)
+                                .handOverBatches(
+                                        page.stream()
+                                                .map(IndexedBatch::getHeader)
+                                                .toList(),
+                                        endKey)
+                                .thenCompose(batches ->
+                                        context.store().removeBatches(isFormerPair(pair) ? batches : List.of()))
+                                .thenRun(() -> {
+                                    if (!isFormerPair(pair)) {
+                                        repairTrigger.run();
+                                    }
+                                })),
+                () -> {});
+    }
+
+    private CompletableFuture<Void> visitPages(
+            byte[] startKey, byte[] endKey, Function<List<IndexedBatch>, CompletableFuture<?>> visitor) {
+        AtomicReference<byte[]> nextKey = new AtomicReference<>(startKey);
+        return Futures.repeatWhileTrue(
+                context.environment(),
+                () -> context.store()
+                        .queryIndex(
+                                Priority.REPAIR,
+                                index -> index.listBatches(
+                                        Objects.requireNonNull(nextKey.get()), endKey, LogReplica.LIST_PAGE_SIZE))
+                        .thenCompose(page -> {
+                            if (page.isEmpty()) {
+                                return CompletableFuture.completedFuture(false);
+                            }
+                            nextKey.set(RecordLocation.getLast(page.getLast().getHeader())
+                                    .addToSequence(1)
+                                    .toIndexKey());
+                            return visitor.apply(page).thenApply(_ -> true);
+                        }));
+    }
+}

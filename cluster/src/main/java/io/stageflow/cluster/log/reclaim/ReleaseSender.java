@@ -1,0 +1,189 @@
+package io.stageflow.cluster.log.reclaim;
+
+import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.log.LogMethods;
+import io.stageflow.cluster.log.MessageId;
+import io.stageflow.cluster.log.RecordLocation;
+import io.stageflow.cluster.log.proto.RecordReleases;
+import io.stageflow.cluster.log.proto.ReleaseEntry;
+import io.stageflow.cluster.log.proto.ReleaseList;
+import io.stageflow.cluster.log.store.LogContext;
+import io.stageflow.cluster.log.store.Releases;
+import io.stageflow.cluster.log.store.StreamTable;
+import io.stageflow.core.graph.BodyReference;
+import io.stageflow.core.graph.UnavailableException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
+
+/** Sends releases and discards to both members of their pairs, in batches. Owned by the event loop. */
+public final class ReleaseSender {
+    private static final int MAX_BATCH_SIZE = 64;
+    private static final int MAX_PENDING_DISCARD_COUNT = 32_768;
+    /** Longer than a heartbeat interval, so that the holders normally have the checkpoint at the first attempt. */
+    private static final Duration DISCARD_INTERVAL = Duration.ofSeconds(1);
+
+    private record PendingRelease(ReleaseEntry entry, long mapEpoch, CompletableFuture<Confirmation> confirmation) {}
+
+    private record Confirmation(boolean isStored, long incarnation, long peerIncarnation) {}
+
+    private final LogContext context;
+    private Map<Integer, List<PendingRelease>> pendingByNode = new TreeMap<>();
+    private List<RecordLocation> waitingDiscards = new ArrayList<>();
+    private final LinkedHashMap<MessageId, List<RecordLocation>> undecidedCopies = new LinkedHashMap<>();
+    private int pendingDiscardCount;
+    private long droppedDiscardCount;
+
+    public ReleaseSender(LogContext context) {
+        this.context = context;
+        context.environment()
+                .getMetrics()
+                .registerCounter(
+                        "log_dropped_discards",
+                        "Unreferenced copies that stay because the discard queue was full",
+                        () -> (double) droppedDiscardCount);
+    }
+
+    /** Makes one attempt, and returns whether each member that is not lost has stored the release. */
+    public CompletableFuture<Boolean> sendRelease(RecordLocation location, RecordReleases releases) {
+        if (!location.isKnownTo(context.getMap())) {
+            return CompletableFuture.completedFuture(false);
+        }
+        List<CompletableFuture<Confirmation>> confirmations = new ArrayList<>();
+        for (int nodeId : location.listNodeIds(context.getMap())) {
+            if (!context.isLost(nodeId)) {
+                if (pendingByNode.isEmpty()) {
+                    context.environment().getEventLoop().execute(this::sendBatches);
+                }
+                PendingRelease pending = new PendingRelease(
+                        Releases.createEntry(location, releases),
+                        context.getMap().epoch(),
+                        new CompletableFuture<>());
+                pendingByNode.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(pending);
+                confirmations.add(pending.confirmation());
+            }
+        }
+        return Futures.collectResults(confirmations).thenApply(ReleaseSender::isConfirmed);
+    }
+
+    /** As for an append, a member that restarted between the two responses may have lost the release (I11). */
+    private static boolean isConfirmed(List<Confirmation> members) {
+        return members.stream().allMatch(Confirmation::isStored)
+                && (members.size() < 2
+                        || (members.getFirst().incarnation()
+                                        == members.getLast().peerIncarnation()
+                                && members.getLast().incarnation()
+                                        == members.getFirst().peerIncarnation()));
+    }
+
+    /** Discards a copy to which nothing can come to refer. Retries for as long as this process lives. */
+    public void discardCopy(RecordLocation location) {
+        if (pendingDiscardCount == MAX_PENDING_DISCARD_COUNT) {
+            droppedDiscardCount++;
+            return;
+        }
+        if (waitingDiscards.isEmpty()) {
+            context.schedule(DISCARD_INTERVAL.toNanos(), this::sendDiscards);
+        }
+        pendingDiscardCount++;
+        waitingDiscards.add(location);
+    }
+
+    /** Takes the locations of a batch that was sent to several pairs, of which the writer uses {@code winner}. */
+    public void addHedgedBatch(List<Long> predecessorDistances, RecordLocation winner, List<RecordLocation> attempts) {
+        for (int index = 0; index < predecessorDistances.size(); index++) {
+            int offset = index;
+            RecordLocation used = winner.addToSequence(offset);
+            registerCopies(
+                    used.messageId(),
+                    attempts.stream().map(first -> first.addToSequence(offset)).toList());
+            if (predecessorDistances.get(index) < 0) {
+                resolveCopies(
+                        used.messageId(),
+                        used.toReference(),
+                        false); // No takeover refers to a record without an input.
+            }
+        }
+    }
+
+    /** Remembers the original copies of a record until this node's delivery shows which one is referenced. */
+    public void registerCopies(MessageId messageId, List<RecordLocation> locations) {
+        undecidedCopies.put(messageId, locations);
+        if (undecidedCopies.size() > MAX_PENDING_DISCARD_COUNT) {
+            undecidedCopies.pollFirstEntry();
+            droppedDiscardCount++;
+        }
+    }
+
+    /** See {@link MessageLog#markApplied}. */
+    public void resolveCopies(MessageId messageId, BodyReference delivered, boolean mayBeDuplicate) {
+        List<RecordLocation> locations = undecidedCopies.remove(messageId);
+        if (locations != null && !mayBeDuplicate) {
+            RecordLocation referenced = RecordLocation.decode(delivered.encoded());
+            locations.stream().filter(location -> !location.equals(referenced)).forEach(this::discardCopy);
+        }
+    }
+
+    private void sendDiscards() {
+        List<RecordLocation> locations = waitingDiscards;
+        waitingDiscards = new ArrayList<>();
+        for (RecordLocation location : locations) {
+            StreamTable.KnownStream stream =
+                    context.streams().findStream(location.messageId().streamId());
+            if (stream != null && stream.hasLostPair) {
+                pendingDiscardCount--; // This may now be the record's only copy.
+                continue;
+            }
+            Futures.handleResult(
+                    context.environment(),
+                    sendRelease(location, Releases.DISCARDED),
+                    isStored -> {
+                        pendingDiscardCount--;
+                        if (!isStored) {
+                            discardCopy(location);
+                        }
+                    },
+                    context.environment()::halt);
+        }
+    }
+
+    private void sendBatches() {
+        Map<Integer, List<PendingRelease>> releasesByNode = pendingByNode;
+        pendingByNode = new TreeMap<>();
+        releasesByNode.forEach((nodeId, releases) -> Futures.handleResult(
+                context.environment(),
+                Futures.runSequentially(
+                        context.environment(),
+                        releases.stream()
+                                .gather(Gatherers.windowFixed(MAX_BATCH_SIZE))
+                                .toList(),
+                        batch -> sendBatch(nodeId, batch)),
+                _ -> {},
+                _ -> releases.forEach(release -> release.confirmation().complete(new Confirmation(false, 0, 0)))));
+    }
+
+    private CompletableFuture<Void> sendBatch(int nodeId, List<PendingRelease> batch) {
+        if (context.membership().isSuspected(nodeId)) {
+            throw new UnavailableException("nodeId=" + nodeId + " is suspected");
+        }
+        ReleaseList request = ReleaseList.newBuilder()
+                .addAllEntries(batch.stream().map(PendingRelease::entry).toList())
+                .build();
+        return context.call(nodeId, LogMethods.RELEASE, request).thenAccept(response -> {
+            for (int index = 0; index < batch.size(); index++) {
+                // Under a newer map, the pair may have a member that copied the record without this release.
+                PendingRelease release = batch.get(index);
+                release.confirmation()
+                        .complete(new Confirmation(
+                                response.getIsStored(index) && response.getMapEpoch() <= release.mapEpoch(),
+                                response.getIncarnation(),
+                                response.getPeerIncarnations(index)));
+            }
+        });
+    }
+}

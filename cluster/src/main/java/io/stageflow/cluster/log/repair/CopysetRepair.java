@@ -1,0 +1,350 @@
+package io.stageflow.cluster.log.repair;
+
+import com.google.protobuf.ByteString;
+import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.log.LogMethods;
+import io.stageflow.cluster.log.MessageId;
+import io.stageflow.cluster.log.RecordLocation;
+import io.stageflow.cluster.log.proto.BatchHeader;
+import io.stageflow.cluster.log.proto.IndexedBatch;
+import io.stageflow.cluster.log.proto.ListRequest;
+import io.stageflow.cluster.log.proto.MemberRequirement;
+import io.stageflow.cluster.log.proto.ReleaseEntry;
+import io.stageflow.cluster.log.proto.StreamExchange;
+import io.stageflow.cluster.log.store.LogContext;
+import io.stageflow.cluster.log.store.LogReplica;
+import io.stageflow.cluster.log.store.PeerTable;
+import io.stageflow.cluster.log.store.Releases;
+import io.stageflow.cluster.log.store.StreamTable;
+import io.stageflow.cluster.membership.Copyset;
+import io.stageflow.cluster.membership.Placement;
+import io.stageflow.control.batch.BatchController;
+import io.stageflow.core.scheduler.EventLoop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
+
+/**
+ * Brings this node's two pairs of one copyset up to date. Owned by the event loop.
+ *
+ * <p>After every start it first catches up: it copies fences and unfinished records from both other members (I11). It
+ * then repairs: it compares all batches of each pair and copies the missing ones, at low priority.
+ */
+final class CopysetRepair {
+
+    private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+    private static final Duration REPAIR_INTERVAL = Duration.ofHours(6);
+    private static final Duration REQUESTED_REPAIR_DELAY = Duration.ofSeconds(5);
+    private static final int COPY_STEP_SIZE_BYTES = 1 << 20;
+
+    /**
+     * Repair pauses for the duration of each step, and for up to this many times longer if either node is saturated.
+     */
+    private static final int SATURATED_PAUSE_FACTOR = 19;
+
+    /** A long step has mostly waited in queues, so saturation adds at most this much. */
+    private static final Duration MAX_SATURATED_PAUSE = Duration.ofMillis(500);
+
+    private final LogContext context;
+    private final LogMaintenance maintenance;
+    private final int copysetId;
+    private final int ownSlot;
+    private final PeerTable.Peer self;
+    private final Set<Integer> awaitedNodeIds = new TreeSet<>();
+    private boolean isStopped;
+    private boolean isRepairRequested;
+    private boolean isIdle;
+    private boolean isIntact;
+    private boolean isDamagedSincePassStart;
+    private EventLoop.Timer repairTimer = () -> {};
+
+    CopysetRepair(LogContext context, LogMaintenance maintenance, int copysetId) {
+        this.context = context;
+        this.maintenance = maintenance;
+        this.copysetId = copysetId;
+        this.ownSlot = listMembers().indexOf(context.getNodeId());
+        this.self = context.peers().getPeer(context.getNodeId());
+        context.peers().completeSourceCopysetIds.remove(copysetId);
+    }
+
+    Set<Integer> getAwaitedNodeIds() {
+        return awaitedNodeIds;
+    }
+
+    /** Stops, and returns true, if the map has given this node's slot to another node. */
+    boolean stopIfReplaced() {
+        isStopped = listMembers().get(ownSlot) != context.getNodeId();
+        if (isStopped) {
+            self.readyCopysetIds.remove(copysetId);
+            if (self.repairedCopysetIds.remove(copysetId)) {
+                context.peers().completeSourceCopysetIds.add(copysetId);
+            }
+        }
+        return isStopped;
+    }
+
+    void catchUp() {
+        runForBothPairs(this::listSources, this::catchUpPair, this::catchUp, () -> {
+            self.readyCopysetIds.add(copysetId);
+            repair();
+        });
+    }
+
+    /** Whether a whole pass has run since the start of the process and the last sign of damage. */
+    boolean isIntact() {
+        return isIntact;
+    }
+
+    void reportDamage() {
+        isIntact = false;
+        isDamagedSincePassStart = true;
+        requestRepair();
+    }
+
+    /** Starts a pass soon, or soon after the running one. */
+    void requestRepair() {
+        if (!isRepairRequested) {
+            isRepairRequested = true;
+            if (isIdle) {
+                scheduleRepair();
+            }
+        }
+    }
+
+    private void scheduleRepair() {
+        isIdle = true;
+        repairTimer.cancel();
+        repairTimer = context.schedule(
+                (isRepairRequested ? REQUESTED_REPAIR_DELAY : REPAIR_INTERVAL).toNanos(), this::repair);
+    }
+
+    private void repair() {
+        isIdle = false;
+        isDamagedSincePassStart = false;
+        isRepairRequested = false;
+        runForBothPairs(
+                this::listRepairSources,
+                (nodeId, excludedSlot) -> copyRange(
+                        nodeId,
+                        RecordLocation.createPairKey(copysetId, excludedSlot),
+                        RecordLocation.createPairKey(copysetId, excludedSlot + 1),
+                        /* isRepair= */ true),
+                this::repair,
+                () -> {
+                    // A second pass finds what this node had confirmed and lost, and its peer stored only during the
+                    // first.
+                    isRepairRequested |= self.repairedCopysetIds.add(copysetId);
+                    isIntact = !isDamagedSincePassStart;
+                    scheduleRepair();
+                });
+    }
+
+    private Copyset getCopyset() {
+        return context.getMap().copysets().get(copysetId);
+    }
+
+    private List<Integer> listMembers() {
+        return getCopyset().nodeIds();
+    }
+
+    /**
+     * Returns the nodes that together hold the other copy of a pair. While a slot moves, that includes its previous
+     * holders. The target does without those nodes, which may be down for good, by waiting until its peer is complete.
+     */
+    private Stream<Integer> listSources(int peerNodeId, int excludedSlot) {
+        boolean reliesOnPeer = getCopyset().isMoveTarget(context.getNodeId()) && !context.isLost(peerNodeId);
+        return Stream.concat(
+                        Stream.of(peerNodeId),
+                        reliesOnPeer ? Stream.<Integer>empty() : getCopyset().listPairSources(excludedSlot).stream())
+                .filter(nodeId -> !context.isLost(nodeId));
+    }
+
+    /**
+     * A target that has run since before its move holds all later records of a pair, and the source all earlier ones.
+     * It then does without a silent peer.
+     */
+    private Stream<Integer> listRepairSources(int peerNodeId, int excludedSlot) {
+
+        Copyset.Move move = getCopyset().move();
+        boolean sourceReplacesPeer = move != null
+                && move.targetIncarnation() == self.incarnation
+                && move.sourceNodeIds().size() == 1
+                && !context.isLost(move.sourceNodeIds().getFirst())
+                && !hasLostMember()
+                && context.membership().isSuspected(peerNodeId);
+        return sourceReplacesPeer ? getCopyset().listMoveSources().stream() : listSources(peerNodeId, excludedSlot);
+    }
+
+    private boolean hasLostMember() {
+        return listMembers().stream().anyMatch(context::isLost);
+    }
+
+    private MemberRequirement createRequirement(int nodeId, boolean isRepair) {
+        boolean isTarget = getCopyset().isMoveTarget(context.getNodeId());
+        boolean reliesOnNode = isTarget && listMembers().contains(nodeId);
+        return MemberRequirement.newBuilder()
+                .setCopysetId(copysetId)
+                .setIsReady(reliesOnNode)
+                .setIsRepaired(reliesOnNode && isRepair)
+                .setIsCompleteSource(isTarget && !reliesOnNode && !hasLostMember())
+                .build();
+    }
+
+    private void runForBothPairs(
+            BiFunction<Integer, Integer, Stream<Integer>> sourceLister,
+            BiFunction<Integer, Integer, CompletableFuture<?>> task,
+            Runnable retry,
+            Runnable onSuccess) {
+        List<CompletableFuture<?>> futures = new ArrayList<>();
+        for (int slot = 0; slot < Placement.COPYSET_SIZE && !isStopped; slot++) {
+            if (slot != ownSlot) {
+                int excludedSlot = 3 - slot - ownSlot;
+                sourceLister
+                        .apply(listMembers().get(slot), excludedSlot)
+                        .forEach(nodeId -> futures.add(task.apply(nodeId, excludedSlot)));
+            }
+        }
+        Futures.handleResult(
+                context.environment(),
+                Futures.awaitAll(futures),
+                _ -> {
+                    if (!isStopped) {
+                        awaitedNodeIds.clear();
+                        onSuccess.run();
+                    }
+                },
+                _ -> context.schedule(RETRY_DELAY.toNanos(), retry));
+    }
+
+    private CompletableFuture<?> catchUpPair(int nodeId, int excludedSlot) {
+        awaitedNodeIds.add(nodeId);
+        StreamExchange request = StreamExchange.newBuilder()
+                .setIncarnation(self.incarnation)
+                .setCopysetId(copysetId)
+                .setMapEpoch(context.getMap().epoch())
+                .setRequirement(createRequirement(nodeId, false))
+                .build();
+        return context.call(nodeId, LogMethods.EXCHANGE, request).thenCompose(response -> {
+            awaitedNodeIds.remove(nodeId);
+            context.peers().getPeer(nodeId).incarnation = response.getIncarnation();
+            List<StreamTable.KnownStream> streams = response.getStreamsList().stream()
+                    .map(context.streams()::mergeState)
+                    .filter(stream -> !stream.isClosed)
+                    .toList();
+            CompletableFuture<Void> copied = context.streams().persistStreams();
+            for (StreamTable.KnownStream stream : streams) {
+                RecordLocation start = new RecordLocation(
+                        copysetId,
+                        excludedSlot,
+                        false,
+                        new MessageId(stream.streamId, stream.checkpoint.findNextAbsent(1)));
+                copied = copied.thenCompose(
+                        _ -> copyRange(nodeId, start.toIndexKey(), start.toStreamEndKey(), /* isRepair= */ false));
+            }
+            return copied;
+        });
+    }
+
+    private CompletableFuture<Void> copyRange(int nodeId, byte[] startKey, byte[] endKey, boolean isRepair) {
+        RangeCopy copy = new RangeCopy(
+                nodeId,
+                ListRequest.newBuilder()
+                        .setStartKey(ByteString.copyFrom(startKey))
+                        .setEndKey(ByteString.copyFrom(endKey))
+                        .setRequirement(createRequirement(nodeId, isRepair)),
+                isRepair);
+        copy.runStep();
+        return copy.done;
+    }
+
+    /** Copies the batches of an index range that another node has and this one lacks. */
+    private final class RangeCopy {
+        private final int nodeId;
+        private final ListRequest.Builder request;
+        private final boolean isRepair;
+        private final ArrayDeque<BatchHeader> missingBatches = new ArrayDeque<>();
+        private final CompletableFuture<Void> done = new CompletableFuture<>();
+        private boolean isListed;
+
+        RangeCopy(int nodeId, ListRequest.Builder request, boolean isRepair) {
+            this.nodeId = nodeId;
+            this.request = request;
+            this.isRepair = isRepair;
+        }
+
+        void runStep() {
+            if (isStopped || (isListed && missingBatches.isEmpty())) {
+                done.complete(null);
+                return;
+            }
+            if (isRepair && context.store().isFull() && !missingBatches.isEmpty()) {
+                context.schedule(RETRY_DELAY.toNanos(), this::runStep);
+                return;
+            }
+            long startNanos = context.getNanoTime();
+            Futures.handleResult(
+                    context.environment(),
+                    missingBatches.isEmpty() ? listPage() : copyBatches(),
+                    _ -> context.schedule(computePauseNanos(context.getNanoTime() - startNanos), this::runStep),
+                    done::completeExceptionally);
+        }
+
+        private long computePauseNanos(long stepNanos) {
+            if (!isRepair) {
+                return 0;
+            }
+            return stepNanos
+                    + BatchController.scaleInterval(
+                            0,
+                            Math.min(SATURATED_PAUSE_FACTOR * stepNanos, MAX_SATURATED_PAUSE.toNanos()),
+                            Math.max(self.sourceLoad, context.peers().getPeer(nodeId).sourceLoad));
+        }
+
+        private CompletableFuture<Void> listPage() {
+            return context.call(nodeId, LogMethods.LIST, request.build()).thenCompose(page -> {
+                isListed = page.getBatchesCount() < LogReplica.LIST_PAGE_SIZE;
+                if (!isListed) {
+                    request.setStartKey(ByteString.copyFrom(
+                            RecordLocation.getLast(page.getBatchesList().getLast())
+                                    .addToSequence(1)
+                                    .toIndexKey()));
+                }
+                return context.store()
+                        .findStoredBatches(page.getBatchesList())
+                        .thenCompose(localBatches -> compareBatches(page.getBatchesList(), localBatches));
+            });
+        }
+
+        private CompletableFuture<Void> compareBatches(
+                List<BatchHeader> remoteBatches, List<Optional<IndexedBatch>> localBatches) {
+            List<ReleaseEntry> missingReleases = new ArrayList<>();
+            for (int index = 0; index < remoteBatches.size(); index++) {
+                BatchHeader remote = remoteBatches.get(index);
+                localBatches
+                        .get(index)
+                        .ifPresentOrElse(
+                                local ->
+                                        missingReleases.addAll(Releases.listMissingReleases(remote, local.getHeader())),
+                                () -> missingBatches.add(remote));
+            }
+            return context.store().appendReleases(missingReleases);
+        }
+
+        private CompletableFuture<Void> copyBatches() {
+            List<BatchHeader> batches = new ArrayList<>();
+            long sizeBytes = 0;
+            while (!missingBatches.isEmpty() && sizeBytes < COPY_STEP_SIZE_BYTES) {
+                batches.add(missingBatches.remove());
+                sizeBytes += Releases.computeLiveBytes(batches.getLast());
+            }
+            return maintenance.repairBatches(nodeId, batches);
+        }
+    }
+}

@@ -1,0 +1,307 @@
+package io.stageflow.cluster.log.repair;
+
+import com.google.protobuf.MessageLite;
+import io.stageflow.cluster.log.LogMethods;
+import io.stageflow.cluster.log.RecordLocation;
+import io.stageflow.cluster.log.StreamGaps;
+import io.stageflow.cluster.log.StreamId;
+import io.stageflow.cluster.log.append.PairAppender;
+import io.stageflow.cluster.log.proto.BatchHeader;
+import io.stageflow.cluster.log.proto.InventoryRequest;
+import io.stageflow.cluster.log.proto.InventoryResponse;
+import io.stageflow.cluster.log.proto.StreamState;
+import io.stageflow.cluster.log.proto.WindowRequest;
+import io.stageflow.cluster.log.proto.WindowResponse;
+import io.stageflow.cluster.log.read.CopyFinder;
+import io.stageflow.cluster.log.store.LogContext;
+import io.stageflow.cluster.membership.Copyset;
+import io.stageflow.cluster.rpc.RpcMethod;
+import io.stageflow.core.graph.UnavailableException;
+import io.stageflow.core.util.SequenceSet;
+import io.stageflow.core.util.SequenceSets;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Finds the stored records of all streams, finished or not, for the replay of a partition. Owned by the event loop.
+ *
+ * <p>Every operation fails unless each pair answers: with both members, or with one that has finished its repair.
+ */
+public final class LogInventory {
+
+    /**
+     * The records with an input in a range of sequences, in sequence order, the sequences known to have no key in the
+     * partition, and those that may have had one but have no copy left.
+     */
+    public record Window(
+            List<StoredRecord> records, SequenceSet unrelated, SequenceSet missing, long endSequence, boolean isLast) {}
+
+    private final LogContext context;
+    private final CopyFinder copyFinder;
+    private final PairAppender appender;
+
+    public LogInventory(LogContext context, CopyFinder copyFinder, PairAppender appender) {
+        this.context = context;
+        this.copyFinder = copyFinder;
+        this.appender = appender;
+    }
+
+    /** Lists the streams in ascending order. No append below a stream's {@code endSequence} is still in progress. */
+    public CompletableFuture<List<StoredStream>> listStreams() {
+        return listSilentNodes()
+                .thenCompose(silentNodeIds ->
+                        listStreamsWithout(silentNodeIds, context.getMap().epoch()));
+    }
+
+    /**
+     * Finds the nodes that store each stream. Precedes {@link #listNextRecords}, and is repeated after that has failed.
+     */
+    public CompletableFuture<Void> locateStreams(List<StoredStream> streams) {
+        return listSilentNodes().thenCompose(silentNodeIds -> {
+            long mapEpoch = context.getMap().epoch();
+            return requestInventories(silentNodeIds).thenAccept(inventories -> {
+                Map<StreamId, List<Integer>> holders = new TreeMap<>();
+                inventories.forEach((nodeId, inventory) -> {
+                    checkMapEpoch(mapEpoch, inventory.getMapEpoch());
+                    inventory
+                            .getStoredStreamsList()
+                            .forEach(state -> holders.computeIfAbsent(
+                                            new StreamId(state.getNodeId(), state.getEpoch()), _ -> new ArrayList<>())
+                                    .add(nodeId));
+                });
+                for (StoredStream stream : streams) {
+                    stream.mapEpoch = mapEpoch;
+                    stream.silentNodeIds = silentNodeIds;
+                    stream.holderNodeIds = holders.getOrDefault(stream.streamId, List.of());
+                }
+            });
+        });
+    }
+
+    private CompletableFuture<List<Integer>> listSilentNodes() {
+        List<Integer> nodeIds = listDataNodeIds(List.of());
+        return context.rpc()
+                .callAll(
+                        nodeIds,
+                        LogMethods.INVENTORY,
+                        InventoryRequest.getDefaultInstance(),
+                        LogMethods.TIMEOUT,
+                        responses -> nodeIds.stream()
+                                .allMatch(nodeId -> responses.containsKey(nodeId)
+                                        || context.membership().isSuspected(nodeId)))
+                .thenApply(responses -> listDataNodeIds(responses.keySet()));
+    }
+
+    private CompletableFuture<List<StoredStream>> listStreamsWithout(List<Integer> silentNodeIds, long mapEpoch) {
+        // The second round settles every stream that the first one found.
+        return requestInventories(silentNodeIds)
+                .thenCompose(found -> requestInventories(silentNodeIds).thenApply(settled -> {
+                    found.values().forEach(inventory -> checkMapEpoch(mapEpoch, inventory.getMapEpoch()));
+                    Map<StreamId, StoredStream> streams = new TreeMap<>();
+                    found.values()
+                            .forEach(inventory -> Stream.concat(
+                                            inventory.getStoredStreamsList().stream(),
+                                            inventory.getOtherStreamsList().stream())
+                                    .forEach(state -> {
+                                        StoredStream stream = streams.computeIfAbsent(
+                                                new StreamId(state.getNodeId(), state.getEpoch()), StoredStream::new);
+                                        stream.hasLostPair |= state.getHasLostPair();
+                                        stream.finished.addAll(SequenceSet.fromDeltas(state.getCheckpointDeltasList()));
+                                        stream.deliverable.addAll(stream.finished);
+                                        stream.allowsGaps |= state.getHasLostPair();
+                                        if (stream.allowsGaps && silentNodeIds.contains(state.getNodeId())) {
+                                            // Only the writer can tell a lost record from one that it is still
+                                            // appending.
+                                            throw new UnavailableException(
+                                                    "awaiting nodes " + List.of(state.getNodeId()));
+                                        }
+                                        InventoryResponse writer = settled.getOrDefault(
+                                                state.getNodeId(), InventoryResponse.getDefaultInstance());
+                                        if (writer.getSettledEpoch() == state.getEpoch()) {
+                                            stream.endSequence = writer.getSettledSequence() + 1;
+                                            stream.allowsGaps |= writer.getIsDurable();
+                                        }
+                                    }));
+                    return List.copyOf(streams.values());
+                }));
+    }
+
+    /**
+     * Lists the deliverable records among the next {@code sequenceCount} sequences, except those in {@code covered} and
+     * those that all their keys released.
+     */
+    public CompletableFuture<Window> listNextRecords(
+            StoredStream stream, int partitionId, SequenceSet covered, int sequenceCount) {
+        // A covered sequence that is not finished may be the missing predecessor of a later one.
+        long startSequence = Math.min(
+                covered.findNextAbsent(stream.nextSequence), stream.deliverable.findNextAbsent(stream.nextSequence));
+        long endSequence = Math.min(stream.endSequence, startSequence + sequenceCount);
+        SequenceSet coveredInWindow = covered.copy();
+        coveredInWindow.removeRange(0, startSequence);
+        coveredInWindow.removeRange(endSequence, Long.MAX_VALUE);
+        WindowRequest request = WindowRequest.newBuilder()
+                .addAllCoveredDeltas(coveredInWindow.toDeltas())
+                .setStream(StreamState.newBuilder()
+                        .setNodeId(stream.streamId.nodeId())
+                        .setEpoch(stream.streamId.epoch()))
+                .setPartitionId(partitionId)
+                .addAllRepairedCopysetIds(listCopysetsOf(stream.silentNodeIds).stream()
+                        .map(Copyset::copysetId)
+                        .toList())
+                .setStartSequence(startSequence)
+                .setEndSequence(endSequence)
+                .build();
+        return callEveryNode(stream.holderNodeIds, LogMethods.WINDOW, request).thenApply(responses -> {
+            TreeMap<Long, StoredRecord> records = new TreeMap<>();
+            SequenceSet storedOrCovered = covered.copy();
+            checkMapEpoch(stream.mapEpoch, context.getMap().epoch());
+            responses.forEach((nodeId, response) -> {
+                checkMapEpoch(stream.mapEpoch, response.getMapEpoch());
+                response.getBatchesList().stream()
+                        .filter(batch -> isReadableOn(nodeId, RecordLocation.getFirst(batch)))
+                        .forEach(batch -> {
+                            long firstSequence =
+                                    RecordLocation.getFirst(batch).messageId().sequence();
+                            storedOrCovered.addRange(firstSequence, firstSequence + batch.getRecordSizesCount());
+                            addBatch(records, batch);
+                        });
+            });
+            SequenceSet unrelated = new SequenceSet();
+            responses
+                    .values()
+                    .forEach(response -> response.getUnrelatedSequencesList().forEach(unrelated::add));
+            List<StoredRecord> listed = new ArrayList<>();
+            records.subMap(startSequence, Math.max(startSequence, endSequence)).forEach((sequence, record) -> {
+                if (stream.allowsGaps
+                        || record.predecessorDistance == 0
+                        || stream.deliverable.contains(sequence - record.predecessorDistance)) {
+                    stream.deliverable.add(sequence);
+                }
+                if (stream.deliverable.contains(sequence)
+                        && !covered.contains(sequence)
+                        && !unrelated.contains(sequence)
+                        && !record.isReleased) {
+                    listed.add(record);
+                }
+            });
+
+            boolean isLast = endSequence == stream.endSequence
+                    || responses.values().stream().noneMatch(WindowResponse::getHasLaterRecords);
+            return new Window(
+                    listed,
+                    unrelated,
+                    stream.findMissingSequences(startSequence, endSequence, isLast, storedOrCovered),
+                    endSequence,
+                    isLast);
+        });
+    }
+
+    /**
+     * Lists the unfinished sequences of the closed streams that lost a pair. Sealing has finished each record that had
+     * a copy. Fails unless every node answers and has seen those streams closed.
+     */
+    public CompletableFuture<List<StreamGaps>> listGaps() {
+        return callEveryNode(
+                        listDataNodeIds(List.of()), LogMethods.LOST_PAIR_STREAMS, InventoryRequest.getDefaultInstance())
+                .thenApply(responses -> {
+                    responses
+                            .values()
+                            .forEach(response -> response.getStreamsList().forEach(context.streams()::mergeState));
+                    return context.streams().listStreams(stream -> stream.hasLostPair && stream.isClosed).stream()
+                            .map(stream -> {
+                                SequenceSet unfinished = SequenceSets.computeDifference(
+                                        SequenceSets.createRange(1, Long.MAX_VALUE), stream.checkpoint);
+                                return new StreamGaps(stream.streamId, unfinished, stream.lastAppendEpochMillis);
+                            })
+                            .toList();
+                });
+    }
+
+    /** A slot move shifts records between nodes, so listings from different map epochs can miss a record. */
+    static void checkMapEpoch(long expectedEpoch, long actualEpoch) {
+        if (actualEpoch != expectedEpoch) {
+            throw new UnavailableException("a node has mapEpoch=" + actualEpoch + ", expected " + expectedEpoch);
+        }
+    }
+
+    private boolean isReadableOn(int nodeId, RecordLocation location) {
+        return location.listNodeIds(context.getMap()).contains(nodeId)
+                || context.getMap()
+                        .copysets()
+                        .get(location.copysetId())
+                        .listPairSources(location.excludedSlot())
+                        .contains(nodeId);
+    }
+
+    private void addBatch(Map<Long, StoredRecord> records, BatchHeader batch) {
+        RecordLocation first = RecordLocation.getFirst(batch);
+        for (int index = 0; index < batch.getRecordSizesCount(); index++) {
+            if (batch.getPredecessorDistances(index) >= 0) {
+                RecordLocation location = first.addToSequence(index);
+                StoredRecord record = records.computeIfAbsent(
+                        location.messageId().sequence(),
+                        _ -> new StoredRecord(context, copyFinder, appender, location.messageId()));
+                record.addCopy(location, batch, index);
+            }
+        }
+    }
+
+    private List<Integer> listDataNodeIds(Collection<Integer> excludedNodeIds) {
+        return context.getMap().nodes().keySet().stream()
+                .filter(nodeId -> context.getMap().holdsData(nodeId)
+                        && !context.isLost(nodeId)
+                        && !excludedNodeIds.contains(nodeId))
+                .toList();
+    }
+
+    /** Returns the copysets of which one of {@code nodeIds} is a member or the source of a move. */
+    private List<Copyset> listCopysetsOf(List<Integer> nodeIds) {
+        return context.getMap().copysets().stream()
+                .filter(copyset -> nodeIds.stream().anyMatch(copyset::holdsData))
+                .toList();
+    }
+
+    private CompletableFuture<Map<Integer, InventoryResponse>> requestInventories(List<Integer> silentNodeIds) {
+        return callEveryNode(
+                        listDataNodeIds(silentNodeIds), LogMethods.INVENTORY, InventoryRequest.getDefaultInstance())
+                .thenApply(inventories -> {
+                    Predicate<Copyset> hasTwoRepairedMembers = copyset -> copyset.nodeIds().stream()
+                                    .filter(nodeId -> inventories
+                                            .getOrDefault(nodeId, InventoryResponse.getDefaultInstance())
+                                            .getRepairedCopysetIdsList()
+                                            .contains(copyset.copysetId()))
+                                    .count()
+                            >= 2;
+                    List<Integer> awaitedNodeIds = silentNodeIds.stream()
+                            .filter(nodeId ->
+                                    !listCopysetsOf(List.of(nodeId)).stream().allMatch(hasTwoRepairedMembers))
+                            .toList();
+                    if (!awaitedNodeIds.isEmpty()) {
+                        throw new UnavailableException("awaiting nodes " + awaitedNodeIds);
+                    }
+                    return inventories;
+                });
+    }
+
+    private <Q extends MessageLite, R extends MessageLite> CompletableFuture<Map<Integer, R>> callEveryNode(
+            List<Integer> nodeIds, RpcMethod<Q, R> method, Q request) {
+        return context.rpc()
+                .callAll(nodeIds, method, request, LogMethods.TIMEOUT, _ -> false)
+                .thenApply(responses -> {
+                    if (responses.size() < nodeIds.size()) {
+                        throw new UnavailableException("awaiting nodes "
+                                + nodeIds.stream()
+                                        .filter(nodeId -> !responses.containsKey(nodeId))
+                                        .sorted()
+                                        .toList());
+                    }
+                    return responses;
+                });
+    }
+}

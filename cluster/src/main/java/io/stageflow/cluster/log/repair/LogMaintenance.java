@@ -1,0 +1,285 @@
+package io.stageflow.cluster.log.repair;
+
+import com.google.protobuf.ByteString;
+import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.log.LogMethods;
+import io.stageflow.cluster.log.MessageId;
+import io.stageflow.cluster.log.RecordCodec;
+import io.stageflow.cluster.log.RecordLocation;
+import io.stageflow.cluster.log.RecordLostException;
+import io.stageflow.cluster.log.proto.BatchHeader;
+import io.stageflow.cluster.log.proto.ReadRequest;
+import io.stageflow.cluster.log.read.ReplicaSelector;
+import io.stageflow.cluster.log.reclaim.LogCompactor;
+import io.stageflow.cluster.log.store.LogContext;
+import io.stageflow.cluster.log.store.LogStore;
+import io.stageflow.cluster.log.store.Releases;
+import io.stageflow.cluster.log.store.StreamTable;
+import io.stageflow.cluster.membership.ClusterMap;
+import io.stageflow.cluster.membership.Copyset;
+import io.stageflow.cluster.rpc.Packet;
+import io.stageflow.core.graph.BodyReclaimedException;
+import io.stageflow.core.metrics.Metrics;
+import io.stageflow.core.scheduler.Priority;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Catch-up, repair and checksum scrubbing of the local store. Owned by the event loop. */
+public final class LogMaintenance {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LogMaintenance.class);
+    private static final Duration FIRST_SCRUB_DELAY = Duration.ofSeconds(5);
+    private static final Duration SIZE_CHECK_INTERVAL = Duration.ofSeconds(5);
+    private static final Duration MAX_SIZE_CHECK_INTERVAL = Duration.ofMinutes(1);
+    private static final Duration MIN_SCRUB_PAUSE = Duration.ofMillis(100);
+    private static final int SCRUB_STEP_BATCH_COUNT = 32;
+
+    /** Scrubbing waits this many times the duration of each step, so it uses 0.5% of the disk's time. */
+    private static final int SCRUB_PAUSE_FACTOR = 200;
+
+    private final LogContext context;
+    private final ReplicaSelector selector;
+    private final LogCompactor compactor;
+    private final Map<Integer, CopysetRepair> repairs = new TreeMap<>();
+    private final Set<ByteString> corruptLocations = new HashSet<>();
+    private long repairedBytes;
+    private long corruptBatchCount;
+
+    public LogMaintenance(LogContext context, ReplicaSelector selector) {
+        this.context = context;
+        this.selector = selector;
+        context.store().setCorruptionListener(this::replaceCorruptBatch);
+        context.store().setWriteFailureListener(this::requestRepair);
+        context.store().setDamageListener(this::reportDamage);
+        Metrics metrics = context.environment().getMetrics();
+        metrics.registerCounter("log_repaired_bytes", "Record bytes that catch-up and repair copied to this node", () ->
+                (double) repairedBytes);
+        metrics.registerCounter("log_corrupt_batches", "Checksum failures found by reads and scrubbing", () ->
+                (double) corruptBatchCount);
+        metrics.registerGauge("log_unrepaired_copysets", "Copysets in which this node may lack bodies", () -> (double)
+                repairs.values().stream().filter(repair -> !repair.isIntact()).count());
+        compactor = new LogCompactor(
+                context, batch -> copyBatch(batch, /* keepsLostRecords= */ false), this::requestRepair);
+    }
+
+    public void start() {
+        updateCopysets(context.getMap());
+        compactor.start();
+        context.schedule(SIZE_CHECK_INTERVAL.toNanos(), this::verifySizesRepeatedly);
+        context.membership().addMapListener(this::updateCopysets);
+        context.schedule(FIRST_SCRUB_DELAY.toNanos(), () -> scrubFrom(RecordLocation.createPairKey(0, 0)));
+    }
+
+    public List<Integer> listAwaitedNodeIds() {
+        return repairs.values().stream()
+                .flatMap(repair -> repair.getAwaitedNodeIds().stream())
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    /** Whether this node holds the bytes of every batch of its pairs in the copyset, as far as it knows. */
+    public boolean isIntact(int copysetId) {
+        CopysetRepair repair = repairs.get(copysetId);
+        return repair != null && repair.isIntact();
+    }
+
+    public boolean isEvacuated() {
+        return compactor.isEvacuated();
+    }
+
+    private void reportDamage() {
+        LOGGER.warn(
+                "A segment of the message log is missing, truncated or corrupt; repairing it from the other copies");
+
+        repairs.values().forEach(CopysetRepair::reportDamage);
+    }
+
+    private void verifySizesRepeatedly() {
+        long startNanos = context.getNanoTime();
+        Runnable scheduleCheck = () -> context.schedule(
+                Math.clamp(
+                        SCRUB_PAUSE_FACTOR * (context.getNanoTime() - startNanos),
+                        SIZE_CHECK_INTERVAL.toNanos(),
+                        MAX_SIZE_CHECK_INTERVAL.toNanos()),
+                this::verifySizesRepeatedly);
+        Futures.handleResult(
+                context.environment(),
+                context.store().verifySegmentSizes(Priority.REPAIR),
+                _ -> scheduleCheck.run(),
+                _ -> scheduleCheck.run());
+    }
+
+    private void requestRepair() {
+        repairs.values().forEach(CopysetRepair::requestRepair);
+    }
+
+    /**
+     * Copies batches that {@code nodeId} has listed, with one request. One that arrives incomplete is taken from any
+     * copy.
+     */
+    CompletableFuture<Void> repairBatches(int nodeId, List<BatchHeader> batches) {
+        ReadRequest.Builder request = ReadRequest.newBuilder().setPriority(Priority.REPAIR.name());
+        for (BatchHeader batch : batches) {
+            RecordLocation first = RecordLocation.getFirst(batch);
+            IntStream.range(0, batch.getRecordSizesCount())
+                    .forEach(index ->
+                            request.addLocations(first.addToSequence(index).toByteString()));
+        }
+        return context.rpc()
+                .call(nodeId, LogMethods.READ, Packet.of(request.build()), LogMethods.TIMEOUT)
+                .thenCompose(response -> {
+                    List<CompletableFuture<Void>> copies = new ArrayList<>();
+                    int startIndex = 0;
+                    for (BatchHeader batch : batches) {
+                        int endIndex = startIndex + batch.getRecordSizesCount();
+                        copies.add(
+                                storeRepairedBatch(batch, response.attachments().subList(startIndex, endIndex)));
+                        startIndex = endIndex;
+                    }
+                    return Futures.collectResults(copies).thenRun(() -> {});
+                });
+    }
+
+    private CompletableFuture<Void> storeRepairedBatch(BatchHeader batch, List<byte[]> records) {
+        RecordLocation first = RecordLocation.getFirst(batch);
+        if (IntStream.range(0, records.size())
+                .allMatch(index -> records.get(index).length == batch.getRecordSizes(index)
+                        && RecordCodec.isIntact(first.addToSequence(index).messageId(), records.get(index)))) {
+            return context.store()
+                    .appendBatch(batch, records)
+                    .thenRun(() -> repairedBytes += Releases.computeLiveBytes(batch));
+        }
+        return repairBatch(batch).exceptionallyCompose(failure -> {
+            if (!(Futures.unwrapFailure(failure) instanceof RecordLostException lost)) {
+                return CompletableFuture.failedFuture(failure);
+            }
+            LOGGER.error("Cannot repair a record: {}", lost.getMessage());
+            return isFinished(batch)
+                    ? copyBatch(batch, /* keepsLostRecords= */ true)
+                    : CompletableFuture.completedFuture(null);
+        });
+    }
+
+    /** A takeover would wait for ever for an unfinished record that two nodes list and neither can read. */
+    private boolean isFinished(BatchHeader batch) {
+        MessageId first = RecordLocation.getFirst(batch).messageId();
+        StreamTable.KnownStream stream = context.streams().findStream(first.streamId());
+        return stream != null
+                && (stream.isClosed
+                        || stream.checkpoint.findNextAbsent(first.sequence())
+                                >= first.sequence() + batch.getRecordSizesCount());
+    }
+
+    private CompletableFuture<Void> repairBatch(BatchHeader batch) {
+        return copyBatch(batch, /* keepsLostRecords= */ false)
+                .thenRun(() -> repairedBytes += Releases.computeLiveBytes(batch));
+    }
+
+    private void updateCopysets(ClusterMap map) {
+        repairs.values().removeIf(CopysetRepair::stopIfReplaced);
+        for (Copyset copyset : map.listCopysets(context.getNodeId())) {
+            if (!repairs.containsKey(copyset.copysetId())) {
+                CopysetRepair repair = new CopysetRepair(context, this, copyset.copysetId());
+                repairs.put(copyset.copysetId(), repair);
+                repair.catchUp();
+            }
+        }
+    }
+
+    /**
+     * Stores a batch here, taking each live record from whichever copy is intact. With {@code keepsLostRecords}, a
+     * record without such a copy is stored as zeros, which no checksum accepts.
+     */
+    private CompletableFuture<Void> copyBatch(BatchHeader batch, boolean keepsLostRecords) {
+        RecordLocation first = RecordLocation.getFirst(batch);
+        BatchHeader.Builder header = batch.toBuilder().clearRecordSizes();
+        List<CompletableFuture<byte[]>> reads = IntStream.range(0, batch.getRecordSizesCount())
+                .mapToObj(index -> Releases.isDead(batch, index)
+                        ? CompletableFuture.completedFuture(LogStore.NO_RECORD)
+                        : selector.readRecord(first.addToSequence(index), Priority.REPAIR)
+                                .exceptionallyCompose(failure -> {
+                                    Throwable cause = Futures.unwrapFailure(failure);
+                                    boolean isDiscarded = cause instanceof RecordLostException lost && lost.isDiscarded;
+                                    if (!isDiscarded && !(cause instanceof BodyReclaimedException)) {
+                                        return keepsLostRecords && cause instanceof RecordLostException
+                                                ? CompletableFuture.completedFuture(
+                                                        new byte[batch.getRecordSizes(index)])
+                                                : CompletableFuture.failedFuture(failure);
+                                    }
+                                    header.putReleases(
+                                            index,
+                                            Releases.mergeReleases(
+                                                    Releases.getReleases(batch, index),
+                                                    isDiscarded ? Releases.DISCARDED : Releases.RELEASED));
+                                    return CompletableFuture.completedFuture(LogStore.NO_RECORD);
+                                }))
+                .toList();
+        return Futures.collectResults(reads).thenCompose(records -> {
+            records.forEach(record -> header.addRecordSizes(record.length));
+            return context.store().appendBatch(header.build(), records);
+        });
+    }
+
+    private void replaceCorruptBatch(BatchHeader batch) {
+        if (corruptLocations.size() < SCRUB_STEP_BATCH_COUNT && corruptLocations.add(batch.getFirstLocation())) {
+            if (Long.bitCount(++corruptBatchCount) == 1) {
+
+                LOGGER.warn(
+                        "Replacing the corrupt batch at {} (corruptBatchCount={})",
+                        RecordLocation.getFirst(batch),
+                        corruptBatchCount);
+            }
+            Futures.handleResult(
+                    context.environment(),
+                    repairBatch(batch).whenComplete((_, _) -> corruptLocations.remove(batch.getFirstLocation())),
+                    _ -> reportDamageNear(batch),
+                    failure -> {
+                        // No pass can restore a record without an intact copy.
+                        if (!(failure instanceof RecordLostException)) {
+                            reportDamageNear(batch);
+                        }
+                    });
+        }
+    }
+
+    private void reportDamageNear(BatchHeader batch) {
+        CopysetRepair repair = repairs.get(RecordLocation.getFirst(batch).copysetId());
+        if (repair != null) {
+            repair.reportDamage();
+        }
+    }
+
+    private void scrubFrom(byte[] startKey) {
+        if (context.membership().isLocalNodeCpuStarved()) {
+            context.schedule(FIRST_SCRUB_DELAY.toNanos(), () -> scrubFrom(startKey));
+            return;
+        }
+        long startNanos = context.getNanoTime();
+        Futures.handleResult(
+                context.environment(),
+                context.store().verifyBatches(startKey, SCRUB_STEP_BATCH_COUNT),
+                batches -> {
+                    boolean isAtEnd = batches.size() < SCRUB_STEP_BATCH_COUNT;
+                    byte[] nextKey = isAtEnd
+                            ? RecordLocation.createPairKey(0, 0)
+                            : RecordLocation.getLast(batches.getLast().getHeader())
+                                    .addToSequence(1)
+                                    .toIndexKey();
+                    long pauseNanos = Math.clamp(
+                            SCRUB_PAUSE_FACTOR * (context.getNanoTime() - startNanos),
+                            MIN_SCRUB_PAUSE.toNanos(),
+                            FIRST_SCRUB_DELAY.toNanos());
+                    context.schedule(isAtEnd ? FIRST_SCRUB_DELAY.toNanos() : pauseNanos, () -> scrubFrom(nextKey));
+                },
+                _ -> context.schedule(FIRST_SCRUB_DELAY.toNanos(), () -> scrubFrom(startKey)));
+    }
+}

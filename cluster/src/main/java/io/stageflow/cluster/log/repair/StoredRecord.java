@@ -1,0 +1,92 @@
+package io.stageflow.cluster.log.repair;
+
+import io.stageflow.cluster.log.MessageId;
+import io.stageflow.cluster.log.RecordCodec;
+import io.stageflow.cluster.log.RecordContent;
+import io.stageflow.cluster.log.RecordLocation;
+import io.stageflow.cluster.log.StreamRecovery;
+import io.stageflow.cluster.log.append.PairAppender;
+import io.stageflow.cluster.log.proto.BatchHeader;
+import io.stageflow.cluster.log.proto.RecordReleases;
+import io.stageflow.cluster.log.read.CopyFinder;
+import io.stageflow.cluster.log.store.LogContext;
+import io.stageflow.cluster.log.store.Releases;
+import io.stageflow.core.scheduler.Priority;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/** A record with an input, and all its copies. */
+public final class StoredRecord {
+    private final LogContext context;
+    private final CopyFinder copyFinder;
+    private final PairAppender appender;
+    private final MessageId messageId;
+    private final long mapEpoch;
+    private final Set<RecordLocation> locations = new LinkedHashSet<>();
+    private final Set<String> releasedKeys = new HashSet<>();
+    boolean isReleased;
+    long predecessorDistance = Long.MAX_VALUE;
+
+    StoredRecord(LogContext context, CopyFinder copyFinder, PairAppender appender, MessageId messageId) {
+        this.context = context;
+        this.copyFinder = copyFinder;
+        this.appender = appender;
+        this.messageId = messageId;
+        this.mapEpoch = context.getMap().epoch();
+    }
+
+    void addCopy(RecordLocation location, BatchHeader batch, int index) {
+        RecordReleases releases = Releases.getReleases(batch, index);
+        locations.add(location);
+        predecessorDistance = Math.min(predecessorDistance, batch.getPredecessorDistances(index));
+        releasedKeys.addAll(releases.getKeysList());
+        isReleased |= releases.getIsReleased();
+    }
+
+    public MessageId getMessageId() {
+        return messageId;
+    }
+
+    /**
+     * Reads the record and stores it on a live pair (I4). The original pair may have one member left, or may be one
+     * whose copy the writer is about to discard.
+     *
+     * <p>The result lists only the keys that {@code keyFilter} accepts and that have not released the record. It is
+     * empty if there is no such key. Fails with {@link RecordLostException} if no copy is intact.
+     */
+    public CompletableFuture<Optional<StreamRecovery.RecoveredRecord>> recover(Predicate<String> keyFilter) {
+        return copyFinder
+                .readAnyCopy(List.copyOf(locations), Priority.CATCH_UP)
+                .exceptionallyCompose(failure -> {
+                    LogInventory.checkMapEpoch(mapEpoch, context.getMap().epoch());
+                    return CompletableFuture.failedFuture(failure);
+                })
+                .thenCompose(copy -> recoverFrom(copy.location(), copy.record(), keyFilter));
+    }
+
+    private CompletableFuture<Optional<StreamRecovery.RecoveredRecord>> recoverFrom(
+            RecordLocation location, byte[] record, Predicate<String> keyFilter) {
+        RecordContent stored = RecordCodec.decodeRecord(record);
+        List<String> keys = stored.keys().stream()
+                .filter(key -> keyFilter.test(key) && !releasedKeys.contains(key))
+                .toList();
+        if (keys.isEmpty()) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+        RecordContent content =
+                new RecordContent(stored.predecessorSequence(), keys, stored.input(), stored.chunks(), stored.tail());
+        // A drained leader has no partner at all. Its append fails, and the next leader replays.
+        List<Integer> partnerIds = context.getMap().listPartners(context.getNodeId());
+        boolean needsCopy = partnerIds.isEmpty() || !partnerIds.stream().allMatch(context::isLost);
+        CompletableFuture<RecordLocation> copied = needsCopy
+                ? appender.appendBatch(
+                        new PairAppender.Batch(messageId, List.of(record), List.of(predecessorDistance)), null)
+                : CompletableFuture.completedFuture(location);
+        return copied.thenApply(copy -> Optional.of(new StreamRecovery.RecoveredRecord(content, copy.toReference())));
+    }
+}

@@ -1,0 +1,61 @@
+package io.stageflow.cluster.log.repair;
+
+import io.stageflow.cluster.log.StreamId;
+import io.stageflow.core.util.SequenceSet;
+import io.stageflow.core.util.SequenceSets;
+import java.util.List;
+
+/** A stream with stored records, and a cursor over them. */
+public final class StoredStream {
+    final StreamId streamId;
+    long mapEpoch;
+    List<Integer> silentNodeIds = List.of();
+    List<Integer> holderNodeIds = List.of();
+    final SequenceSet finished = new SequenceSet();
+
+    /** The finished sequences, and the listed ones whose predecessors are all finished or stored (I9). */
+    final SequenceSet deliverable = new SequenceSet();
+    /** The records from here on were appended after the inventory began. */
+    long endSequence = Long.MAX_VALUE;
+
+    long nextSequence = 1;
+    /** Whether a missing record may have been acknowledged, so that its successors must be delivered. */
+    boolean allowsGaps;
+
+    boolean hasLostPair;
+
+    StoredStream(StreamId streamId) {
+        this.streamId = streamId;
+    }
+
+    /** Moves the cursor past {@code window}. */
+    public void completeWindow(LogInventory.Window window) {
+        nextSequence = window.endSequence();
+    }
+
+    /** Whether a checkpoint says that every partition has applied the record. */
+    public boolean isFinished(long sequence) {
+        return finished.contains(sequence);
+    }
+
+    /** Returns the sequences of a window that may have been acknowledged, and are neither stored nor covered. */
+    SequenceSet findMissingSequences(
+            long startSequence, long windowEnd, boolean isLastWindow, SequenceSet storedOrCovered) {
+        SequenceSet missing = finished.copy();
+        if (hasLostPair) {
+            // Beyond the last known sequence, listGaps reports the stream.
+            long knownEnd = storedOrCovered.isEmpty()
+                    ? startSequence
+                    : storedOrCovered.listRanges().getLast().end();
+            missing.addRange(
+                    startSequence, !isLastWindow ? windowEnd : endSequence == Long.MAX_VALUE ? knownEnd : endSequence);
+        }
+        missing.removeRange(0, startSequence);
+        missing.removeRange(isLastWindow ? endSequence : windowEnd, Long.MAX_VALUE);
+        return SequenceSets.computeDifference(missing, storedOrCovered);
+    }
+
+    public StreamId getStreamId() {
+        return streamId;
+    }
+}

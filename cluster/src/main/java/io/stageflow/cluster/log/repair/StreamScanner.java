@@ -1,0 +1,301 @@
+package io.stageflow.cluster.log.repair;
+
+import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.log.LogMethods;
+import io.stageflow.cluster.log.MessageId;
+import io.stageflow.cluster.log.RecordCodec;
+import io.stageflow.cluster.log.RecordLocation;
+import io.stageflow.cluster.log.RecordLostException;
+import io.stageflow.cluster.log.StreamId;
+import io.stageflow.cluster.log.StreamRecovery;
+import io.stageflow.cluster.log.append.PairAppender;
+import io.stageflow.cluster.log.append.StreamOpener;
+import io.stageflow.cluster.log.proto.BatchHeader;
+import io.stageflow.cluster.log.proto.ScanResponse;
+import io.stageflow.cluster.log.proto.StreamExchange;
+import io.stageflow.cluster.log.read.ReplicaSelector;
+import io.stageflow.cluster.log.reclaim.ReleaseSender;
+import io.stageflow.cluster.log.store.LogContext;
+import io.stageflow.cluster.log.store.PeerTable;
+import io.stageflow.cluster.log.store.Releases;
+import io.stageflow.cluster.log.store.StreamTable.KnownStream;
+import io.stageflow.cluster.membership.Copyset;
+import io.stageflow.cluster.rpc.Packet;
+import io.stageflow.core.graph.UnavailableException;
+import io.stageflow.core.scheduler.Priority;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/** Finds, fences and closes streams on their holders. Owned by the event loop. */
+public final class StreamScanner implements StreamRecovery {
+    private static final Duration PROMPT_TIMEOUT = Duration.ofSeconds(1);
+
+    private final LogContext context;
+    private final ReplicaSelector selector;
+    private final PairAppender appender;
+    private final StreamOpener opener;
+    private final ReleaseSender releases;
+    private List<Integer> partnerIds;
+
+    public StreamScanner(
+            LogContext context,
+            ReplicaSelector selector,
+            PairAppender appender,
+            StreamOpener opener,
+            ReleaseSender releases) {
+        this.releases = releases;
+        this.context = context;
+        this.selector = selector;
+        this.appender = appender;
+        this.opener = opener;
+        partnerIds = context.getMap().listPartners(context.getNodeId());
+        context.membership().addMapListener(map -> partnerIds = map.listPartners(context.getNodeId()));
+        context.membership()
+                .addMapListener(_ -> context.streams().listOpenStreams().forEach(this::detectLostPair));
+    }
+
+    @Override
+    public List<OpenStream> listOpenStreams() {
+        int copysetCount = context.getMap().copysets().size();
+        return context.streams().listOpenStreams().stream()
+                .filter(stream -> stream.copysetIds.stream().allMatch(copysetId -> copysetId < copysetCount))
+                .map(stream -> new OpenStream(stream.streamId, listHolders(stream), isSuperseded(stream)))
+                .toList();
+    }
+
+    @Override
+    public CompletableFuture<StreamScan> scanStream(StreamId streamId) {
+        KnownStream stream = context.streams().getStream(streamId);
+        List<Integer> nodeIds = listHolders(stream).stream()
+                .filter(nodeId -> !context.membership().isSuspected(nodeId))
+                .toList();
+        return context.rpc()
+                .callAll(nodeIds, LogMethods.SCAN, stream.encodeState(), PROMPT_TIMEOUT, _ -> false)
+                .thenApply(responses -> mergeResponses(stream, responses, /* isSealed= */ false));
+    }
+
+    @Override
+    public CompletableFuture<StreamScan> fenceAndScanStream(StreamId streamId) {
+        KnownStream stream = context.streams().getStream(streamId);
+        stream.isFenced = true;
+        List<Integer> nodeIds = listHolders(stream);
+        // Further responses show more records on two machines, which then need no copy.
+        Predicate<Map<Integer, ScanResponse>> isComplete = responses -> isSealed(stream, responses)
+                && nodeIds.stream()
+                        .allMatch(nodeId -> responses.containsKey(nodeId)
+                                || context.membership().isSuspected(nodeId));
+        return context.rpc()
+                .callAll(nodeIds, LogMethods.SCAN, stream.encodeState(), LogMethods.TIMEOUT, isComplete)
+                .thenApply(responses -> {
+                    boolean isSealed = isSealed(stream, responses);
+                    StreamScan scan = mergeResponses(stream, responses, isSealed);
+                    if (!stream.isClosed && !isSealed) {
+                        throw new UnavailableException("cannot fence streamId=" + streamId + ": only nodeIds="
+                                + responses.keySet() + " answered");
+                    }
+                    return scan;
+                });
+    }
+
+    @Override
+    public CompletableFuture<Long> closeStream(StreamId streamId) {
+        KnownStream stream = context.streams().getStream(streamId);
+        stream.isClosed = true;
+        // A holder that misses this request learns of the close from its own attempt to seal.
+        listHolders(stream)
+                .forEach(nodeId -> context.rpc().send(nodeId, LogMethods.SCAN, Packet.of(stream.encodeState())));
+        return context.streams().persistStream(stream).thenApply(_ -> computeFloor(streamId.nodeId()));
+    }
+
+    /**
+     * Returns the closed streams that lost a pair. Fails while this node waits for another such stream to be sealed.
+     */
+    public StreamExchange listLostPairStreams() {
+        StreamExchange.Builder response = StreamExchange.newBuilder();
+        for (KnownStream stream : context.streams().listStreams(known -> known.hasLostPair)) {
+            if (stream.isClosed) {
+                response.addStreams(stream.encodeState());
+            } else if (isSuperseded(stream)) {
+                throw new UnavailableException("streamId=" + stream.streamId + " is not sealed yet");
+            }
+        }
+        return response.build();
+    }
+
+    /** Only a writer with an open stream has heard of all its earlier streams. */
+    private long computeFloor(int writerNodeId) {
+        if (writerNodeId != context.getNodeId() || opener.getCurrentStream() == null) {
+            return 0;
+        }
+        return context.streams().listOpenStreams().stream()
+                .filter(stream -> stream.streamId.nodeId() == writerNodeId)
+                .mapToLong(stream -> stream.streamId.epoch())
+                .min()
+                .orElse(0);
+    }
+
+    private boolean isSuperseded(KnownStream stream) {
+        int writerNodeId = stream.streamId.nodeId();
+        long currentEpoch = context.peers().getPeer(writerNodeId).currentEpoch;
+        return stream.isFenced
+                || context.isLost(writerNodeId)
+                || (currentEpoch != PeerTable.UNKNOWN_EPOCH && currentEpoch != stream.streamId.epoch())
+                || (writerNodeId != context.getNodeId()
+                        && !partnerIds.contains(writerNodeId)
+                        && listHolders(stream).contains(context.getNodeId()));
+    }
+
+    private List<Integer> listMembers(int copysetId) {
+        return context.getMap().copysets().get(copysetId).nodeIds().stream()
+                .filter(nodeId -> !context.isLost(nodeId))
+                .toList();
+    }
+
+    private List<Integer> listHolders(KnownStream stream) {
+        return stream.copysetIds.stream()
+                .flatMap(copysetId -> listMembers(copysetId).stream())
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    /** Any pair contains one of two fenced members, provided that both have caught up (I11). */
+    private boolean isSealed(KnownStream stream, Map<Integer, ScanResponse> responses) {
+        return stream.copysetIds.stream().allMatch(copysetId -> {
+            List<Integer> memberIds = listMembers(copysetId);
+            long fencedCount = memberIds.stream()
+                    .filter(nodeId -> responses
+                            .getOrDefault(nodeId, ScanResponse.getDefaultInstance())
+                            .getReadyCopysetIdsList()
+                            .contains(copysetId))
+                    .count();
+            return fencedCount >= Math.min(2, memberIds.size());
+        });
+    }
+
+    private void detectLostPair(KnownStream stream) {
+        stream.hasLostPair |= stream.copysetIds.stream()
+                .anyMatch(
+                        copysetId -> copysetId < context.getMap().copysets().size() && countLostSlots(copysetId) >= 2);
+    }
+
+    /** A slot that is still moving from a lost node counts as lost. */
+    private long countLostSlots(int copysetId) {
+        Copyset copyset = context.getMap().copysets().get(copysetId);
+
+        return copyset.nodeIds().stream()
+                .filter(nodeId -> context.isLost(nodeId)
+                        || (copyset.isMoveTarget(nodeId)
+                                && copyset.listMoveSources().stream().anyMatch(context::isLost)))
+                .count();
+    }
+
+    private StreamScan mergeResponses(KnownStream stream, Map<Integer, ScanResponse> responses, boolean isSealed) {
+        responses.values().forEach(response -> context.streams().mergeState(response.getStream()));
+        detectLostPair(stream);
+        Map<Long, ScannedRecord> records = new TreeMap<>();
+        responses.forEach((nodeId, response) -> {
+            for (BatchHeader batch : response.getBatchesList()) {
+                RecordLocation first = RecordLocation.getFirst(batch);
+                for (int index = 0;
+                        index < batch.getRecordSizesCount()
+                                && first.listNodeIds(context.getMap()).contains(nodeId);
+                        index++) {
+                    RecordLocation location = first.addToSequence(index);
+                    long sequence = location.messageId().sequence();
+                    long distance = batch.getPredecessorDistances(index);
+                    if (Releases.isDead(batch, index)) {
+                        stream.checkpoint.add(sequence); // Only a finished record dies.
+                    }
+                    if (distance >= 0
+                            && !stream.corruptLocations.contains(location)
+                            && !stream.isClosed
+                            && !stream.checkpoint.contains(sequence)) {
+                        records.computeIfAbsent(
+                                        sequence,
+                                        _ -> new ScannedRecord(location, distance == 0 ? 0 : sequence - distance))
+                                .addCopy(location, response.getMapEpoch());
+                    }
+                }
+            }
+        });
+        records.keySet().removeIf(stream.checkpoint::contains);
+        if (stream.hasLostPair && isSealed) {
+            // A missing predecessor may have been acknowledged and then lost, so its successors are delivered, in
+            // sequence order.
+            long previousSequence = 0;
+            for (ScannedRecord record : records.values()) {
+                record.predecessorSequence = previousSequence;
+                previousSequence = record.getMessageId().sequence();
+            }
+        }
+        return new StreamScan(stream.checkpoint.copy(), List.copyOf(records.values()));
+    }
+
+    private final class ScannedRecord implements FoundRecord {
+        private long predecessorSequence;
+        private final Set<RecordLocation> foundLocations = new LinkedHashSet<>();
+        private RecordLocation bestLocation;
+        private boolean hasTwoCopies;
+
+        ScannedRecord(RecordLocation location, long predecessorSequence) {
+            this.bestLocation = location;
+            this.predecessorSequence = predecessorSequence;
+        }
+
+        /** Under another map, the holder may have left the pair, and its successor may lack the record. */
+        void addCopy(RecordLocation location, long holderMapEpoch) {
+            if (holderMapEpoch == context.getMap().epoch() && !foundLocations.add(location)) {
+                bestLocation = location;
+                hasTwoCopies = true;
+            }
+        }
+
+        @Override
+        public MessageId getMessageId() {
+            return bestLocation.messageId();
+        }
+
+        @Override
+        public long getPredecessorSequence() {
+            return predecessorSequence;
+        }
+
+        @Override
+        public CompletableFuture<RecoveredRecord> recover() {
+            releases.registerCopies(getMessageId(), List.copyOf(foundLocations));
+            return selector.readRecord(bestLocation, Priority.ACCEPTED)
+                    .whenComplete((_, failure) -> {
+                        if (failure != null
+                                && !hasTwoCopies
+                                && Futures.unwrapFailure(failure) instanceof RecordLostException) {
+                            context.streams()
+                                    .getStream(getMessageId().streamId())
+                                    .corruptLocations
+                                    .add(bestLocation);
+                        }
+                    })
+                    .thenCompose(record -> {
+                        CompletableFuture<RecordLocation> durable = hasTwoCopies
+                                ? CompletableFuture.completedFuture(bestLocation)
+                                : appender.appendBatch(
+                                        new PairAppender.Batch(
+                                                getMessageId(),
+                                                List.of(record),
+                                                List.of(
+                                                        predecessorSequence == 0
+                                                                ? 0
+                                                                : getMessageId().sequence() - predecessorSequence)),
+                                        null);
+                        return durable.thenApply(location ->
+                                new RecoveredRecord(RecordCodec.decodeRecord(record), location.toReference()));
+                    });
+        }
+    }
+}

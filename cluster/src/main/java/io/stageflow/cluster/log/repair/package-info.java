@@ -1,0 +1,2 @@
+/** Scrubs, copies and recovers stored records. */
+package io.stageflow.cluster.log.repair;

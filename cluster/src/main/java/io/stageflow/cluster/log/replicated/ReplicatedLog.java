@@ -1,0 +1,365 @@
+package io.stageflow.cluster.log.replicated;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.log.LogMethods;
+import io.stageflow.cluster.log.MessageId;
+import io.stageflow.cluster.log.MessageLog;
+import io.stageflow.cluster.log.RecordCodec;
+import io.stageflow.cluster.log.RecordContent;
+import io.stageflow.cluster.log.RecordLocation;
+import io.stageflow.cluster.log.RecordLostException;
+import io.stageflow.cluster.log.StreamId;
+import io.stageflow.cluster.log.StreamRecovery;
+import io.stageflow.cluster.log.append.PairAppender;
+import io.stageflow.cluster.log.append.StreamOpener;
+import io.stageflow.cluster.log.append.StreamWriter;
+import io.stageflow.cluster.log.proto.InventoryResponse;
+import io.stageflow.cluster.log.proto.LogHeartbeat;
+import io.stageflow.cluster.log.proto.RecordHeader;
+import io.stageflow.cluster.log.proto.RecordReleases;
+import io.stageflow.cluster.log.proto.StreamState;
+import io.stageflow.cluster.log.read.ChunkedBody;
+import io.stageflow.cluster.log.read.CopyFinder;
+import io.stageflow.cluster.log.read.RecordPush;
+import io.stageflow.cluster.log.read.ReplicaSelector;
+import io.stageflow.cluster.log.read.StoredBody;
+import io.stageflow.cluster.log.reclaim.ReleaseReceiver;
+import io.stageflow.cluster.log.reclaim.ReleaseSender;
+import io.stageflow.cluster.log.repair.LogInventory;
+import io.stageflow.cluster.log.repair.LogMaintenance;
+import io.stageflow.cluster.log.repair.StreamScanner;
+import io.stageflow.cluster.log.store.LogContext;
+import io.stageflow.cluster.log.store.LogIndex;
+import io.stageflow.cluster.log.store.LogReplica;
+import io.stageflow.cluster.log.store.LogStore;
+import io.stageflow.cluster.log.store.PeerTable;
+import io.stageflow.cluster.log.store.StreamTable;
+import io.stageflow.cluster.log.store.StreamTable.KnownStream;
+import io.stageflow.cluster.membership.Membership;
+import io.stageflow.cluster.rpc.Packet;
+import io.stageflow.cluster.rpc.Rpc;
+import io.stageflow.core.graph.Body;
+import io.stageflow.core.graph.BodyReference;
+import io.stageflow.core.graph.OverloadReason;
+import io.stageflow.core.graph.UnavailableException;
+import io.stageflow.core.scheduler.EventLoop;
+import io.stageflow.core.scheduler.Priority;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Assembles one node's message log. Owned by the event loop. */
+public final class ReplicatedLog implements MessageLog {
+    private static final Duration STREAM_CHECK_INTERVAL = Duration.ofMillis(100);
+    private static final Duration CHECKPOINT_INTERVAL = Duration.ofSeconds(2);
+
+    private final LogContext context;
+    private final PeerTable.Peer self;
+    private final CopyFinder copyFinder;
+    private final PairAppender appender;
+    private final RecordPush recordPush;
+    private final StreamOpener opener;
+    private final StreamScanner scanner;
+    private final LogMaintenance maintenance;
+    private final ReleaseSender releases;
+    private @Nullable StreamWriter writer;
+
+    public ReplicatedLog(NodeEnvironment environment, Rpc rpc, Membership membership) {
+        LogStore store = new LogStore(environment);
+        context = new LogContext(environment, rpc, membership, store, new StreamTable(store), new PeerTable());
+        self = context.peers().getPeer(environment.getNodeId());
+        self.incarnation = membership.getIncarnation();
+        recordPush = new RecordPush(environment, membership, store.readExecutor, store::isFull);
+        ReplicaSelector selector = new ReplicaSelector(context, recordPush);
+        copyFinder = new CopyFinder(context, selector);
+        releases = new ReleaseSender(context);
+        appender = new PairAppender(context, releases);
+        opener = new StreamOpener(context);
+        scanner = new StreamScanner(context, selector, appender, opener, releases);
+        maintenance = new LogMaintenance(context, selector);
+    }
+
+    public void start() {
+        context.streams().restoreStreams(context.store().open());
+        new LogReplica(context).registerHandlers();
+        copyFinder.registerHandler();
+        new ReleaseReceiver(context, releases).registerHandler();
+        context.rpc()
+                .registerHandler(
+                        LogMethods.INVENTORY, (_, _) -> createInventory().thenApply(Packet::of));
+        context.rpc()
+                .registerHandler(
+                        LogMethods.LOST_PAIR_STREAMS,
+                        (_, _) -> CompletableFuture.completedFuture(Packet.of(scanner.listLostPairStreams())));
+        context.membership().registerHeartbeatExtension(Membership.HeartbeatTopic.MESSAGE_LOG, new Heartbeats());
+        maintenance.start();
+        EventLoop eventLoop = context.environment().getEventLoop();
+        eventLoop.scheduleRepeatedly(STREAM_CHECK_INTERVAL, () -> opener.ensureStream(appender.listOwnCopysetIds()));
+        eventLoop.schedule(CHECKPOINT_INTERVAL.toNanos(), this::persistCheckpoints);
+    }
+
+    public LogInventory getInventory() {
+        return new LogInventory(context, copyFinder, appender);
+    }
+
+    /** Reads a body, and returns whether a part of it has no copy left although it was not reclaimed. */
+    public CompletableFuture<Boolean> isBodyLost(BodyReference reference) {
+        return readContent(reference, Priority.CATCH_UP)
+                .thenCompose(this::readChunks)
+                .thenApply(_ -> false)
+                .exceptionallyCompose(failure -> UnavailableException.isPermanentLoss(failure)
+                        ? CompletableFuture.completedFuture(
+                                Futures.unwrapFailure(failure) instanceof RecordLostException)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> hasUnreadableChunk(RecordContent content) {
+        return readChunks(content)
+                .thenApply(_ -> false)
+                .exceptionallyCompose(failure -> UnavailableException.isPermanentLoss(failure)
+                        ? CompletableFuture.completedFuture(true)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    /** Whether this node's disk takes no new bodies. */
+    public boolean isFull() {
+        return context.store().isFull();
+    }
+
+    public RecordPush getRecordPush() {
+        return recordPush;
+    }
+
+    public StreamRecovery getRecovery() {
+        return scanner;
+    }
+
+    /** Returns the nodes without which this node cannot catch up in one of its copysets. */
+    public List<Integer> listAwaitedNodeIds() {
+        return maintenance.listAwaitedNodeIds();
+    }
+
+    /** Whether this node or a partner, since its start, has copied every body of its pairs in the copyset. */
+    public boolean isRepaired(int nodeId, int copysetId) {
+        return context.peers().getPeer(nodeId).repairedCopysetIds.contains(copysetId);
+    }
+
+    /** Whether this node has repaired the copyset, and knows of no later damage to its segments. */
+    public boolean isIntact(int copysetId) {
+        return maintenance.isIntact(copysetId);
+    }
+
+    /** Completes when {@link #isIntact} reflects every segment that was deleted or truncated before this call. */
+    public CompletableFuture<?> verifySegmentSizes() {
+        return context.store().verifySegmentSizes(Priority.CATCH_UP);
+    }
+
+    /** Whether this node has no slot, and has deleted every file that held a body. */
+    public boolean isEvacuated() {
+        return maintenance.isEvacuated();
+    }
+
+    @Override
+    public @Nullable StreamId getCurrentStream() {
+        KnownStream stream = opener.getCurrentStream();
+        return stream == null ? null : stream.streamId;
+    }
+
+    @Override
+    public @Nullable OverloadReason checkWritable() {
+        return opener.getCurrentStream() == null ? OverloadReason.NOT_READY : appender.checkWritable();
+    }
+
+    @Override
+    public Append append(RecordContent content) {
+        KnownStream stream = opener.getCurrentStream();
+        if (stream == null) {
+            throw new UnavailableException("this node has no open stream");
+        }
+        if (writer == null || !writer.getStreamId().equals(stream.streamId)) {
+            writer = new StreamWriter(context, appender, recordPush, stream);
+        }
+        return writer.append(content, self.sourceLoad);
+    }
+
+    @Override
+    public boolean isDiskExhausted() {
+        return context.store().isDiskExhausted();
+    }
+
+    @Override
+    public void setSourceLoad(double sourceLoad) {
+        self.sourceLoad = sourceLoad;
+    }
+
+    @Override
+    public CompletableFuture<BodyReference> appendChunk(byte[] chunk) {
+        return CompletableFuture.completedFuture(chunk)
+                .thenCompose(tail -> append(new RecordContent(0, List.of(), null, List.of(), tail))
+                        .durable());
+    }
+
+    @Override
+    public void discardChunks(List<BodyReference> chunks) {
+        chunks.forEach(chunk -> releases.discardCopy(RecordLocation.decode(chunk.encoded())));
+    }
+
+    @Override
+    public CompletableFuture<Void> releaseBody(BodyReference reference, String key) {
+        return releases.sendRelease(
+                        RecordLocation.decode(reference.encoded()),
+                        RecordReleases.newBuilder().addKeys(key).build())
+                .thenAccept(isStored -> {
+                    if (!isStored) {
+                        throw new UnavailableException(
+                                "a replica has not stored the release of reference=" + reference);
+                    }
+                });
+    }
+
+    @Override
+    public void markApplied(MessageId messageId, BodyReference delivered, boolean mayBeDuplicate) {
+        releases.resolveCopies(messageId, delivered, mayBeDuplicate);
+    }
+
+    @Override
+    public boolean isFinished(MessageId messageId) {
+        KnownStream stream = context.streams().getStream(messageId.streamId());
+        return stream.isClosed || stream.checkpoint.contains(messageId.sequence());
+    }
+
+    @Override
+    public void markFinished(MessageId messageId) {
+        context.streams().getStream(messageId.streamId()).checkpoint.add(messageId.sequence());
+    }
+
+    @Override
+    public CompletableFuture<Body> openBody(BodyReference reference, Priority priority) {
+        return readRecord(reference, priority).thenApply(record -> {
+            RecordHeader header = RecordCodec.decodeHeader(record);
+            return header.getChunkReferencesCount() == 0
+                    ? new StoredBody(record, header.getTailSize())
+                    : createBody(RecordCodec.decodeRecord(record), priority);
+        });
+    }
+
+    @Override
+    public Body createBody(RecordContent content, Priority priority) {
+        return content.chunks().isEmpty()
+                ? Body.wrap(content.tail())
+                : new ChunkedBody(content.chunks(), content.tail(), chunk -> openBody(chunk, priority));
+    }
+
+    /** Returns a reference for each copy of {@code messageId} in this node's index. Thread-safe. */
+    public CompletableFuture<List<BodyReference>> findLocalCopies(MessageId messageId) {
+        return CompletableFuture.supplyAsync(
+                        () -> copyFinder
+                                .listLocalCopies(messageId)
+                                .thenApply(copies -> copies.stream()
+                                        .map(RecordLocation::toReference)
+                                        .toList()),
+                        context.environment().getEventLoop())
+                .thenCompose(Function.identity());
+    }
+
+    /** Thread-safe. */
+    public CompletableFuture<RecordContent> readContent(BodyReference reference, Priority priority) {
+        return readRecord(reference, priority).thenApply(RecordCodec::decodeRecord);
+    }
+
+    private CompletableFuture<byte[]> readRecord(BodyReference reference, Priority priority) {
+        return CompletableFuture.supplyAsync(
+                        () -> copyFinder
+                                .readAnyCopy(List.of(RecordLocation.decode(reference.encoded())), priority)
+                                .thenApply(CopyFinder.Copy::record),
+                        context.environment().getEventLoop())
+                .thenCompose(Function.identity());
+    }
+
+    private CompletableFuture<Void> readChunks(RecordContent content) {
+        return Futures.runSequentially(
+                context.environment(), content.chunks(), chunk -> readContent(chunk, Priority.CATCH_UP));
+    }
+
+    private CompletableFuture<InventoryResponse> createInventory() {
+        CompletableFuture<MessageId> settled = writer == null
+                ? CompletableFuture.completedFuture(new MessageId(new StreamId(context.getNodeId(), 0), 0))
+                : writer.awaitSettled();
+        List<Integer> repairedCopysetIds = List.copyOf(self.repairedCopysetIds);
+        return settled.thenCombine(
+                context.store().queryIndex(Priority.CATCH_UP, LogIndex::listStoredStreams), (last, streamIds) -> {
+                    InventoryResponse.Builder response = InventoryResponse.newBuilder()
+                            .setSettledEpoch(last.streamId().epoch())
+                            .setSettledSequence(last.sequence())
+                            .addAllRepairedCopysetIds(repairedCopysetIds)
+                            .setMapEpoch(context.getMap().epoch())
+                            .setIsDurable(last.streamId().equals(getCurrentStream()));
+                    // A replay must also report the streams of which no record is left.
+                    context.streams()
+                            .listStreams(stream -> (stream.hasLostPair || !stream.checkpoint.isEmpty())
+                                    && !streamIds.contains(stream.streamId))
+                            .forEach(stream -> response.addOtherStreams(stream.encodeState()));
+                    for (StreamId streamId : streamIds) {
+                        KnownStream stream = context.streams().findStream(streamId);
+                        response.addStoredStreams(
+                                stream != null
+                                        ? stream.encodeState()
+                                        : StreamState.newBuilder()
+                                                .setNodeId(streamId.nodeId())
+                                                .setEpoch(streamId.epoch())
+                                                .build());
+                    }
+                    return response.build();
+                });
+    }
+
+    private void persistCheckpoints() {
+        context.streams()
+                .persistStreams()
+                .whenComplete((_, _) -> context.schedule(CHECKPOINT_INTERVAL.toNanos(), this::persistCheckpoints));
+    }
+
+    private final class Heartbeats implements Membership.HeartbeatExtension {
+        @Override
+        public ByteString createPayload(int partnerNodeId) {
+            LogHeartbeat.Builder heartbeat = LogHeartbeat.newBuilder()
+                    .setCurrentEpoch(self.currentEpoch)
+                    .setIncarnation(self.incarnation)
+                    .addAllReadyCopysetIds(context.store().isIndexBlocked() ? List.of() : self.readyCopysetIds)
+                    .addAllRepairedCopysetIds(self.repairedCopysetIds)
+                    .setSourceLoad((float) self.sourceLoad)
+                    .setIsFull(context.store().isFull());
+            KnownStream ownStream = opener.getCurrentStream();
+            if (ownStream != null) {
+                heartbeat.addStreams(ownStream.encodeState());
+            }
+            KnownStream partnerStream = context.streams()
+                    .findStream(new StreamId(partnerNodeId, context.peers().getPeer(partnerNodeId).currentEpoch));
+            if (partnerStream != null) {
+                heartbeat.addStreams(partnerStream.encodeState());
+            }
+            return heartbeat.build().toByteString();
+        }
+
+        @Override
+        public void onPayload(int partnerNodeId, ByteString payload) throws InvalidProtocolBufferException {
+            LogHeartbeat heartbeat = LogHeartbeat.parseFrom(payload);
+            PeerTable.Peer peer = context.peers().getPeer(partnerNodeId);
+            peer.currentEpoch = heartbeat.getCurrentEpoch();
+            peer.incarnation = heartbeat.getIncarnation();
+            peer.isFull = heartbeat.getIsFull();
+            peer.sourceLoad = heartbeat.getSourceLoad();
+            peer.readyCopysetIds.clear();
+            peer.readyCopysetIds.addAll(heartbeat.getReadyCopysetIdsList());
+            peer.repairedCopysetIds.clear();
+            peer.repairedCopysetIds.addAll(heartbeat.getRepairedCopysetIdsList());
+            heartbeat.getStreamsList().forEach(context.streams()::mergeState);
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** Assembles the message log of one node. */
+package io.stageflow.cluster.log.replicated;

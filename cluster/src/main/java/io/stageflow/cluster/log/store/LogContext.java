@@ -1,0 +1,59 @@
+package io.stageflow.cluster.log.store;
+
+import com.google.protobuf.MessageLite;
+import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.log.LogMethods;
+import io.stageflow.cluster.log.RecordLocation;
+import io.stageflow.cluster.log.proto.ReadResponse;
+import io.stageflow.cluster.membership.ClusterMap;
+import io.stageflow.cluster.membership.Membership;
+import io.stageflow.cluster.rpc.Packet;
+import io.stageflow.cluster.rpc.Rpc;
+import io.stageflow.cluster.rpc.RpcMethod;
+import io.stageflow.core.scheduler.EventLoop;
+import io.stageflow.core.scheduler.Priority;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** What all parts of one node's message log use. */
+public record LogContext(
+        NodeEnvironment environment,
+        Rpc rpc,
+        Membership membership,
+        LogStore store,
+        StreamTable streams,
+        PeerTable peers) {
+    public int getNodeId() {
+        return environment.getNodeId();
+    }
+
+    public ClusterMap getMap() {
+        return membership.getMap();
+    }
+
+    public CompletableFuture<Packet<ReadResponse>> readLocalRecords(List<RecordLocation> locations, Priority priority) {
+        ReadResponse response = ReadResponse.newBuilder()
+                .setMapEpoch(getMap().epoch())
+                .addAllRepairedCopysetIds(peers.getPeer(getNodeId()).repairedCopysetIds)
+                .build();
+        return store.readRecords(locations, priority).thenApply(records -> new Packet<>(response, records));
+    }
+
+    public long getNanoTime() {
+        return environment.getEventLoop().getNanoTime();
+    }
+
+    public EventLoop.Timer schedule(long delayNanos, Runnable task) {
+        return environment.getEventLoop().schedule(delayNanos, task);
+    }
+
+    /** Whether the node's data is gone for good, so that nobody waits for it. */
+    public boolean isLost(int nodeId) {
+        return getMap().isLost(nodeId);
+    }
+
+    public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
+            int nodeId, RpcMethod<Q, R> method, Q request) {
+        return rpc.call(nodeId, method, Packet.of(request), LogMethods.TIMEOUT).thenApply(Packet::message);
+    }
+}

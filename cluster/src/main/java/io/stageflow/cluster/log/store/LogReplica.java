@@ -1,0 +1,275 @@
+package io.stageflow.cluster.log.store;
+
+import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.log.LogMethods;
+import io.stageflow.cluster.log.MessageId;
+import io.stageflow.cluster.log.RecordCodec;
+import io.stageflow.cluster.log.RecordLocation;
+import io.stageflow.cluster.log.StreamId;
+import io.stageflow.cluster.log.proto.AppendRequest;
+import io.stageflow.cluster.log.proto.AppendResponse;
+import io.stageflow.cluster.log.proto.BatchHeader;
+import io.stageflow.cluster.log.proto.IndexedBatch;
+import io.stageflow.cluster.log.proto.ListRequest;
+import io.stageflow.cluster.log.proto.ListResponse;
+import io.stageflow.cluster.log.proto.MemberRequirement;
+import io.stageflow.cluster.log.proto.ReadRequest;
+import io.stageflow.cluster.log.proto.ReadResponse;
+import io.stageflow.cluster.log.proto.ScanResponse;
+import io.stageflow.cluster.log.proto.StreamExchange;
+import io.stageflow.cluster.log.proto.StreamState;
+import io.stageflow.cluster.log.proto.WindowRequest;
+import io.stageflow.cluster.log.proto.WindowResponse;
+import io.stageflow.cluster.log.store.StreamTable.KnownStream;
+import io.stageflow.cluster.membership.Placement;
+import io.stageflow.cluster.rpc.Packet;
+import io.stageflow.cluster.rpc.Rpc;
+import io.stageflow.core.graph.UnavailableException;
+import io.stageflow.core.scheduler.Priority;
+import io.stageflow.core.util.SequenceSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Answers the log's requests from the local store. Owned by the event loop. */
+public final class LogReplica {
+    public static final int LIST_PAGE_SIZE = 512;
+
+    private static final int MAX_FILTERED_BYTES = 32 << 20;
+    private static final int FILTER_STEP_SIZE_BYTES = 2 << 20;
+
+    private final LogContext context;
+    private final PeerTable.Peer self;
+
+    public LogReplica(LogContext context) {
+        this.context = context;
+        this.self = context.peers().getPeer(context.getNodeId());
+    }
+
+    public void registerHandlers() {
+        Rpc rpc = context.rpc();
+        rpc.registerHandler(
+                LogMethods.WINDOW, (_, request) -> readWindow(request.message()).thenApply(Packet::of));
+        rpc.registerHandler(
+                LogMethods.APPEND,
+                (_, request) ->
+                        appendBatch(request.message(), request.attachments()).thenApply(Packet::of));
+
+        rpc.registerHandler(LogMethods.READ, (_, request) -> readRecords(request.message()));
+        rpc.registerHandler(
+                LogMethods.EXCHANGE,
+                (senderNodeId, request) ->
+                        exchangeStreams(senderNodeId, request.message()).thenApply(Packet::of));
+        rpc.registerHandler(
+                LogMethods.SCAN,
+                (_, request) -> scanStream(request.message())
+                        .thenApply(response -> Packet.of(response.toBuilder()
+                                .setMapEpoch(context.getMap().epoch())
+                                .build())));
+        rpc.registerHandler(
+                LogMethods.LIST, (_, request) -> listBatches(request.message()).thenApply(Packet::of));
+    }
+
+    private CompletableFuture<AppendResponse> appendBatch(AppendRequest request, List<byte[]> records) {
+        RecordLocation location = RecordLocation.getFirst(request.getBatch());
+        KnownStream stream = request.hasStream() ? context.streams().mergeState(request.getStream()) : null;
+        if (stream != null && stream.isFenced) {
+            throw new UnavailableException("streamId=" + location.messageId().streamId() + " is fenced");
+        }
+        // A takeover's copy is of an accepted message, so it may use the disk reserve.
+        if (!self.readyCopysetIds.contains(location.copysetId())
+                || (request.hasStream() && context.store().isFull())) {
+            throw new UnavailableException(
+                    "this node is full, or has not caught up in copysetId=" + location.copysetId());
+        }
+        CompletableFuture<Void> streamStored = stream == null
+                ? CompletableFuture.completedFuture(null)
+                : context.streams().persistIdentity(stream);
+        return context.store().appendBatch(request.getBatch(), records).thenCombine(streamStored, (_, _) -> {
+            List<Integer> nodeIds = location.listNodeIds(context.getMap());
+            if (!nodeIds.contains(context.getNodeId())) {
+                throw new UnavailableException("this node is not in the pair " + nodeIds);
+            }
+            int peerNodeId = nodeIds.get(1 - nodeIds.indexOf(context.getNodeId()));
+            // The pair of a lost member must not complete, since sealing no longer fences that member.
+            long peerIncarnation =
+                    context.isLost(peerNodeId) ? 0 : context.peers().getPeer(peerNodeId).incarnation;
+            return AppendResponse.newBuilder()
+                    .setIncarnation(self.incarnation)
+                    .setPeerIncarnation(peerIncarnation)
+                    .build();
+        });
+    }
+
+    private CompletableFuture<Packet<ReadResponse>> readRecords(ReadRequest request) {
+        List<RecordLocation> locations = request.getLocationsList().stream()
+                .map(location -> RecordLocation.decode(location.toByteArray()))
+                .toList();
+        return context.readLocalRecords(locations, Priority.valueOf(request.getPriority()));
+    }
+
+    private CompletableFuture<StreamExchange> exchangeStreams(int senderNodeId, StreamExchange request) {
+        // With a stale map, a member would catch up from nodes that have left its copyset.
+        if (request.hasCopysetId() && request.getMapEpoch() != context.getMap().epoch()) {
+            throw new UnavailableException("this node does not have mapEpoch=" + request.getMapEpoch());
+        }
+        checkRequirement(request.getRequirement());
+        context.peers().getPeer(senderNodeId).incarnation = request.getIncarnation();
+        CompletableFuture<?>[] durable = request.getStreamsList().stream()
+                .map(context.streams()::mergeState)
+                .map(context.streams()::persistStream)
+                .toArray(CompletableFuture<?>[]::new);
+        StreamExchange.Builder response = StreamExchange.newBuilder().setIncarnation(self.incarnation);
+        context.streams()
+                .listStreams(
+                        stream -> (request.hasWriterNodeId() && stream.streamId.nodeId() == request.getWriterNodeId())
+                                || (request.hasCopysetId() && stream.copysetIds.contains(request.getCopysetId())))
+                .forEach(stream -> response.addStreams(stream.encodeState()));
+        return CompletableFuture.allOf(durable).thenApply(_ -> response.build());
+    }
+
+    private CompletableFuture<ScanResponse> scanStream(StreamState request) {
+        KnownStream stream = context.streams().mergeState(request);
+        ScanResponse.Builder response = ScanResponse.newBuilder()
+                .addAllReadyCopysetIds(self.readyCopysetIds)
+                .setStream(stream.encodeState());
+        if (stream.isClosed) {
+            return CompletableFuture.completedFuture(response.build());
+        }
+        SequenceSet checkpoint = SequenceSet.fromDeltas(response.getStream().getCheckpointDeltasList());
+        MessageId firstUnfinished = new MessageId(stream.streamId, checkpoint.findNextAbsent(1));
+        CompletableFuture<Void> fenced = request.getIsFenced()
+                ? context.streams().persistStream(stream)
+                : CompletableFuture.completedFuture(null);
+        return fenced.thenCompose(_ -> context.store().queryIndex(Priority.ACCEPTED, index -> {
+            for (int copysetId : stream.copysetIds) {
+                for (int excludedSlot = 0; excludedSlot < Placement.COPYSET_SIZE; excludedSlot++) {
+                    index
+                            .listBatchesFrom(
+                                    new RecordLocation(copysetId, excludedSlot, false, firstUnfinished),
+                                    Integer.MAX_VALUE)
+                            .stream()
+                            .map(IndexedBatch::getHeader)
+                            .filter(batch -> checkpoint.findNextAbsent(RecordLocation.getFirst(batch)
+                                            .messageId()
+                                            .sequence())
+                                    <= RecordLocation.getLast(batch).messageId().sequence())
+                            .forEach(response::addBatches);
+                }
+            }
+            return response.build();
+        }));
+    }
+
+    private CompletableFuture<WindowResponse> readWindow(WindowRequest request) {
+        context.getMap()
+                .listCopysets(context.getNodeId())
+                .forEach(copyset -> checkRequirement(MemberRequirement.newBuilder()
+                        .setCopysetId(copyset.copysetId())
+                        .setIsRepaired(request.getRepairedCopysetIdsList().contains(copyset.copysetId()))
+                        .build()));
+        return context.store()
+                .queryIndex(Priority.CATCH_UP, index -> listWindow(index, request))
+                .thenCompose(window -> addUnrelatedSequences(
+                        window, request.getPartitionId(), SequenceSet.fromDeltas(request.getCoveredDeltasList())));
+    }
+
+    /**
+     * Reads records locally, so that the replay need not fetch those of other partitions. Stops early to meet the
+     * caller's timeout.
+     */
+    private CompletableFuture<WindowResponse> addUnrelatedSequences(
+            WindowResponse window, int partitionId, SequenceSet covered) {
+        WindowResponse.Builder response = window.toBuilder();
+        List<List<RecordLocation>> steps = new ArrayList<>();
+        long sizeBytes = 0;
+        for (BatchHeader batch : window.getBatchesList()) {
+            RecordLocation first = RecordLocation.getFirst(batch);
+            for (int index = 0; index < batch.getRecordSizesCount() && sizeBytes < MAX_FILTERED_BYTES; index++) {
+                if (covered.contains(first.messageId().sequence() + index)) {
+                    continue;
+                }
+                if (batch.getPredecessorDistances(index) >= 0) {
+                    if (sizeBytes >= (long) steps.size() * FILTER_STEP_SIZE_BYTES) {
+                        steps.add(new ArrayList<>());
+                    }
+                    steps.getLast().add(first.addToSequence(index));
+                    sizeBytes += batch.getRecordSizes(index);
+                } else {
+                    response.addUnrelatedSequences(first.messageId().sequence() + index);
+                }
+            }
+        }
+
+        long deadlineNanos = context.getNanoTime() + LogMethods.TIMEOUT.toNanos() / 2;
+        return Futures.runSequentially(
+                        context.environment(),
+                        steps,
+                        locations -> context.getNanoTime() - deadlineNanos > 0
+                                ? CompletableFuture.completedFuture(null)
+                                : context.store()
+                                        .readRecords(locations, Priority.CATCH_UP)
+                                        .thenAccept(records -> {
+                                            for (int index = 0; index < records.size(); index++) {
+                                                MessageId messageId =
+                                                        locations.get(index).messageId();
+                                                if (RecordCodec.isIntact(messageId, records.get(index))
+                                                        && RecordCodec.decodeHeader(records.get(index))
+                                                                .getKeysList()
+                                                                .stream()
+                                                                .noneMatch(key -> context.getMap()
+                                                                                .findPartitionId(key)
+                                                                        == partitionId)) {
+                                                    response.addUnrelatedSequences(messageId.sequence());
+                                                }
+                                            }
+                                        }))
+                .thenApply(_ -> response.build());
+    }
+
+    private WindowResponse listWindow(LogIndex index, WindowRequest request) {
+        WindowResponse.Builder response = WindowResponse.newBuilder();
+        MessageId start = new MessageId(
+                new StreamId(
+                        request.getStream().getNodeId(), request.getStream().getEpoch()),
+                request.getStartSequence());
+        for (RecordLocation pair : index.listFirstOfEachPair()) {
+            for (boolean isCopy : List.of(false, true)) {
+                List<IndexedBatch> next = index.listBatchesFrom(
+                        new RecordLocation(pair.copysetId(), pair.excludedSlot(), isCopy, start), 1);
+                while (!next.isEmpty()
+                        && RecordLocation.getFirst(next.getFirst().getHeader())
+                                        .messageId()
+                                        .sequence()
+                                < request.getEndSequence()) {
+                    response.addBatches(next.getFirst().getHeader());
+                    next = index.listBatchesFrom(
+                            RecordLocation.getLast(next.getFirst().getHeader()).addToSequence(1), 1);
+                }
+                response.setHasLaterRecords(response.getHasLaterRecords() || !next.isEmpty());
+            }
+        }
+        return response.setMapEpoch(context.getMap().epoch()).build();
+    }
+
+    private void checkRequirement(MemberRequirement requirement) {
+        int copysetId = requirement.getCopysetId();
+        if ((requirement.getIsReady() && !self.readyCopysetIds.contains(copysetId))
+                || (requirement.getIsCompleteSource()
+                        && !context.peers().completeSourceCopysetIds.contains(copysetId))
+                || (requirement.getIsRepaired() && !self.repairedCopysetIds.contains(copysetId))) {
+            throw new UnavailableException("this node is still copying in copysetId=" + copysetId);
+        }
+    }
+
+    private CompletableFuture<ListResponse> listBatches(ListRequest request) {
+        checkRequirement(request.getRequirement());
+        return context.store().queryIndex(Priority.CATCH_UP, index -> {
+            List<IndexedBatch> batches = index.listBatches(
+                    request.getStartKey().toByteArray(), request.getEndKey().toByteArray(), LIST_PAGE_SIZE);
+            return ListResponse.newBuilder()
+                    .addAllBatches(batches.stream().map(IndexedBatch::getHeader).toList())
+                    .build();
+        });
+    }
+}

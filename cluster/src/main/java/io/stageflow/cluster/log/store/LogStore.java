@@ -1,0 +1,359 @@
+package io.stageflow.cluster.log.store;
+
+import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.io.KeyValueStore;
+import io.stageflow.cluster.io.MemoryShare;
+import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.log.RecordLocation;
+import io.stageflow.cluster.log.proto.BatchHeader;
+import io.stageflow.cluster.log.proto.IndexedBatch;
+import io.stageflow.cluster.log.proto.ReleaseEntry;
+import io.stageflow.cluster.log.proto.ReleaseList;
+import io.stageflow.cluster.log.proto.SegmentEntry;
+import io.stageflow.cluster.log.proto.StreamState;
+import io.stageflow.core.graph.UnavailableException;
+import io.stageflow.core.scheduler.Priority;
+import io.stageflow.core.scheduler.TaskExecutor;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The local storage of the message log: group commit for all streams, and checksummed reads. Owned by the event loop.
+ */
+public final class LogStore {
+    /** The result of reading a record that is missing or corrupt. */
+    public static final byte[] NO_RECORD = {};
+
+    /** The result of reading a dead record that its keys have not released. */
+    public static final byte[] DISCARDED_RECORD = {0, 0};
+
+    /** The result of reading a released record. */
+    public static final byte[] RECLAIMED_RECORD = {0};
+
+    private static final int MIN_RECLAIMED_BYTES = 256 << 10;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(LogStore.class);
+    private static final int MAX_COMMIT_SIZE_BYTES = 2 << 20;
+    /** Bounds the segment bytes that the next start must index again. */
+    private static final int INDEX_FLUSH_INTERVAL_BYTES = 256 << 20;
+
+    private static final int MAX_RECENT_BATCH_BYTES = 16 << 20;
+
+    private static final Duration SPACE_CHECK_INTERVAL = Duration.ofMillis(250);
+    private static final int FAILURE_CHECK_COUNT = 8;
+
+    private record PendingEntry(SegmentFiles.Entry entry, int sizeBytes, CompletableFuture<Void> durable) {}
+
+    private final NodeEnvironment environment;
+    private final SegmentFiles segments;
+    private final LogIndex index;
+    private final DiskReserve reserve;
+    private final TaskExecutor writeExecutor;
+    public final TaskExecutor readExecutor;
+    private final ArrayDeque<PendingEntry> pendingEntries = new ArrayDeque<>();
+    private Consumer<BatchHeader> corruptionListener = _ -> {};
+    private final SegmentReader reader;
+
+    private Runnable writeFailureListener = () -> {};
+    private Runnable damageListener = () -> {};
+    private KeyValueStore.WriteStatus indexStatus = KeyValueStore.WriteStatus.WRITABLE;
+    private CompletableFuture<Void> lastEntryDurable = CompletableFuture.completedFuture(null);
+    private long pendingBytes;
+    private long writtenBytes;
+    private long writtenBytesAtFlush;
+    private long syncCount;
+    private boolean isCommitting;
+    private long freeBytes = Long.MAX_VALUE;
+    private int remainingFailureChecks;
+
+    public LogStore(NodeEnvironment environment) {
+        this.environment = environment;
+        segments = new SegmentFiles(
+                environment.getDisk(), () -> environment.getEventLoop().execute(() -> damageListener.run()));
+        index = new LogIndex(
+                environment.getKeyValueStore(),
+                Math.min(MAX_RECENT_BATCH_BYTES, MemoryShare.MESSAGE_LOG.getBytes(environment) / 4));
+        reader = new SegmentReader(
+                segments, index, batch -> environment.getEventLoop().execute(() -> corruptionListener.accept(batch)));
+        reserve = new DiskReserve(environment.getDisk(), environment.getMemoryBudgetBytes());
+        writeExecutor = environment.createBlockingExecutor("log-write", 1);
+        readExecutor = environment.createBlockingExecutor("log-read", environment.getReadThreadCount());
+        environment.getMetrics().registerCounter("log_written_bytes", "Record bytes that this node stored", () ->
+                (double) writtenBytes);
+        environment.getMetrics().registerCounter("log_syncs", "Group commits of the message log", () ->
+                (double) syncCount);
+    }
+
+    /** Indexes the entries that the key-value store lost, and returns the stored stream states. Blocks. */
+    public List<StreamState> open() {
+        long position = index.getPosition();
+        try {
+            segments.replayEntries(position, (entry, entryPosition) -> {
+                IndexUpdate update = new IndexUpdate(index);
+                update.addEntry(entry, entryPosition);
+                // The position names the segment, so that its id is not used again if its file is deleted.
+                update.commit(Math.max(position, entryPosition >>> 32 << 32));
+            });
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot replay the message log", exception);
+        }
+        checkFreeSpace();
+        return index.listStreams();
+    }
+
+    public void setWriteFailureListener(Runnable writeFailureListener) {
+        this.writeFailureListener = writeFailureListener;
+    }
+
+    /** {@code damageListener} runs when any number of stored batches may have become unreadable. */
+    public void setDamageListener(Runnable damageListener) {
+        this.damageListener = damageListener;
+    }
+
+    public void setCorruptionListener(Consumer<BatchHeader> corruptionListener) {
+        this.corruptionListener = corruptionListener;
+    }
+
+    /** Whether new bodies must go elsewhere, because the disk has reached its reserve or a write has just failed. */
+    public boolean isFull() {
+        return !reserve.allowsNewBodies(freeBytes)
+                || remainingFailureChecks > 0
+                || indexStatus == KeyValueStore.WriteStatus.DISK_FULL;
+    }
+
+    /** Whether the index takes no writes, for another reason than a full disk. */
+    public boolean isIndexBlocked() {
+        return indexStatus == KeyValueStore.WriteStatus.STALLED || indexStatus == KeyValueStore.WriteStatus.FAILED;
+    }
+
+    public boolean isDiskExhausted() {
+        return !reserve.allowsDeferredWrites(freeBytes);
+    }
+
+    /** Completes when the batch and all earlier entries are durable and indexed. */
+    public CompletableFuture<Void> appendBatch(BatchHeader batch, List<byte[]> records) {
+        if (pendingBytes > MemoryShare.MESSAGE_LOG.getBytes(environment) / 2) {
+            return CompletableFuture.failedFuture(
+                    new UnavailableException("the log's write queue is full: pendingBytes=" + pendingBytes));
+        }
+        return appendEntry(
+                new SegmentFiles.Entry(SegmentEntry.newBuilder().setBatch(batch).build(), records));
+    }
+
+    /** Completes when the state and all earlier entries are durable and indexed. */
+    CompletableFuture<Void> appendStream(StreamState stream) {
+        return appendEntry(new SegmentFiles.Entry(
+                SegmentEntry.newBuilder().setStream(stream).build(), List.of()));
+    }
+
+    public CompletableFuture<Void> appendReleases(List<ReleaseEntry> releases) {
+        return releases.isEmpty()
+                ? CompletableFuture.completedFuture(null)
+                : appendEntry(new SegmentFiles.Entry(
+                        SegmentEntry.newBuilder()
+                                .setReleases(ReleaseList.newBuilder().addAllEntries(releases))
+                                .build(),
+                        List.of()));
+    }
+
+    /** Completes when every entry that is queued now has been indexed or has failed. */
+    public CompletableFuture<Void> awaitPendingEntries() {
+        return Futures.recoverFromOperatingError(lastEntryDurable, () -> {});
+    }
+
+    /** Removes batches from the index, which leaves their bytes to compaction. */
+    public CompletableFuture<Integer> removeBatches(List<BatchHeader> batches) {
+        return writeExecutor.submit(Priority.ACCEPTED, () -> {
+            IndexUpdate update = new IndexUpdate(index);
+            batches.forEach(update::removeBatch);
+            update.commit(index.getPosition());
+            return batches.size();
+        });
+    }
+
+    /** Returns segments that are at least half dead, and whose live bytes fit in a quarter of the free space. */
+    public CompletableFuture<Set<Long>> selectSparseSegments() {
+        return readExecutor.submit(Priority.REPAIR, () -> {
+            Set<Long> segmentIds = new TreeSet<>();
+            long remainingBytes = environment.getDisk().getFreeBytes() / 4;
+            for (Map.Entry<Long, Long> segment : segments.getSegmentSizes().entrySet()) {
+                long liveBytes = index.getLiveBytes(segment.getKey());
+                if (segment.getValue() - liveBytes >= Math.max(liveBytes, MIN_RECLAIMED_BYTES)
+                        && liveBytes <= remainingBytes) {
+                    remainingBytes -= liveBytes;
+                    segmentIds.add(segment.getKey());
+                }
+            }
+            return segmentIds;
+        });
+    }
+
+    public Set<Long> listSegmentIds() {
+        return new TreeSet<>(segments.getSegmentSizes().keySet());
+    }
+
+    /** Completes when nothing more is appended to the segments. */
+    public CompletableFuture<?> closeSegments(Set<Long> segmentIds) {
+        return writeExecutor.submit(Priority.ACCEPTED, () -> {
+            for (long segmentId : segmentIds) {
+                segments.closeSegment(segmentId);
+            }
+            return true;
+        });
+    }
+
+    /** Reports deleted and truncated segments to the damage listener, before the result completes. */
+    public CompletableFuture<?> verifySegmentSizes(Priority priority) {
+        return readExecutor
+                .submit(priority, () -> {
+                    reader.verifySizes();
+                    return true;
+                })
+                .thenRunAsync(() -> {}, environment.getEventLoop());
+    }
+
+    /**
+     * Returns the local copy of each batch, unless the index lacks it or its bytes are missing or known to be damaged.
+     */
+    public CompletableFuture<List<Optional<IndexedBatch>>> findStoredBatches(List<BatchHeader> batches) {
+        return readExecutor.submit(Priority.CATCH_UP, () -> reader.findStoredBatches(batches));
+    }
+
+    /** Makes the index durable, deletes segments to which it does not refer, and returns their size in bytes. */
+    public CompletableFuture<Long> deleteSegments(Set<Long> segmentIds) {
+        return readExecutor.submit(Priority.REPAIR, () -> {
+            environment.getKeyValueStore().flush();
+            long sizeBytes = 0;
+            for (long segmentId : segmentIds) {
+                sizeBytes += reader.deleteSegment(segmentId);
+            }
+            return sizeBytes;
+        });
+    }
+
+    public <T> CompletableFuture<T> queryIndex(Priority priority, Function<LogIndex, T> query) {
+        return readExecutor.submit(priority, () -> query.apply(index));
+    }
+
+    /**
+     * Returns the record at each location, {@link #RECLAIMED_RECORD}, {@link #DISCARDED_RECORD} or {@link #NO_RECORD}.
+     */
+    public CompletableFuture<List<byte[]>> readRecords(List<RecordLocation> locations, Priority priority) {
+        return readExecutor.submit(priority, () -> reader.readRecords(locations, /* includesDeadRecords= */ false));
+    }
+
+    /** Returns the bytes of a dead record, or what {@link #readRecords} does if compaction has removed them. */
+    public CompletableFuture<byte[]> readDeadRecord(RecordLocation location) {
+        return readExecutor.submit(
+                Priority.CATCH_UP,
+                () -> reader.readRecords(List.of(location), /* includesDeadRecords= */ true)
+                        .getFirst());
+    }
+
+    /**
+     * Verifies and returns the first {@code maxCount} batches from {@code startKey}; corrupt ones go to the corruption
+     * listener.
+     */
+    public CompletableFuture<List<IndexedBatch>> verifyBatches(byte[] startKey, int maxCount) {
+        return readExecutor.submit(Priority.REPAIR, () -> reader.verifyBatches(startKey, maxCount));
+    }
+
+    private CompletableFuture<Void> appendEntry(SegmentFiles.Entry entry) {
+        PendingEntry pending = new PendingEntry(
+                entry,
+                entry.records().stream().mapToInt(record -> record.length).sum(),
+                new CompletableFuture<>());
+        pendingEntries.add(pending);
+        lastEntryDurable = pending.durable();
+        pendingBytes += pending.sizeBytes();
+        if (!isCommitting) {
+            isCommitting = true;
+            environment.getEventLoop().execute(this::commitEntries);
+        }
+        return pending.durable();
+    }
+
+    private void commitEntries() {
+        isCommitting = !pendingEntries.isEmpty();
+        if (!isCommitting) {
+            return;
+        }
+        List<PendingEntry> group = new ArrayList<>();
+        long startBytes = pendingBytes;
+        while (!pendingEntries.isEmpty() && startBytes - pendingBytes < MAX_COMMIT_SIZE_BYTES) {
+            group.add(pendingEntries.remove());
+            pendingBytes -= group.getLast().sizeBytes();
+        }
+        writtenBytes += startBytes - pendingBytes;
+        syncCount++;
+        Futures.handleResult(
+                environment,
+                writeExecutor.submit(Priority.ACCEPTED, () -> writeGroup(group)),
+                _ -> {
+                    commitEntries();
+                    group.forEach(pending -> pending.durable().complete(null));
+                    flushIndexIfDue();
+                },
+                failure -> {
+                    if (remainingFailureChecks == 0) {
+                        LOGGER.error(
+                                "A write to the message log failed; bodies go to other nodes: {}", failure.toString());
+                    }
+                    remainingFailureChecks = FAILURE_CHECK_COUNT;
+                    writeFailureListener.run();
+                    commitEntries();
+                    group.forEach(pending -> pending.durable().completeExceptionally(failure));
+                });
+    }
+
+    private long writeGroup(List<PendingEntry> group) throws IOException {
+
+        IndexUpdate update = new IndexUpdate(index);
+        long endPosition =
+                segments.appendEntries(group.stream().map(PendingEntry::entry).toList(), update::addEntry);
+        update.commit(endPosition);
+        return endPosition;
+    }
+
+    private void checkFreeSpace() {
+        indexStatus = environment.getKeyValueStore().probeWrite();
+        remainingFailureChecks = Math.max(0, remainingFailureChecks - 1);
+        Futures.handleResult(
+                environment,
+                readExecutor.submit(Priority.ACCEPTED, reserve::adjustReserve),
+                this::recordFreeSpace,
+                _ -> recordFreeSpace(0));
+    }
+
+    private void recordFreeSpace(long measuredBytes) {
+        freeBytes = measuredBytes;
+        environment.getEventLoop().schedule(SPACE_CHECK_INTERVAL.toNanos(), this::checkFreeSpace);
+    }
+
+    private void flushIndexIfDue() {
+        if (writtenBytes - writtenBytesAtFlush >= INDEX_FLUSH_INTERVAL_BYTES) {
+            writtenBytesAtFlush = writtenBytes;
+            Futures.handleResult(
+                    environment,
+                    readExecutor.submit(Priority.REPAIR, () -> {
+                        environment.getKeyValueStore().flush();
+                        return true;
+                    }),
+                    _ -> {},
+                    failure -> LOGGER.warn("Cannot flush the log index: {}", failure.toString()));
+        }
+    }
+}

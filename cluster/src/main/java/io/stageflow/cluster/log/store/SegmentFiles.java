@@ -1,0 +1,312 @@
+package io.stageflow.cluster.log.store;
+
+import io.stageflow.cluster.io.Disk;
+import io.stageflow.cluster.io.DiskFile;
+import io.stageflow.cluster.log.RecordCodec;
+import io.stageflow.cluster.log.RecordLocation;
+import io.stageflow.cluster.log.proto.BatchHeader;
+import io.stageflow.cluster.log.proto.IndexedBatch;
+import io.stageflow.cluster.log.proto.SegmentEntry;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The segment files of a node. Every method blocks. One thread writes; any thread reads.
+ *
+ * <p>A position holds a segment id in its high 32 bits and an offset in its low 32 bits. A process never appends to a
+ * segment of an earlier process or after a failed write, so a torn entry is always the last of its segment.
+ */
+final class SegmentFiles {
+    /** An entry with the records of its batch. */
+    record Entry(SegmentEntry header, List<byte[]> records) {}
+
+    /** Receives an entry and the position of its first record. */
+    interface EntryVisitor {
+        void visitEntry(SegmentEntry header, long position);
+    }
+
+    private static final String DIRECTORY = "log";
+    private static final int MAGIC = 0x53464C47;
+    private static final int FORMAT_VERSION = 2;
+    static final int PREFIX_SIZE_BYTES = 12;
+    private static final int MAX_HEADER_SIZE_BYTES = 16 << 20;
+    private static final int SEGMENT_SIZE_BYTES = 128 << 20;
+
+    /** Only this many bytes at the end of a segment can have been written without a successful sync. */
+    private static final int MAX_UNSYNCED_BYTES = 4 << 20;
+
+    private final Disk disk;
+
+    /** By segment id: the size at the start of the process, or after the last write or detected truncation. */
+    private final NavigableMap<Long, Long> knownSizes = new ConcurrentSkipListMap<>();
+
+    /** The segments in which this process has found damage. */
+    private final Set<Long> damagedSegmentIds = ConcurrentHashMap.newKeySet();
+
+    /** The highest segment that was truncated or deleted while this process ran. Nothing more is appended to it. */
+    private final AtomicLong truncatedSegmentId = new AtomicLong();
+
+    private final Runnable damageListener;
+    private ByteBuffer buffer = ByteBuffer.allocate(0);
+    private @Nullable DiskFile activeFile;
+    private long activeSegmentId;
+    private int activeOffset;
+
+    /** {@code damageListener} runs on the thread that finds a segment damaged, or shorter than before. */
+    SegmentFiles(Disk disk, Runnable damageListener) {
+        this.damageListener = damageListener;
+        this.disk = disk;
+    }
+
+    /** Visits the entries from {@code startPosition} on, after making them durable. */
+    void replayEntries(long startPosition, EntryVisitor visitor) throws IOException {
+        activeSegmentId = startPosition >>> 32;
+        for (long segmentId : listSegmentIds()) {
+            knownSizes.put(segmentId, readSizeBytes(segmentId));
+            if (segmentId >= startPosition >>> 32) {
+                activeSegmentId = segmentId;
+                try (DiskFile file = openSegment(segmentId << 32)) {
+                    rewriteTail(file);
+                    disk.syncDirectory(DIRECTORY);
+                    replaySegment(file, Math.max(startPosition, segmentId << 32 | PREFIX_SIZE_BYTES), visitor);
+                }
+            }
+        }
+    }
+
+    /**
+     * Makes what the page cache returns durable. A sync alone does not: after a failed one, Linux keeps the unwritten
+     * pages and marks them clean.
+     */
+    private static void rewriteTail(DiskFile file) throws IOException {
+        long sizeBytes = file.getSizeBytes();
+        int tailSizeBytes = (int) Math.min(sizeBytes, MAX_UNSYNCED_BYTES);
+        long offset = sizeBytes - tailSizeBytes;
+        file.write(offset, ByteBuffer.wrap(readBytes(file, offset, tailSizeBytes)));
+        file.sync();
+    }
+
+    /** Writes and syncs {@code entries}, and returns the position after them. {@code visitor} runs before the sync. */
+    long appendEntries(List<Entry> entries, EntryVisitor visitor) throws IOException {
+        // A write behind a truncation would restore the size and hide the gap.
+        if (activeFile != null) {
+            checkSize(activeSegmentId, activeOffset, activeFile.getSizeBytes());
+        }
+        if (truncatedSegmentId.get() == activeSegmentId) {
+            closeSegment(activeSegmentId);
+        }
+        DiskFile file = activeFile;
+        activeFile = null;
+        buffer.clear();
+        if (file == null) {
+            activeOffset = 0;
+            file = openSegment(++activeSegmentId << 32);
+            knownSizes.put(activeSegmentId, 0L);
+            reserveBytes(PREFIX_SIZE_BYTES).putInt(MAGIC).putInt(FORMAT_VERSION).putInt(~FORMAT_VERSION);
+        }
+        try {
+            long startPosition = activeSegmentId << 32 | activeOffset;
+            for (Entry entry : entries) {
+                byte[] header = entry.header().toByteArray();
+                int payloadSize = entry.records().stream()
+                        .mapToInt(record -> record.length)
+                        .sum();
+                int checksum = computeChecksum(startPosition + buffer.position(), payloadSize, header);
+                reserveBytes(PREFIX_SIZE_BYTES + header.length + payloadSize)
+                        .putInt(header.length)
+                        .putInt(payloadSize)
+                        .putInt(checksum)
+                        .put(header);
+                visitor.visitEntry(entry.header(), startPosition + buffer.position());
+                entry.records().forEach(buffer::put);
+            }
+            buffer.flip();
+            for (int offset = 0; offset < buffer.limit(); offset += MAX_UNSYNCED_BYTES) {
+                file.write(
+                        (long) activeOffset + offset,
+                        buffer.slice(offset, Math.min(MAX_UNSYNCED_BYTES, buffer.limit() - offset)));
+                file.sync();
+            }
+            if (activeOffset == 0) {
+                disk.syncDirectory(DIRECTORY);
+            }
+            activeOffset += buffer.limit();
+            knownSizes.put(activeSegmentId, (long) activeOffset);
+            activeFile = activeOffset < SEGMENT_SIZE_BYTES ? file : null;
+            return startPosition + buffer.limit();
+        } finally {
+            if (activeFile == null) {
+                file.close();
+            }
+        }
+    }
+
+    DiskFile openSegment(long position) throws IOException {
+        return disk.openFile(formatPath(position >>> 32));
+    }
+
+    /** Returns the size in bytes of each segment, without a failed write at its end, by segment id. */
+    Map<Long, Long> getSegmentSizes() {
+        return new TreeMap<>(knownSizes);
+    }
+
+    /** Finds the segments that were deleted or truncated while this process ran. Reads no content. */
+    void verifySizes() throws IOException {
+        for (Map.Entry<Long, Long> segment : knownSizes.entrySet()) {
+            checkSize(segment.getKey(), segment.getValue(), readSizeBytes(segment.getKey()));
+        }
+    }
+
+    /** Whether the bytes of {@code batch} exist. Reads them only if their segment is known to be damaged. */
+    boolean isBatchStored(IndexedBatch batch) throws IOException {
+        return isWithinSegment(batch)
+                && (!damagedSegmentIds.contains(batch.getPosition() >>> 32) || isBatchIntact(batch));
+    }
+
+    /** Records a checksum failure. Unless a known truncation explains it, the rest of the segment is in doubt too. */
+    void reportCorruptBatch(IndexedBatch batch) {
+        if (isWithinSegment(batch) && damagedSegmentIds.add(batch.getPosition() >>> 32)) {
+            damageListener.run();
+        }
+    }
+
+    private boolean isWithinSegment(IndexedBatch batch) {
+        long endOffset = batch.getPosition() & 0xFFFFFFFFL;
+        for (int sizeBytes : batch.getHeader().getRecordSizesList()) {
+            endOffset += sizeBytes;
+        }
+        return endOffset <= knownSizes.getOrDefault(batch.getPosition() >>> 32, 0L);
+    }
+
+    private void checkSize(long segmentId, long expectedBytes, long actualBytes) {
+        if (actualBytes < expectedBytes) {
+            damagedSegmentIds.add(segmentId);
+            truncatedSegmentId.accumulateAndGet(segmentId, Math::max);
+            knownSizes.replace(segmentId, expectedBytes, actualBytes);
+            damageListener.run();
+        }
+    }
+
+    /** Creates a missing segment again, empty. */
+    private long readSizeBytes(long segmentId) throws IOException {
+        try (DiskFile file = openSegment(segmentId << 32)) {
+            return file.getSizeBytes();
+        }
+    }
+
+    /** Ensures that nothing more is appended to the segment. For the write thread. */
+    void closeSegment(long segmentId) throws IOException {
+        DiskFile file = activeFile;
+        if (file != null && segmentId == activeSegmentId) {
+            activeFile = null;
+            file.close();
+        }
+    }
+
+    /** Deletes a closed segment and returns its size in bytes. Only compaction calls this. */
+    long deleteSegment(long segmentId) throws IOException {
+        long sizeBytes = readSizeBytes(segmentId);
+        disk.deleteFile(formatPath(segmentId));
+        knownSizes.remove(segmentId);
+        damagedSegmentIds.remove(segmentId);
+        return sizeBytes;
+    }
+
+    private List<Long> listSegmentIds() throws IOException {
+        return disk.listFiles(DIRECTORY).stream()
+                .filter(name -> name.matches("[0-9a-f]{8}\\.segment"))
+                .map(name -> Long.parseLong(name.substring(0, 8), 16))
+                .toList();
+    }
+
+    private static String formatPath(long segmentId) {
+        return DIRECTORY + "/" + HexFormat.of().toHexDigits((int) segmentId) + ".segment";
+    }
+
+    /**
+     * Reads {@code sizeBytes} at {@code position}; bytes beyond the end of the file are zero, which no checksum
+     * accepts.
+     */
+    static byte[] readBytes(DiskFile file, long position, int sizeBytes) throws IOException {
+        byte[] bytes = new byte[sizeBytes];
+        file.read(position & 0xFFFFFFFFL, ByteBuffer.wrap(bytes));
+        return bytes;
+    }
+
+    /** Stops at a torn or corrupt entry. Catch-up and repair restore whatever follows it. */
+    private static void replaySegment(DiskFile file, long startPosition, EntryVisitor visitor) throws IOException {
+        ByteBuffer fileHeader = ByteBuffer.wrap(readBytes(file, 0, PREFIX_SIZE_BYTES));
+        if (fileHeader.getInt(4) != FORMAT_VERSION && fileHeader.getInt(4) == ~fileHeader.getInt(8)) {
+            throw new IllegalStateException("segmentId=%d has the unsupported formatVersion=%d"
+                    .formatted(startPosition >>> 32, fileHeader.getInt(4)));
+        }
+        long position = startPosition;
+        while (true) {
+            ByteBuffer prefix = ByteBuffer.wrap(readBytes(file, position, PREFIX_SIZE_BYTES));
+            int headerSize = prefix.getInt();
+            int payloadSize = prefix.getInt();
+            if (headerSize <= 0 || headerSize > MAX_HEADER_SIZE_BYTES) {
+                return;
+            }
+            byte[] header = readBytes(file, position + PREFIX_SIZE_BYTES, headerSize);
+            if (prefix.getInt() != computeChecksum(position, payloadSize, header)) {
+                return;
+            }
+            position += PREFIX_SIZE_BYTES + headerSize;
+            SegmentEntry entry = SegmentEntry.parseFrom(header);
+            // A torn batch was never acknowledged, and indexing it would make a takeover wait for it.
+            if (!entry.hasBatch() || isBatchIntact(file, position, entry.getBatch())) {
+                visitor.visitEntry(entry, position);
+            }
+            position += payloadSize;
+        }
+    }
+
+    /** Opens the file anew, to notice a deleted one. */
+    boolean isBatchIntact(IndexedBatch batch) throws IOException {
+        try (DiskFile file = openSegment(batch.getPosition())) {
+            return isBatchIntact(file, batch.getPosition(), batch.getHeader());
+        }
+    }
+
+    private static boolean isBatchIntact(DiskFile file, long position, BatchHeader batch) throws IOException {
+        RecordLocation first = RecordLocation.getFirst(batch);
+        long recordPosition = position;
+        for (int index = 0; index < batch.getRecordSizesCount(); index++) {
+            if (!Releases.isDead(batch, index)
+                    && !RecordCodec.isIntact(
+                            first.addToSequence(index).messageId(),
+                            readBytes(file, recordPosition, batch.getRecordSizes(index)))) {
+                return false;
+            }
+            recordPosition += batch.getRecordSizes(index);
+        }
+        return true;
+    }
+
+    private ByteBuffer reserveBytes(int sizeBytes) {
+        if (buffer.remaining() < sizeBytes) {
+            buffer = ByteBuffer.allocate(2 * buffer.position() + sizeBytes).put(buffer.flip());
+        }
+        return buffer;
+    }
+
+    private static int computeChecksum(long position, int payloadSize, byte[] header) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(
+                ByteBuffer.allocate(12).putLong(position).putInt(payloadSize).array());
+        checksum.update(header);
+        return (int) checksum.getValue();
+    }
+}

@@ -1,0 +1,177 @@
+package io.stageflow.cluster.log.store;
+
+import io.stageflow.cluster.io.DiskFile;
+import io.stageflow.cluster.log.RecordCodec;
+import io.stageflow.cluster.log.RecordLocation;
+import io.stageflow.cluster.log.proto.BatchHeader;
+import io.stageflow.cluster.log.proto.IndexedBatch;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and verifies stored records. Every method blocks. Thread-safe. */
+final class SegmentReader {
+    private static final int MAX_IDLE_FILE_COUNT = 64;
+
+    private final SegmentFiles segments;
+    private final LogIndex index;
+    private final Consumer<BatchHeader> corruptionListener;
+    /** Keeps a segment from being deleted between an index lookup and the read that follows it. */
+    private final ReadWriteLock deletionLock = new ReentrantReadWriteLock();
+    /** By segment id, least recently used first. A reader removes the file that it uses. */
+    private final LinkedHashMap<Long, DiskFile> idleFiles = new LinkedHashMap<>();
+
+    SegmentReader(SegmentFiles segments, LogIndex index, Consumer<BatchHeader> corruptionListener) {
+        this.segments = segments;
+        this.index = index;
+        this.corruptionListener = corruptionListener;
+    }
+
+    /** See {@link LogStore#readRecords}. */
+    List<byte[]> readRecords(List<RecordLocation> locations, boolean includesDeadRecords) throws IOException {
+        deletionLock.readLock().lock();
+        try (RecordCursor cursor = new RecordCursor()) {
+            List<byte[]> records = new ArrayList<>(locations.size());
+            for (RecordLocation location : locations) {
+                records.add(cursor.readRecord(location, includesDeadRecords));
+            }
+            return records;
+        } finally {
+            deletionLock.readLock().unlock();
+        }
+    }
+
+    /** Verifies and returns the first {@code maxCount} batches from {@code startKey}. */
+    List<IndexedBatch> verifyBatches(byte[] startKey, int maxCount) throws IOException {
+        deletionLock.readLock().lock();
+        try {
+            List<IndexedBatch> batches =
+                    index.listBatches(startKey, RecordLocation.createPairKey(Integer.MAX_VALUE, 0), maxCount);
+            for (IndexedBatch batch : batches) {
+                if (!segments.isBatchIntact(batch)) {
+                    reportCorruptBatch(batch);
+                }
+            }
+            return batches;
+        } finally {
+            deletionLock.readLock().unlock();
+        }
+    }
+
+    /** See {@link SegmentFiles#verifySizes}. */
+    void verifySizes() throws IOException {
+        deletionLock.readLock().lock();
+        try {
+            segments.verifySizes();
+        } finally {
+            deletionLock.readLock().unlock();
+        }
+    }
+
+    /** See {@link LogStore#findStoredBatches}. */
+    List<Optional<IndexedBatch>> findStoredBatches(List<BatchHeader> headers) throws IOException {
+        deletionLock.readLock().lock();
+        try {
+            List<Optional<IndexedBatch>> batches = new ArrayList<>();
+            for (BatchHeader header : headers) {
+                IndexedBatch batch = index.getBatch(header);
+                batches.add(batch != null && segments.isBatchStored(batch) ? Optional.of(batch) : Optional.empty());
+            }
+            return batches;
+        } finally {
+            deletionLock.readLock().unlock();
+        }
+    }
+
+    /** Deletes a segment once no read uses it, and returns its size in bytes. */
+    long deleteSegment(long segmentId) throws IOException {
+        deletionLock.writeLock().lock();
+        try {
+            acquireFile(segmentId).close();
+            return segments.deleteSegment(segmentId);
+        } finally {
+            deletionLock.writeLock().unlock();
+        }
+    }
+
+    private void reportCorruptBatch(IndexedBatch batch) {
+        segments.reportCorruptBatch(batch);
+        corruptionListener.accept(batch.getHeader());
+    }
+
+    private DiskFile acquireFile(long segmentId) throws IOException {
+        DiskFile file;
+        synchronized (idleFiles) {
+            file = idleFiles.remove(segmentId);
+        }
+        return file != null ? file : segments.openSegment(segmentId << 32);
+    }
+
+    private void releaseFile(long segmentId, DiskFile file) throws IOException {
+        DiskFile evictedFile;
+        synchronized (idleFiles) {
+            evictedFile = idleFiles.put(segmentId, file);
+            if (idleFiles.size() > MAX_IDLE_FILE_COUNT) {
+                evictedFile = idleFiles.pollFirstEntry().getValue();
+            }
+        }
+        if (evictedFile != null) {
+            evictedFile.close();
+        }
+    }
+
+    /** Reads records, keeping the last batch and the last segment. */
+    private final class RecordCursor implements Closeable {
+        private @Nullable IndexedBatch lastBatch;
+        private @Nullable DiskFile file;
+        private long segmentId;
+
+        byte[] readRecord(RecordLocation location, boolean includesDeadRecords) throws IOException {
+            IndexedBatch batch =
+                    lastBatch != null && location.isIn(lastBatch.getHeader()) ? lastBatch : index.findBatch(location);
+            lastBatch = batch;
+            if (batch == null) {
+                return LogStore.NO_RECORD;
+            }
+            BatchHeader header = batch.getHeader();
+            int recordIndex = location.getIndexIn(header);
+            if (Releases.isDead(header, recordIndex)
+                    && (!includesDeadRecords || header.getRecordSizes(recordIndex) == 0)) {
+                return Releases.isOnlyDiscarded(header, recordIndex)
+                        ? LogStore.DISCARDED_RECORD
+                        : LogStore.RECLAIMED_RECORD;
+            }
+            long position = batch.getPosition();
+            for (int earlierIndex = 0; earlierIndex < recordIndex; earlierIndex++) {
+                position += header.getRecordSizes(earlierIndex);
+            }
+            if (file == null || segmentId != position >>> 32) {
+                close();
+                segmentId = position >>> 32;
+                file = acquireFile(segmentId);
+            }
+            byte[] record = SegmentFiles.readBytes(file, position, header.getRecordSizes(recordIndex));
+            if (RecordCodec.isIntact(location.messageId(), record)) {
+                return record;
+            }
+            reportCorruptBatch(batch);
+            return LogStore.NO_RECORD;
+        }
+
+        @Override
+        public void close() throws IOException {
+            DiskFile usedFile = file;
+            file = null;
+            if (usedFile != null) {
+                releaseFile(segmentId, usedFile);
+            }
+        }
+    }
+}

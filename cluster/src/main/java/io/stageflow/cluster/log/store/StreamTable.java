@@ -1,0 +1,140 @@
+package io.stageflow.cluster.log.store;
+
+import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.log.RecordLocation;
+import io.stageflow.cluster.log.StreamId;
+import io.stageflow.cluster.log.proto.StreamState;
+import io.stageflow.core.util.SequenceSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** What this node knows about each stream. Knowledge only grows. Owned by the event loop. */
+public final class StreamTable {
+    /** Bounds a published checkpoint. Leaving out finished sequences only repeats work. */
+    private static final int MAX_CHECKPOINT_DELTA_COUNT = 16_384;
+
+    /** One stream. */
+    public static final class KnownStream {
+        public final StreamId streamId;
+        public final List<Integer> copysetIds;
+        public final SequenceSet checkpoint = new SequenceSet();
+        /** The records of incomplete pairs whose only copy is corrupt. Scans treat them as never written. */
+        public final Set<RecordLocation> corruptLocations = new HashSet<>();
+
+        public boolean isFenced;
+        public boolean isClosed;
+        public boolean hasLostPair;
+        public long lastAppendEpochMillis;
+        private StreamState durableState = StreamState.getDefaultInstance();
+
+        private KnownStream(StreamId streamId, List<Integer> copysetIds) {
+            this.streamId = streamId;
+            this.copysetIds = copysetIds;
+        }
+
+        public StreamState.Builder encodeIdentity() {
+            return StreamState.newBuilder()
+                    .setNodeId(streamId.nodeId())
+                    .setEpoch(streamId.epoch())
+                    .addAllCopysetIds(copysetIds)
+                    .setLastAppendEpochMillis(lastAppendEpochMillis);
+        }
+
+        public StreamState encodeState() {
+            List<Long> deltas = checkpoint.toDeltas();
+            return encodeIdentity()
+                    .addAllCheckpointDeltas(deltas.subList(0, Math.min(deltas.size(), MAX_CHECKPOINT_DELTA_COUNT)))
+                    .setIsFenced(isFenced)
+                    .setIsClosed(isClosed)
+                    .setHasLostPair(hasLostPair)
+                    .build();
+        }
+    }
+
+    private final LogStore store;
+    private final Map<StreamId, KnownStream> streams = new TreeMap<>();
+
+    /** The streams that are not durably closed. */
+    private final Map<StreamId, KnownStream> activeStreams = new TreeMap<>();
+
+    public StreamTable(LogStore store) {
+        this.store = store;
+    }
+
+    public void restoreStreams(List<StreamState> states) {
+        states.forEach(state -> markDurable(mergeState(state), state));
+    }
+
+    public KnownStream mergeState(StreamState state) {
+        KnownStream stream = streams.computeIfAbsent(new StreamId(state.getNodeId(), state.getEpoch()), streamId -> {
+            KnownStream created = new KnownStream(streamId, state.getCopysetIdsList());
+            activeStreams.put(streamId, created);
+            return created;
+        });
+        stream.checkpoint.addAll(SequenceSet.fromDeltas(state.getCheckpointDeltasList()));
+        stream.isClosed |= state.getIsClosed();
+        stream.hasLostPair |= state.getHasLostPair();
+        stream.lastAppendEpochMillis = Math.max(stream.lastAppendEpochMillis, state.getLastAppendEpochMillis());
+        stream.isFenced |= state.getIsFenced() || stream.isClosed;
+        return stream;
+    }
+
+    public @Nullable KnownStream findStream(StreamId streamId) {
+        return streams.get(streamId);
+    }
+
+    /** Stores a stream ahead of its first batch, so that a restarted node knows every stream whose records it holds. */
+    CompletableFuture<Void> persistIdentity(KnownStream stream) {
+        return stream.durableState.getEpoch() == 0 ? persistStream(stream) : CompletableFuture.completedFuture(null);
+    }
+
+    public KnownStream getStream(StreamId streamId) {
+        return Objects.requireNonNull(streams.get(streamId));
+    }
+
+    public List<KnownStream> listStreams(Predicate<KnownStream> filter) {
+        return streams.values().stream().filter(filter).toList();
+    }
+
+    public List<KnownStream> listOpenStreams() {
+        return activeStreams.values().stream()
+                .filter(stream -> !stream.isClosed)
+                .toList();
+    }
+
+    /**
+     * Completes when the stream's present state is durable. A durable fence follows every append that it did not stop.
+     */
+    public CompletableFuture<Void> persistStream(KnownStream stream) {
+        StreamState state = stream.encodeState();
+        return state.equals(stream.durableState)
+                ? CompletableFuture.completedFuture(null)
+                : store.appendStream(state).thenRun(() -> markDurable(stream, state));
+    }
+
+    public CompletableFuture<Void> persistStreams() {
+        return Futures.awaitAll(
+                activeStreams.values().stream().map(this::persistStream).toList());
+    }
+
+    /** Stores every stream again, so that an index that is rebuilt after compaction still has them. */
+    public CompletableFuture<Void> rewriteStreams() {
+        return Futures.awaitAll(streams.values().stream()
+                .map(stream -> store.appendStream(stream.encodeState()))
+                .toList());
+    }
+
+    private void markDurable(KnownStream stream, StreamState state) {
+        stream.durableState = state;
+        if (state.getIsClosed()) {
+            activeStreams.remove(stream.streamId);
+        }
+    }
+}

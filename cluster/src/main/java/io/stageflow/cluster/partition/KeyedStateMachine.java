@@ -1,0 +1,281 @@
+package io.stageflow.cluster.partition;
+
+import static io.stageflow.cluster.partition.PartitionLayout.createCommandKey;
+import static io.stageflow.cluster.partition.PartitionLayout.createFloorKey;
+import static io.stageflow.cluster.partition.PartitionLayout.createStreamKey;
+import static io.stageflow.cluster.partition.PartitionLayout.readNumber;
+import static io.stageflow.cluster.partition.PartitionLayout.writeNumber;
+
+import com.google.protobuf.ByteString;
+import io.stageflow.cluster.keyed.proto.AppliedSequences;
+import io.stageflow.cluster.keyed.proto.BatchOutcome;
+import io.stageflow.cluster.keyed.proto.BatchOutcomes;
+import io.stageflow.cluster.keyed.proto.CompletedReleases;
+import io.stageflow.cluster.keyed.proto.DeliveryBatch;
+import io.stageflow.cluster.keyed.proto.DeliveryRecord;
+import io.stageflow.cluster.keyed.proto.ItemIds;
+import io.stageflow.cluster.keyed.proto.KeyedCommand;
+import io.stageflow.cluster.keyed.proto.KeyedQuery;
+import io.stageflow.cluster.keyed.proto.MergedBatches;
+import io.stageflow.cluster.keyed.proto.PartitionOperation;
+import io.stageflow.cluster.keyed.proto.ReplayEnd;
+import io.stageflow.cluster.keyed.proto.StageVersion;
+import io.stageflow.cluster.keyed.proto.StreamDeliveries;
+import io.stageflow.cluster.keyed.proto.StreamKey;
+import io.stageflow.cluster.raft.GroupStateMachine;
+import io.stageflow.core.graph.Codec;
+import io.stageflow.core.graph.Graph;
+import io.stageflow.core.graph.KeyValueReader;
+import io.stageflow.core.graph.KeyValueTransaction;
+import io.stageflow.core.metrics.Metrics;
+import io.stageflow.core.util.SequenceSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Runs a keyed stage in a partition, and makes every operation idempotent. Owned by the event loop. */
+public final class KeyedStateMachine<I> implements GroupStateMachine {
+    private static final byte[] NO_RESULT = {};
+
+    private final StageCalls<I> stage;
+    private final StageVersions versions;
+    private long duplicateCount;
+
+    public KeyedStateMachine(Graph.KeyedVertex<I> vertex, Metrics metrics) {
+        this.stage = new StageCalls<>(vertex, metrics);
+        this.versions = new StageVersions(vertex);
+        metrics.registerCounter(
+                "keyed_duplicate_items", "Repeated deliveries that the replicas on this node ignored", () ->
+                        (double) duplicateCount);
+    }
+
+    /** See {@link StageCalls#setChangeListener}. */
+    void setChangeListener(Consumer<String> changeListener) {
+        stage.setChangeListener(changeListener);
+    }
+
+    /** Returns the stage's result, or no bytes if it throws. */
+    byte[] runStageQuery(KeyValueReader state, KeyedQuery query) {
+        return stage.runQuery(state, query).getResult().toByteArray();
+    }
+
+    StageVersion getOwnVersion() {
+        return versions.ownVersion;
+    }
+
+    @Override
+    public ByteString describeCode() {
+        return versions.ownVersion.toByteString();
+    }
+
+    @Override
+    public byte[] createTermOperation(List<ByteString> memberCodes) {
+        StageVersion version = versions.selectInitialVersion(
+                memberCodes.stream().map(code -> Codec.decodeTrusted(StageVersion::parseFrom, code.toByteArray())));
+        return PartitionOperation.newBuilder()
+                .setInitialVersion(version)
+                .build()
+                .toByteArray();
+    }
+
+    @Override
+    public void checkState(int groupId, KeyValueReader state) {
+        versions.checkRecordedVersion(groupId, state);
+    }
+
+    @Override
+    public void checkChangedResults(int groupId, KeyValueReader state) {
+        versions.checkChangedResults(groupId, state);
+    }
+
+    @Override
+    public byte[] applyOperation(int groupId, KeyValueTransaction state, byte[] encodedOperation) {
+        PartitionOperation operation = Codec.decodeTrusted(PartitionOperation::parseFrom, encodedOperation);
+        return switch (operation.getKindCase()) {
+            case DELIVERIES -> applyBatches(groupId, state, operation.getDeliveries());
+            case COMMAND -> applyCommand(groupId, state, operation.getCommand());
+            case COMPLETED_RELEASES -> removeReleases(state, operation.getCompletedReleases());
+            case REPLAY_END -> endReplay(state, operation.getReplayEnd());
+            case INITIAL_VERSION -> {
+                versions.recordVersion(groupId, state, operation.getInitialVersion(), /* isInitial= */ true);
+                yield NO_RESULT;
+            }
+            case NEXT_VERSION -> {
+                versions.recordVersion(groupId, state, operation.getNextVersion(), /* isInitial= */ false);
+                yield NO_RESULT;
+            }
+            case RETRIED_ITEMS -> stage.retryItems(openTransaction(groupId, state), operation.getRetriedItems());
+            case DISCARDED_ITEMS -> discardItems(groupId, state, operation.getDiscardedItems());
+            case KIND_NOT_SET ->
+                throw new IllegalStateException("groupId=" + groupId + " committed an operation of a newer version");
+        };
+    }
+
+    @Override
+    public byte[] runQuery(int groupId, KeyValueReader state, byte[] encodedQuery) {
+        KeyedQuery query = Codec.decodeTrusted(KeyedQuery::parseFrom, encodedQuery);
+        if (query.hasFailedItemsFrom()) {
+            return FailedItemTable.readPage(state, query.getFailedItemsFrom()).toByteArray();
+        }
+        return query.hasKey() && getReplayId(state) == 0
+                ? stage.runQuery(state, query).toByteArray()
+                : NO_RESULT;
+    }
+
+    /** Starts a replay. Until it ends, the partition rejects ordinary deliveries, commands and queries. */
+    @Override
+    public void applyPossibleLoss(int groupId, KeyValueTransaction state, boolean hasLostMajority) {
+        if (getReplayId(state) == 0) {
+            writeNumber(
+                    state, PartitionLayout.REPLAY_COUNT_KEY, readNumber(state, PartitionLayout.REPLAY_COUNT_KEY) + 1);
+        }
+        if (hasLostMajority) {
+            writeNumber(state, PartitionLayout.CONFIRMED_LOSS_KEY, 1);
+        }
+        long generation = PartitionLayout.readOutputGeneration(state) + 1;
+        writeNumber(state, PartitionLayout.OUTPUT_GENERATION_KEY, generation);
+        writeNumber(state, PartitionLayout.REPLAY_ID_KEY, generation);
+    }
+
+    private StageTransaction openTransaction(int groupId, KeyValueTransaction state) {
+        return new StageTransaction(state, versions.requireApplicableNumber(groupId, state));
+    }
+
+    /** Returns the id of the replay in progress, or 0. */
+    static long getReplayId(KeyValueReader state) {
+        return readNumber(state, PartitionLayout.REPLAY_ID_KEY);
+    }
+
+    static SequenceSet readAppliedSequences(KeyValueReader state, StreamKey stream) {
+        return SequenceSet.fromDeltas(Codec.decodeTrusted(
+                        AppliedSequences::parseFrom,
+                        state.get(createStreamKey(stream, PartitionLayout.APPLIED_SEQUENCES)))
+                .getDeltasList());
+    }
+
+    private static byte[] endReplay(KeyValueTransaction state, ReplayEnd end) {
+        if (end.getReplayId() == getReplayId(state)) {
+            state.delete(PartitionLayout.REPLAY_ID_KEY);
+            long generation = Math.max(end.getReplayId(), end.getMinLossGeneration());
+            writeNumber(state, PartitionLayout.OUTPUT_GENERATION_KEY, generation);
+            if (!end.getRequiresConfirmedLoss() || readNumber(state, PartitionLayout.CONFIRMED_LOSS_KEY) != 0) {
+                state.delete(PartitionLayout.CONFIRMED_LOSS_KEY);
+                writeNumber(state, PartitionLayout.LOSS_GENERATION_KEY, generation);
+            }
+        }
+        return NO_RESULT;
+    }
+
+    private byte[] applyBatches(int groupId, KeyValueTransaction state, MergedBatches merged) {
+        long replayId = getReplayId(state);
+        StageTransaction transaction = openTransaction(groupId, state);
+        BatchOutcomes.Builder outcomes = BatchOutcomes.newBuilder();
+        for (ByteString encodedBatch : merged.getBatchesList()) {
+            DeliveryBatch batch = Codec.decodeTrusted(DeliveryBatch::parseFrom, encodedBatch.toByteArray());
+            outcomes.addOutcomes(
+                    batch.getReplayId() == replayId
+                            ? applyBatch(state, transaction, batch)
+                            : BatchOutcome.BATCH_REJECTED);
+        }
+        transaction.flushOutputs();
+        return outcomes.build().toByteArray();
+    }
+
+    private BatchOutcome applyBatch(KeyValueTransaction state, StageTransaction transaction, DeliveryBatch batch) {
+        boolean hasDuplicates = false;
+        Map<StreamKey, SequenceSet> appliedByStream = new LinkedHashMap<>();
+        Function<StreamKey, SequenceSet> loader = stream -> readAppliedSequences(state, stream);
+        for (StreamDeliveries deliveries : batch.getStreamsList()) {
+            if (isClosed(state, deliveries.getStream())) {
+                hasDuplicates = true;
+                continue;
+            }
+            SequenceSet applied = appliedByStream.computeIfAbsent(deliveries.getStream(), loader);
+            if (deliveries.getUnrelatedDeltasCount() > 0) {
+                applied.addAll(SequenceSet.fromDeltas(deliveries.getUnrelatedDeltasList()));
+            }
+            if (deliveries.getMissingDeltasCount() > 0) {
+                LostItemFinder.storeGaps(state, deliveries);
+            }
+            for (DeliveryRecord record : deliveries.getRecordsList()) {
+                if (applied.contains(record.getSequence())) {
+                    duplicateCount++;
+                    hasDuplicates = true;
+                } else {
+                    if (batch.getWereFinished()) {
+                        writeNumber(state, PartitionLayout.CONFIRMED_LOSS_KEY, 1);
+                    }
+                    applied.add(record.getSequence());
+                    stage.applyRecord(transaction, deliveries.getStream(), record);
+                }
+            }
+        }
+        appliedByStream.forEach((stream, applied) -> {
+            if (stream.equals(batch.getWatermarkStream())) {
+                applied.addRange(0, batch.getWatermark());
+            }
+            state.put(
+                    createStreamKey(stream, PartitionLayout.APPLIED_SEQUENCES),
+                    AppliedSequences.newBuilder()
+                            .addAllDeltas(applied.toDeltas())
+                            .build()
+                            .toByteArray());
+        });
+        batch.getFloorsList().forEach(floor -> raiseFloor(state, floor));
+        return hasDuplicates ? BatchOutcome.BATCH_APPLIED_WITH_DUPLICATES : BatchOutcome.BATCH_APPLIED;
+    }
+
+    private byte[] discardItems(int groupId, KeyValueTransaction state, ItemIds ids) {
+        StageTransaction transaction = openTransaction(groupId, state);
+        FailedItemTable.removeItems(state, ids)
+                .forEach(item -> transaction.addRelease(item.getId().getKey(), item.getBodyReference()));
+        return NO_RESULT;
+    }
+
+    private byte[] applyCommand(int groupId, KeyValueTransaction state, KeyedCommand command) {
+        StreamKey stream = command.getStream();
+        byte[] lowestPendingKey = createStreamKey(stream, PartitionLayout.LOWEST_PENDING_COMMAND);
+        long lowestPendingId = readNumber(state, lowestPendingKey);
+        if (isClosed(state, stream) || command.getCommandId() < lowestPendingId || getReplayId(state) != 0) {
+            return NO_RESULT;
+        }
+        byte[] resultKey = createCommandKey(stream, command.getCommandId());
+        byte[] storedResult = state.get(resultKey);
+        if (storedResult != null) {
+            return storedResult;
+        }
+        if (command.getLowestPendingId() > lowestPendingId) {
+            PartitionLayout.deleteRange(
+                    state,
+                    createCommandKey(stream, lowestPendingId),
+                    createCommandKey(stream, command.getLowestPendingId()));
+            writeNumber(state, lowestPendingKey, command.getLowestPendingId());
+        }
+        byte[] result =
+                stage.applyCommand(openTransaction(groupId, state), command).toByteArray();
+        state.put(resultKey, result);
+        return result;
+    }
+
+    private static byte[] removeReleases(KeyValueTransaction state, CompletedReleases releases) {
+        releases.getReleaseIdsList().forEach(releaseId -> state.delete(PartitionLayout.createReleaseKey(releaseId)));
+        return NO_RESULT;
+    }
+
+    private static void raiseFloor(KeyValueTransaction state, StreamKey floor) {
+        byte[] floorKey = createFloorKey(floor.getNodeId());
+        long storedEpoch = readNumber(state, floorKey);
+        if (floor.getEpoch() > storedEpoch) {
+            writeNumber(state, floorKey, floor.getEpoch());
+            StreamKey storedFloor = floor.toBuilder().setEpoch(storedEpoch).build();
+            PartitionLayout.deleteRange(
+                    state, createStreamKey(storedFloor, (byte) 0), createStreamKey(floor, (byte) 0));
+        }
+    }
+
+    static boolean isClosed(KeyValueReader state, StreamKey stream) {
+        return stream.getEpoch() < readNumber(state, createFloorKey(stream.getNodeId()));
+    }
+}

@@ -1,0 +1,151 @@
+package io.stageflow.cluster.partition;
+
+import com.google.protobuf.ByteString;
+import io.stageflow.cluster.keyed.proto.ChangeWatch;
+import io.stageflow.cluster.keyed.proto.CommandResult;
+import io.stageflow.cluster.keyed.proto.KeyedCommand;
+import io.stageflow.cluster.keyed.proto.KeyedQuery;
+import io.stageflow.cluster.keyed.proto.PartitionOperation;
+import io.stageflow.cluster.log.MessageLog;
+import io.stageflow.cluster.log.StreamId;
+import io.stageflow.cluster.membership.Membership;
+import io.stageflow.cluster.raft.RaftGroups;
+import io.stageflow.core.graph.Codec;
+import io.stageflow.core.graph.KeyedClient;
+import io.stageflow.core.graph.StageFailureException;
+import io.stageflow.core.graph.UnavailableException;
+import io.stageflow.core.scheduler.EventLoop;
+import java.time.Duration;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Commands and queries of the keyed stage, from any thread. */
+public final class PartitionClient implements KeyedClient {
+    /** The longest key, in UTF-16 code units. */
+    public static final int MAX_KEY_LENGTH = 512;
+
+    private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+    private final EventLoop eventLoop;
+    private final Membership membership;
+    private final RaftGroups groups;
+    private final MessageLog log;
+    private final KeyWatchers watchers;
+    private final KeyedStateMachine<?> stateMachine;
+
+    // Owned by the event loop.
+    private final TreeSet<Long> pendingCommandIds = new TreeSet<>();
+    private long lastCommandId;
+
+    public PartitionClient(
+            EventLoop eventLoop,
+            Membership membership,
+            RaftGroups groups,
+            MessageLog log,
+            KeyWatchers watchers,
+            KeyedStateMachine<?> stateMachine) {
+        this.stateMachine = stateMachine;
+        this.eventLoop = eventLoop;
+        this.membership = membership;
+        this.groups = groups;
+        this.log = log;
+        this.watchers = watchers;
+    }
+
+    /** Rejects a key that the partition layout cannot store. */
+    public static void checkKeyLength(String key) {
+        if (key.length() > MAX_KEY_LENGTH) {
+            throw new IllegalArgumentException("keyLength=%d exceeds %d".formatted(key.length(), MAX_KEY_LENGTH));
+        }
+    }
+
+    @Override
+    public CompletableFuture<byte[]> executeCommand(String key, byte[] command) {
+        int partitionId = findPartitionId(key);
+        return runOnEventLoop(() -> {
+            StreamId streamId = log.getCurrentStream();
+            if (streamId == null) {
+                throw new UnavailableException("this node has no open stream");
+            }
+            long commandId = ++lastCommandId;
+            pendingCommandIds.add(commandId);
+            KeyedCommand.Builder keyedCommand = KeyedCommand.newBuilder()
+                    .setStream(PartitionLayout.encodeStreamId(streamId))
+                    .setCommandId(commandId)
+                    .setLowestPendingId(pendingCommandIds.first())
+                    .setKey(key)
+                    .setCommand(ByteString.copyFrom(command));
+            return groups.replicate(
+                            partitionId,
+                            PartitionOperation.newBuilder()
+                                    .setCommand(keyedCommand)
+                                    .build()
+                                    .toByteArray(),
+                            TIMEOUT)
+                    .whenComplete((_, _) -> pendingCommandIds.remove(commandId))
+                    .thenApply(PartitionClient::decodeResult);
+        });
+    }
+
+    @Override
+    public CompletableFuture<byte[]> runQuery(String key, byte[] query) {
+        int partitionId = findPartitionId(key);
+        byte[] encodedQuery = createQuery(key, query).toByteArray();
+        return runOnEventLoop(() -> groups.runQuery(partitionId, encodedQuery, TIMEOUT))
+                .thenApply(PartitionClient::decodeResult);
+    }
+
+    @Override
+    public CompletableFuture<byte[]> runStaleQuery(String key, byte[] query) {
+        int partitionId = findPartitionId(key);
+        return runOnEventLoop(() -> {
+            var state = groups.getLocalState(partitionId);
+            return state == null
+                    ? runQuery(key, query)
+                    : CompletableFuture.completedFuture(decodeResult(stateMachine.runQuery(
+                            partitionId, state, createQuery(key, query).toByteArray())));
+        });
+    }
+
+    @Override
+    public CompletableFuture<Void> awaitChange(String key, byte[] query, byte[] knownResult) {
+        int partitionId = findPartitionId(key);
+        ChangeWatch watch = ChangeWatch.newBuilder()
+                .setQuery(createQuery(key, query))
+                .setKnownResult(ByteString.copyFrom(knownResult))
+                .build();
+        CompletableFuture<Void> changed = new CompletableFuture<>();
+        eventLoop.execute(() -> watchers.awaitChange(partitionId, watch, changed));
+        return changed;
+    }
+
+    private int findPartitionId(String key) {
+        checkKeyLength(key);
+        return membership.getMap().findPartitionId(key);
+    }
+
+    private <T> CompletableFuture<T> runOnEventLoop(Supplier<CompletableFuture<T>> task) {
+        return CompletableFuture.supplyAsync(task, eventLoop).thenCompose(Function.identity());
+    }
+
+    private static KeyedQuery createQuery(String key, byte[] query) {
+        return KeyedQuery.newBuilder()
+                .setKey(key)
+                .setQuery(ByteString.copyFrom(query))
+                .build();
+    }
+
+    private static byte[] decodeResult(byte[] encodedResult) {
+        CommandResult result = Codec.decodeTrusted(CommandResult::parseFrom, encodedResult);
+        if (result.hasFailure()) {
+            throw new StageFailureException("the keyed stage threw " + result.getFailure());
+        }
+        if (!result.hasResult()) {
+            throw new UnavailableException(
+                    "the partition is replaying lost deliveries, or this node's stream was closed");
+        }
+        return result.getResult().toByteArray();
+    }
+}

@@ -1,0 +1,124 @@
+package io.stageflow.cluster.partition;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.stageflow.cluster.keyed.proto.ItemId;
+import io.stageflow.cluster.keyed.proto.StreamKey;
+import io.stageflow.cluster.log.MessageId;
+import io.stageflow.cluster.log.StreamId;
+import io.stageflow.core.graph.KeyValueReader;
+import io.stageflow.core.graph.KeyValueTransaction;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The entry keys and value encodings that {@code package-info.java} specifies. */
+public final class PartitionLayout {
+    static final byte[] LAST_OUTPUT_KEY = {3};
+    static final byte[] LAST_RELEASE_KEY = {7};
+    static final byte[] LOSS_GENERATION_KEY = {8};
+    static final byte[] REPLAY_ID_KEY = {9};
+    static final byte[] OUTPUT_GENERATION_KEY = {10};
+    static final byte[] REPLAY_COUNT_KEY = {11};
+    static final byte[] CONFIRMED_LOSS_KEY = {12};
+    static final byte[] GAPS_START_KEY = {13};
+    static final byte[] GAPS_END_KEY = {14};
+    static final byte[] STAGE_VERSION_KEY = {15};
+    static final byte[] FAILED_ITEM_COUNT_KEY = {17};
+
+    static final byte APPLIED_SEQUENCES = 0;
+    static final byte LOWEST_PENDING_COMMAND = 2;
+
+    private static final byte COMMAND_RESULT = 3;
+
+    private PartitionLayout() {}
+
+    static byte[] createStatePrefix(String key) {
+        byte[] keyBytes = key.getBytes(UTF_8);
+        return ByteBuffer.allocate(3 + keyBytes.length)
+                .put((byte) 1)
+                .putShort((short) keyBytes.length)
+                .put(keyBytes)
+                .array();
+    }
+
+    static byte[] createOutputKey(long lastSequence) {
+        return ByteBuffer.allocate(9).put((byte) 2).putLong(lastSequence).array();
+    }
+
+    static byte[] createStreamKey(StreamKey stream, byte field) {
+        return ByteBuffer.allocate(14)
+                .put((byte) 4)
+                .putInt(stream.getNodeId())
+                .putLong(stream.getEpoch())
+                .put(field)
+                .array();
+    }
+
+    static byte[] createCommandKey(StreamKey stream, long commandId) {
+        return ByteBuffer.allocate(22)
+                .put(createStreamKey(stream, COMMAND_RESULT))
+                .putLong(commandId)
+                .array();
+    }
+
+    static byte[] createGapsKey(StreamKey stream) {
+        return ByteBuffer.allocate(13)
+                .put(GAPS_START_KEY)
+                .putInt(stream.getNodeId())
+                .putLong(stream.getEpoch())
+                .array();
+    }
+
+    static byte[] createFloorKey(int nodeId) {
+        return ByteBuffer.allocate(5).put((byte) 5).putInt(nodeId).array();
+    }
+
+    static byte[] createReleaseKey(long releaseId) {
+        return ByteBuffer.allocate(9).put((byte) 6).putLong(releaseId).array();
+    }
+
+    static byte[] createFailedItemKey(ItemId id) {
+        return ByteBuffer.allocate(21 + id.getKeyBytes().size())
+                .put((byte) 16)
+                .putInt(id.getStream().getNodeId())
+                .putLong(id.getStream().getEpoch())
+                .putLong(id.getSequence())
+                .put(id.getKeyBytes().asReadOnlyByteBuffer())
+                .array();
+    }
+
+    public static StreamKey encodeStreamId(StreamId streamId) {
+        return StreamKey.newBuilder()
+                .setNodeId(streamId.nodeId())
+                .setEpoch(streamId.epoch())
+                .build();
+    }
+
+    static MessageId decodeMessageId(ItemId id) {
+        return new MessageId(
+                new StreamId(id.getStream().getNodeId(), id.getStream().getEpoch()), id.getSequence());
+    }
+
+    /** Returns the number at {@code entryKey}, or 0 if there is none. */
+    static long readNumber(KeyValueReader state, byte[] entryKey) {
+        byte[] value = state.get(entryKey);
+        return value == null ? 0 : ByteBuffer.wrap(value).getLong();
+    }
+
+    /** Returns a number that increases with every replay, since any replay may reassign output sequences. */
+    static long readOutputGeneration(KeyValueReader state) {
+        long generation = readNumber(state, OUTPUT_GENERATION_KEY);
+        return generation != 0 ? generation : readNumber(state, LOSS_GENERATION_KEY);
+    }
+
+    static void writeNumber(KeyValueTransaction state, byte[] entryKey, long number) {
+        state.put(entryKey, ByteBuffer.allocate(8).putLong(number).array());
+    }
+
+    static void deleteRange(KeyValueTransaction state, byte[] startKey, byte[] endKey) {
+        List<byte[]> entryKeys = new ArrayList<>();
+        state.scan(startKey, endKey, (entryKey, _) -> entryKeys.add(entryKey));
+        entryKeys.forEach(state::delete);
+    }
+}

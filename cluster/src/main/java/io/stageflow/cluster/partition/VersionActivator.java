@@ -1,0 +1,107 @@
+package io.stageflow.cluster.partition;
+
+import com.google.protobuf.Empty;
+import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.keyed.proto.PartitionOperation;
+import io.stageflow.cluster.keyed.proto.StageVersion;
+import io.stageflow.cluster.membership.ClusterMap;
+import io.stageflow.cluster.membership.Copyset;
+import io.stageflow.cluster.membership.Membership;
+import io.stageflow.cluster.raft.RaftGroups;
+import io.stageflow.cluster.rpc.Packet;
+import io.stageflow.cluster.rpc.Rpc;
+import io.stageflow.cluster.rpc.RpcMethod;
+import io.stageflow.core.graph.KeyValueReader;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Switches the partitions that this node leads to its version of the keyed stage, once all their members have the same
+ * code. Owned by the event loop.
+ */
+public final class VersionActivator {
+    private static final RpcMethod<Empty, StageVersion> GET_VERSION =
+            new RpcMethod<>(91, "get-stage-version", Empty.parser(), StageVersion.parser());
+    private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration TIMEOUT = Duration.ofSeconds(5);
+    private static final Logger LOGGER = LoggerFactory.getLogger(VersionActivator.class);
+
+    private final NodeEnvironment environment;
+    private final Rpc rpc;
+    private final Membership membership;
+    private final RaftGroups groups;
+    private final StageVersion ownVersion;
+    private final Set<Integer> busyPartitionIds = new HashSet<>();
+
+    public VersionActivator(
+            NodeEnvironment environment,
+            Rpc rpc,
+            Membership membership,
+            RaftGroups groups,
+            KeyedStateMachine<?> stateMachine) {
+        this.environment = environment;
+        this.rpc = rpc;
+        this.membership = membership;
+        this.groups = groups;
+        this.ownVersion = stateMachine.getOwnVersion();
+        rpc.registerHandler(GET_VERSION, (_, _) -> CompletableFuture.completedFuture(Packet.of(ownVersion)));
+        environment
+                .getMetrics()
+                .registerGauge(
+                        "keyed_outdated_replicas",
+                        "Replicas on this node whose partition has not switched to this node's version of the keyed stage",
+                        () -> listOutdatedPartitions().size());
+    }
+
+    public void start() {
+        environment.getEventLoop().scheduleRepeatedly(POLL_INTERVAL, () -> {
+            for (int partitionId : listOutdatedPartitions()) {
+                if (groups.isLocalLeader(partitionId) && busyPartitionIds.add(partitionId)) {
+                    Futures.handleResult(
+                            environment,
+                            activateVersion(partitionId),
+                            _ -> busyPartitionIds.remove(partitionId),
+                            _ -> busyPartitionIds.remove(partitionId));
+                }
+            }
+        });
+    }
+
+    private List<Integer> listOutdatedPartitions() {
+        return groups.listLocalGroups().stream()
+                .filter(groupId -> {
+                    KeyValueReader state = groupId == ClusterMap.MAP_GROUP_ID ? null : groups.getLocalState(groupId);
+                    return state != null && StageVersions.readNumber(state) < ownVersion.getNumber();
+                })
+                .toList();
+    }
+
+    private CompletableFuture<Void> activateVersion(int partitionId) {
+        Copyset copyset = membership.getMap().getGroupCopyset(partitionId);
+        return rpc.callAll(copyset.nodeIds(), GET_VERSION, Empty.getDefaultInstance(), TIMEOUT, _ -> false)
+                .thenCompose(versions -> {
+                    // During a move, the former member still applies entries.
+                    if (copyset.move() != null
+                            || Collections.frequency(versions.values(), ownVersion)
+                                    < copyset.nodeIds().size()) {
+                        return CompletableFuture.allOf();
+                    }
+                    byte[] operation = PartitionOperation.newBuilder()
+                            .setNextVersion(ownVersion)
+                            .build()
+                            .toByteArray();
+                    return groups.replicate(partitionId, operation, TIMEOUT)
+                            .thenRun(() -> LOGGER.info(
+                                    "partitionId={} has switched to version={} of the keyed stage",
+                                    partitionId,
+                                    ownVersion.getNumber()));
+                });
+    }
+}

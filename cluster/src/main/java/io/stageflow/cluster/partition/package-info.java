@@ -1,0 +1,31 @@
+/**
+ * The keyed stage on Raft partitions: the state machine that deduplicates (I6), and its clients.
+ *
+ * <p>Entries of a partition. The first byte selects the table; integers are big-endian; values are defined in
+ * {@code keyed.proto}. A new layout takes new table bytes.
+ *
+ * <pre>{@code
+ * 1 keyLength(2) key entryKey          -> the stage's value
+ * 2 lastSequence(8)                    -> StoredOutputs, ending at lastSequence
+ * 3                                    -> last output sequence (8)
+ * 4 nodeId(4) epoch(8) 0               -> AppliedSequences
+ * 4 nodeId(4) epoch(8) 2               -> lowest pending command id (8)
+ * 4 nodeId(4) epoch(8) 3 commandId(8)  -> CommandResult
+ * 5 nodeId(4)                          -> floor: lower epochs are closed (8)
+ * 6 releaseId(8)                       -> Release
+ * 7                                    -> last release id (8)
+ * 8                                    -> loss generation (8)
+ * 9                                    -> id of the replay in progress (8)
+ * 10                                  -> output generation (8); if absent, the loss generation
+ * 11                                  -> replay count (8)
+ * 12                                  -> 1 (8), if the replay in progress has confirmed a loss
+ * 13 nodeId(4) epoch(8)               -> StreamDeliveries, with the missing_deltas of all replays
+ * 15                                  -> StageVersion in effect; if absent, version 1
+ * 16 nodeId(4) epoch(8) sequence(8) key -> FailedItem
+ * 17                                  -> number of failed items (8)
+ * }</pre>
+ *
+ * <p>A delivery record carries all keys of its message in one partition, so deduplicating by message id per partition
+ * deduplicates by message id and key.
+ */
+package io.stageflow.cluster.partition;

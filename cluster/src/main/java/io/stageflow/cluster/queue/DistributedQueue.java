@@ -1,0 +1,320 @@
+package io.stageflow.cluster.queue;
+
+import com.google.protobuf.ByteString;
+import io.stageflow.cluster.execution.proto.StageItem;
+import io.stageflow.cluster.execution.proto.StageRequest;
+import io.stageflow.cluster.execution.proto.StageResponse;
+import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.log.RecordContent;
+import io.stageflow.cluster.membership.Membership;
+import io.stageflow.cluster.rpc.Packet;
+import io.stageflow.cluster.rpc.Rpc;
+import io.stageflow.cluster.rpc.RpcMethod;
+import io.stageflow.core.graph.Body;
+import io.stageflow.core.graph.Graph;
+import io.stageflow.core.metrics.Metrics;
+import io.stageflow.core.scheduler.EventLoop;
+import io.stageflow.core.stage.StageResult;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The producer side of a stateless stage: sends each item to the consumer with the earliest expected completion, hedges
+ * late batches, and applies the stage's fallback to an item that keeps failing. The consumers are this node and its
+ * partners. Owned by the event loop; the admission window and the takeover window bound its items.
+ */
+public final class DistributedQueue<I, O> {
+    static final RpcMethod<StageRequest, StageResponse> PROCESS =
+            new RpcMethod<>(81, "process-items", StageRequest.parser(), StageResponse.parser());
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(DistributedQueue.class);
+    private static final double MIN_HEDGE_DELAY_NANOS = 60e6;
+    /** An item that probes a slow consumer must not wait for that consumer's whole queue. */
+    private static final double MAX_HEDGE_WAIT_NANOS = 5e9;
+
+    private static final double HEDGE_TOKENS_PER_ITEM = 0.05;
+    private static final double MAX_HEDGE_TOKENS = 1000;
+    private static final int MAX_FAILURE_COUNT = 2;
+
+    private static final int MAX_BATCH_SIZE_BYTES = 256 * 1024;
+    private static final Duration RETRY_DELAY = Duration.ofMillis(20);
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
+
+    private final class Task {
+        final I input;
+        final RecordContent content;
+        final Consumer<O> callback;
+        int failureCount;
+        int unansweredCount;
+        int lastNodeId = -1;
+        boolean isDone;
+
+        Task(I input, RecordContent content, Consumer<O> callback) {
+            this.input = input;
+            this.content = content;
+            this.callback = callback;
+        }
+    }
+
+    private final NodeEnvironment environment;
+    private final EventLoop eventLoop;
+    private final Rpc rpc;
+    private final Membership membership;
+    private final Graph.StatelessVertex<I, O> vertex;
+    private final StageConsumer<I, O> localConsumer;
+    private final ConsumerSelector consumers;
+    private final List<BiConsumer<I, O>> outputListeners = new CopyOnWriteArrayList<>();
+    private List<Task> pendingTasks = new ArrayList<>();
+    private double hedgeTokens = MAX_HEDGE_TOKENS;
+    private EventLoop.Timer retryTimer = () -> {};
+    private boolean isDispatchScheduled;
+    private long remoteCount;
+    private long hedgedCount;
+    private long fallbackCount;
+
+    DistributedQueue(
+            NodeEnvironment environment,
+            Rpc rpc,
+            Membership membership,
+            Graph.StatelessVertex<I, O> vertex,
+            StageConsumer<I, O> localConsumer) {
+        this.environment = environment;
+        this.eventLoop = environment.getEventLoop();
+        this.rpc = rpc;
+        this.membership = membership;
+        this.vertex = vertex;
+        this.localConsumer = localConsumer;
+        this.consumers = new ConsumerSelector(environment, membership, vertex.stage());
+        Metrics metrics = environment.getMetrics();
+        metrics.registerCounter(
+                "stage_remote_items",
+                "Items that this node sent to other consumers",
+                () -> (double) remoteCount,
+                "stage",
+                vertex.name());
+        metrics.registerCounter(
+                "stage_hedged_items",
+                "Late items that were sent to a second consumer",
+                () -> (double) hedgedCount,
+                "stage",
+                vertex.name());
+        metrics.registerCounter(
+                "stage_fallback_items",
+                "Items that took the stage's fallback",
+                () -> (double) fallbackCount,
+                "stage",
+                vertex.name());
+    }
+
+    Graph.StatelessVertex<I, O> getVertex() {
+        return vertex;
+    }
+
+    StageConsumer<I, O> getLocalConsumer() {
+        return localConsumer;
+    }
+
+    public void addOutputListener(BiConsumer<I, O> listener) {
+        outputListeners.add(listener);
+    }
+
+    /** Calls {@code callback} exactly once, with the first output or the fallback. */
+    void submitItem(I input, RecordContent content, Consumer<O> callback) {
+        hedgeTokens = Math.min(MAX_HEDGE_TOKENS, hedgeTokens + HEDGE_TOKENS_PER_ITEM);
+        enqueueTask(new Task(input, content, callback));
+    }
+
+    O createFallback(I input) {
+        fallbackCount++;
+        return vertex.stage().createFallback(input);
+    }
+
+    ConsumerSelector getConsumers() {
+        return consumers;
+    }
+
+    private void enqueueTask(Task task) {
+        pendingTasks.add(task);
+        scheduleDispatch();
+    }
+
+    private void scheduleDispatch() {
+        if (!isDispatchScheduled && !pendingTasks.isEmpty()) {
+            isDispatchScheduled = true;
+            eventLoop.execute(this::dispatchTasks);
+        }
+    }
+
+    private void dispatchTasks() {
+        isDispatchScheduled = false;
+        retryTimer.cancel();
+        List<Task> tasks = pendingTasks;
+        pendingTasks = new ArrayList<>();
+        tasks.removeIf(task -> task.isDone);
+        long nowNanos = eventLoop.getNanoTime();
+        consumers.updateLocalReport(localConsumer.createReport());
+        Map<Integer, Batch> batches = new TreeMap<>();
+
+        for (Task task : tasks) {
+            ConsumerEstimate consumer = consumers.selectConsumer(task.lastNodeId, task.unansweredCount, nowNanos);
+            if (consumer == null) {
+                pendingTasks.add(task);
+                continue;
+            }
+            boolean runsAlone = task.lastNodeId >= 0 || !task.content.chunks().isEmpty();
+            Batch batch = runsAlone
+                    ? new Batch(consumer)
+                    : batches.computeIfAbsent(consumer.nodeId, _ -> new Batch(consumer));
+            batch.addTask(task);
+            if (runsAlone || batch.sizeBytes >= MAX_BATCH_SIZE_BYTES) {
+                batches.remove(consumer.nodeId, batch);
+                batch.start();
+            }
+        }
+        batches.values().forEach(Batch::start);
+        if (!pendingTasks.isEmpty()) {
+            retryTimer = eventLoop.schedule(RETRY_DELAY.toNanos(), this::scheduleDispatch);
+        }
+    }
+
+    private void completeTask(Task task, O output) {
+        task.isDone = true;
+        task.callback.accept(output);
+    }
+
+    /** Tasks that went to one consumer together. */
+    private final class Batch {
+        private final ConsumerEstimate consumer;
+        private final List<Task> tasks = new ArrayList<>();
+
+        /** The tasks for which this batch is the current attempt: it has neither answered nor hedged them. */
+        private final BitSet awaitedIndexes = new BitSet();
+
+        private EventLoop.Timer hedgeTimer = () -> {};
+        private long sizeBytes;
+
+        Batch(ConsumerEstimate consumer) {
+            this.consumer = consumer;
+        }
+
+        void addTask(Task task) {
+            awaitedIndexes.set(tasks.size());
+            tasks.add(task);
+            task.lastNodeId = consumer.nodeId;
+            sizeBytes +=
+                    task.content.tail().length + (long) task.content.chunks().size() * Body.CHUNK_SIZE_BYTES;
+            consumer.outstandingCount++;
+        }
+
+        void start() {
+            if (isRemote() || vertex.stage().isBlocking()) {
+                // A body is allowed 50 ns per byte, since the estimate describes small items.
+                scheduleHedge((long) (MIN_HEDGE_DELAY_NANOS
+                                + Math.min(
+                                        MAX_HEDGE_WAIT_NANOS, 3 * consumer.getCompletionNanos(eventLoop.getNanoTime())))
+                        + 50 * sizeBytes);
+            }
+            if (isRemote()) {
+                sendRequest();
+                return;
+            }
+            for (int index = 0; index < tasks.size(); index++) {
+                int taskIndex = index;
+                localConsumer.processItem(
+                        tasks.get(index).input, tasks.get(index).content, result -> handleResult(taskIndex, result));
+            }
+        }
+
+        private boolean isRemote() {
+            return consumer.nodeId != environment.getNodeId();
+        }
+
+        private void sendRequest() {
+            StageRequest.Builder request = StageRequest.newBuilder().setStageName(vertex.name());
+            for (Task task : tasks) {
+                StageItem.Builder item = request.addItemsBuilder()
+                        .setInput(ByteString.copyFrom(vertex.inputCodec().encode(task.input)));
+                task.content.chunks().forEach(chunk -> item.addChunkReferences(ByteString.copyFrom(chunk.encoded())));
+                task.unansweredCount++;
+            }
+            remoteCount += tasks.size();
+            long startNanos = eventLoop.getNanoTime();
+            List<byte[]> tails = tasks.stream().map(task -> task.content.tail()).toList();
+            Futures.handleResult(
+                    environment,
+                    rpc.call(consumer.nodeId, PROCESS, new Packet<>(request.build(), tails), REQUEST_TIMEOUT)
+                            .whenComplete((_, _) -> consumer.outstandingCount -= tasks.size()),
+                    response -> {
+                        consumer.recordCompletion(eventLoop.getNanoTime() - startNanos, eventLoop.getNanoTime());
+                        consumer.report = response.message().getReport();
+                        for (int index = 0; index < tasks.size(); index++) {
+                            tasks.get(index).unansweredCount--;
+                            handleResult(
+                                    index,
+                                    localConsumer.decodeResult(
+                                            response.message().getResults(index)));
+                        }
+                    },
+                    _ -> IntStream.range(0, tasks.size())
+                            .forEach(index -> handleResult(index, new StageResult.Unavailable<>())));
+        }
+
+        private void scheduleHedge(long delayNanos) {
+            hedgeTimer = eventLoop.schedule(delayNanos, () -> {
+                int lateCount = awaitedIndexes.cardinality();
+                if (hedgeTokens < lateCount && !membership.isSuspected(consumer.nodeId)) {
+                    scheduleHedge(delayNanos);
+                    return;
+                }
+                hedgeTokens = Math.max(0, hedgeTokens - lateCount);
+                hedgedCount += lateCount;
+                consumer.recordFailure(eventLoop.getNanoTime());
+                awaitedIndexes.stream().forEach(index -> enqueueTask(tasks.get(index)));
+                awaitedIndexes.clear();
+            });
+        }
+
+        private void handleResult(int taskIndex, StageResult<O> result) {
+            scheduleDispatch(); // A consumer has room again.
+            Task task = tasks.get(taskIndex);
+            boolean wasAwaited = awaitedIndexes.get(taskIndex);
+            awaitedIndexes.clear(taskIndex);
+            if (awaitedIndexes.isEmpty()) {
+                hedgeTimer.cancel();
+            }
+            if (task.isDone) {
+                return;
+            }
+            if (result instanceof StageResult.Completed<O>(O output)) {
+                outputListeners.forEach(listener -> listener.accept(task.input, output));
+                completeTask(task, output);
+            } else if (result instanceof StageResult.Failed<O>(String cause)
+                    && ++task.failureCount >= MAX_FAILURE_COUNT) {
+                if (Long.bitCount(fallbackCount) <= 1) {
+                    LOGGER.warn(
+                            "An item takes the fallback of stage={} (earlier fallbackCount={}): {}",
+                            vertex.name(),
+                            fallbackCount,
+                            cause);
+                }
+                completeTask(task, createFallback(task.input));
+            } else if (wasAwaited) {
+                if (isRemote()) {
+                    consumer.recordFailure(eventLoop.getNanoTime());
+                }
+                eventLoop.schedule(RETRY_DELAY.toNanos(), () -> enqueueTask(task));
+            }
+        }
+    }
+}

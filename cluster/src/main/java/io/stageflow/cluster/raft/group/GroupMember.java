@@ -1,0 +1,302 @@
+package io.stageflow.cluster.raft.group;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.microraft.Ordered;
+import io.microraft.QueryPolicy;
+import io.microraft.RaftEndpoint;
+import io.microraft.RaftNode;
+import io.microraft.exception.RaftException;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.statemachine.InternalCommitAware;
+import io.microraft.model.log.LogEntry;
+import io.microraft.model.message.AppendEntriesRequest;
+import io.microraft.model.message.AppendEntriesSuccessResponse;
+import io.microraft.model.message.InstallSnapshotRequest;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.statemachine.StateMachine;
+import io.microraft.transport.Transport;
+import io.stageflow.cluster.raft.IncompatibleCodeException;
+import io.stageflow.cluster.raft.group.MicroRaftCodec.EntryContent;
+import io.stageflow.cluster.raft.proto.GroupMessage;
+import io.stageflow.cluster.raft.proto.LossSuspicion;
+import io.stageflow.cluster.raft.proto.RaftEntry;
+import io.stageflow.cluster.raft.proto.TermStart;
+import io.stageflow.cluster.raft.wal.GroupLog;
+import io.stageflow.cluster.raft.wal.GroupState;
+import java.io.UncheckedIOException;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica's participation in the Raft protocol: one MicroRaft node, started from the applied state and the log after
+ * it. The {@link Replica} discards it and starts another whenever it changes either from outside. Owned by the event
+ * loop.
+ */
+public final class GroupMember {
+
+    private final RaftContext context;
+    private final int groupId;
+    private final GroupLog log;
+    private final GroupState state;
+    private final VoteRestriction restriction;
+    private final MicroRaftScheduler scheduler;
+    private final RaftNodeImpl node;
+    private final Elections elections;
+    private @Nullable Leadership leadership;
+    private @Nullable RuntimeException stopCause;
+    private boolean isRunning;
+
+    public GroupMember(RaftContext context, int groupId, GroupLog log, GroupState state, VoteRestriction restriction) {
+        this.context = context;
+        this.groupId = groupId;
+        this.log = log;
+        this.state = state;
+        this.restriction = restriction;
+        List<RaftEntry> entries = log.listUnappliedEntries();
+        this.scheduler = new MicroRaftScheduler(context.environment.getEventLoop());
+        Callbacks callbacks = new Callbacks();
+        this.node = (RaftNodeImpl) RaftNode.newBuilder()
+                .setGroupId(groupId)
+                .setRestoredState(MicroRaftCodec.createRestoredState(
+                        context.nodeId, log.getCurrentTerm(), state.getApplied(), entries))
+                .setConfig(MicroRaftScheduler.createConfig(entries.size()))
+                .setExecutor(scheduler)
+                .setClock(scheduler.withZone(ZoneOffset.UTC))
+                .setRandom(Random.from(context.environment.getRandom()))
+                .setTransport(callbacks)
+                .setStore(new MicroRaftStore(log::raiseTerm, appended -> runGuarded(() -> appendEntries(appended))))
+                .setStateMachine(callbacks)
+                .build();
+        this.elections = new Elections(context, log, state, restriction, node, () -> isRunning);
+    }
+
+    /** Starts as a follower. The preferred leader campaigns first, but after a live leader's next heartbeat. */
+    public void start(boolean isPreferredLeader) {
+        node.start().join();
+        isRunning = true;
+        elections.startTimeout(isPreferredLeader);
+    }
+
+    /** Fails the pending requests. The member sends and stores nothing afterwards. */
+    public void stop() {
+        isRunning = false;
+        node.terminate().join();
+    }
+
+    /** Returns the failure of the key-value store or the incompatibility that stopped this member, if any. */
+    public @Nullable RuntimeException getStopCause() {
+        return stopCause;
+    }
+
+    public @Nullable Integer getLeaderId() {
+        RaftEndpoint leader = node.getLeaderEndpoint();
+        return leader == null || !isRunning ? null : MicroRaftCodec.getNodeId(leader);
+    }
+
+    /** Returns the leader's state, or null if this member does not lead. */
+    public @Nullable Leadership getLeadership() {
+        if (node.state().leaderState() == null || !isRunning) {
+            leadership = null;
+        } else if (leadership == null || !leadership.isCurrent()) {
+            leadership = new Leadership(context, groupId, log, node);
+        }
+        return leadership;
+    }
+
+    /** Completes with null if the caller should try again, here or at another leader. */
+    public CompletableFuture<byte @Nullable []> replicate(byte[] operation) {
+        Leadership leader = getLeadership();
+        if (leader == null || !leader.reserveCapacity(operation.length)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        RaftEntry content = RaftEntry.newBuilder()
+                .setOperation(UnsafeByteOperations.unsafeWrap(operation))
+                .build();
+        return node.<byte[]>replicate(new EntryContent(content)).handle((result, failure) -> {
+            leader.releaseCapacity(operation.length);
+            return unwrapResult(result, failure);
+        });
+    }
+
+    /** Completes with null if the caller should try again, here or at another leader. */
+    public CompletableFuture<byte @Nullable []> runQuery(byte[] query) {
+        Leadership leader = getLeadership();
+        if (leader == null || !node.canQueryLinearizable()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        CompletableFuture<Ordered<byte[]>> result =
+                node.query(query, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty());
+        leader.sendQueryChecks();
+        return result.handle(this::unwrapResult);
+    }
+
+    private byte @Nullable [] unwrapResult(@Nullable Ordered<byte[]> result, @Nullable Throwable failure) {
+        if (failure != null && !(failure instanceof RaftException && failure.getCause() == null)) {
+            context.environment.halt(failure);
+        }
+        return result == null ? null : result.getResult();
+    }
+
+    public void handleMessage(int senderId, GroupMessage message) {
+        if (!isRunning || !elections.admitMessage(senderId, message)) {
+            return;
+        }
+        Leadership leader = getLeadership();
+        if (message.hasQueryCheck()) {
+            context.sendMessage(
+                    senderId,
+                    message.toBuilder()
+                            .setQueryConfirmation(message.getQueryCheck())
+                            .build());
+        } else if (!message.hasAppendResult() && !message.hasIsFollowing() && !message.hasQueryConfirmation()) {
+            node.handle(MicroRaftCodec.decodeMessage(senderId, message));
+        } else if (leader != null) {
+            leader.handleResponse(senderId, message);
+        }
+        if (message.hasAppend() && message.getTerm() == log.getCurrentTerm()) {
+            elections.resetTimeout();
+        }
+        releaseMemory();
+    }
+
+    /** Advances the timeouts. A member that cannot write its log neither leads nor campaigns. */
+    public void onTick(boolean isLogFailing) {
+        Leadership leader = getLeadership();
+        if (leader != null) {
+            elections.resetTimeout();
+            if (isLogFailing || !leader.hasQuorum()) {
+                node.toFollower(log.getCurrentTerm());
+            } else {
+                leader.onTick();
+            }
+        } else {
+            elections.onTick(isLogFailing);
+        }
+        if (getLeaderId() != null && state.getApplied().getTerm() == log.getCurrentTerm()) {
+            restriction.clearLossSuspicion();
+        }
+        releaseMemory();
+    }
+
+    /** Campaigns without waiting for the timeout. If the leader is alive, the other members refuse the pre-vote. */
+    public void expireLeader() {
+        scheduler.skipHeartbeatTimeout();
+        node.toFollower(log.getCurrentTerm());
+        elections.expireTimeout();
+    }
+
+    private void releaseMemory() {
+        Leadership leader = getLeadership();
+        long replicatedIndex = leader != null ? leader.getReplicatedIndex() : Long.MAX_VALUE;
+        log.releaseMemory(replicatedIndex, context.getGroupBudgetBytes());
+    }
+
+    private void appendEntries(List<LogEntry> entries) {
+        entries.forEach(entry -> log.appendEntry(MicroRaftCodec.encodeEntry(entry)));
+        Leadership leader = getLeadership();
+        if (leader != null) {
+            leader.acknowledgeWhenDurable();
+        }
+    }
+
+    private void sendMessage(int targetId, RaftMessage message) {
+        switch (message) {
+            case AppendEntriesRequest request ->
+                sendEntries(targetId, request.getQuerySequenceNumber(), request.getFlowControlSequenceNumber());
+            case InstallSnapshotRequest request ->
+                sendEntries(targetId, request.getQuerySequenceNumber(), request.getFlowControlSequenceNumber());
+            case AppendEntriesSuccessResponse response when response.getFlowControlSequenceNumber() == 0 -> {}
+            default -> sendWhenDurable(targetId, MicroRaftCodec.encodeMessage(message));
+        }
+    }
+
+    /**
+     * A request without a flow sequence only carries the commit index, which the next request or heartbeat also does.
+     */
+    private void sendEntries(int followerId, long querySequence, long flowSequence) {
+        Leadership leader = getLeadership();
+        if (flowSequence != 0 && leader != null) {
+            leader.sendEntries(followerId, querySequence, flowSequence);
+        }
+    }
+
+    private void sendWhenDurable(int targetId, GroupMessage.Builder message) {
+        elections.prepareMessage(message);
+        if (message.hasAppendResult()) {
+            boolean isLogShorter =
+                    log.getLastIndex() + 1 < message.getAppendResult().getIndex();
+            message.getAppendResultBuilder().setRetryIndex((isLogShorter ? log.getLastIndex() : state.getIndex()) + 1);
+        }
+        log.runWhenDurable(() -> context.sendMessage(targetId, message.build()));
+    }
+
+    /** MicroRaft logs and ignores an exception from a callback, which would let the replica diverge. */
+    private <T> @Nullable T callGuarded(Supplier<@Nullable T> callback) {
+        try {
+            return stopCause == null ? callback.get() : null;
+        } catch (UncheckedIOException | IncompatibleCodeException failure) {
+            stopCause = failure;
+            isRunning = false;
+        } catch (RuntimeException | Error defect) {
+            isRunning = false;
+            context.environment.halt(defect);
+        }
+        return null;
+    }
+
+    private void runGuarded(Runnable callback) {
+        callGuarded(() -> {
+            callback.run();
+            return null;
+        });
+    }
+
+    /** Snapshots are empty, because the state is already in the key-value store. */
+    private final class Callbacks implements Transport, StateMachine, InternalCommitAware {
+        @Override
+        public void send(RaftEndpoint target, RaftMessage message) {
+            if (isRunning) {
+                runGuarded(() -> sendMessage(MicroRaftCodec.getNodeId(target), message));
+            }
+        }
+
+        @Override
+        public boolean isReachable(RaftEndpoint endpoint) {
+            return true;
+        }
+
+        @Override
+        public @Nullable Object runOperation(long index, Object operation) {
+            return callGuarded(() -> operation instanceof byte[] query
+                    ? state.runQuery(query)
+                    : state.applyEntry(log.getCachedEntry(index)));
+        }
+
+        @Override
+        public void onInternalCommit(long index) {
+            runGuarded(() -> state.applyEntry(log.getCachedEntry(index)));
+        }
+
+        @Override
+        public Object getNewTermOperation() {
+            return new EntryContent(RaftEntry.newBuilder()
+                    .setTermStart(TermStart.newBuilder()
+                            .setOperation(state.createTermOperation())
+                            .setFollowsPossibleLoss(restriction.getLossSuspicion() != LossSuspicion.NO_LOSS)
+                            .setHasLostMajority(restriction.getLossSuspicion() == LossSuspicion.EVIDENT_LOSS))
+                    .build());
+        }
+
+        @Override
+        public void takeSnapshot(long index, Consumer<Object> chunkConsumer) {}
+
+        @Override
+        public void installSnapshot(long index, List<Object> chunks) {}
+    }
+}

@@ -1,0 +1,349 @@
+package io.stageflow.cluster.raft.group;
+
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.FollowerState;
+import io.microraft.impl.state.LeaderState;
+import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.raft.group.FollowerContacts.Contact;
+import io.stageflow.cluster.raft.group.MicroRaftCodec.Endpoint;
+import io.stageflow.cluster.raft.proto.AppendEntries;
+import io.stageflow.cluster.raft.proto.AppendResult;
+import io.stageflow.cluster.raft.proto.GroupMembers;
+import io.stageflow.cluster.raft.proto.GroupMessage;
+import io.stageflow.cluster.raft.proto.LogPosition;
+import io.stageflow.cluster.raft.proto.RaftEntry;
+import io.stageflow.cluster.raft.wal.GroupLog;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A member's duties during one term as leader. MicroRaft decides when a follower gets a request and what is committed;
+ * this class fills the request from the {@link GroupLog}, which reaches much further back than MicroRaft's log. Owned
+ * by the event loop.
+ */
+public final class Leadership {
+    private final RaftContext context;
+    private final int groupId;
+    private final GroupLog log;
+    private final RaftNodeImpl node;
+    private final LeaderState leaderState;
+    private final FollowerContacts followers;
+    private final LeadershipTransfer transfer;
+    private long uncommittedBytes;
+
+    Leadership(RaftContext context, int groupId, GroupLog log, RaftNodeImpl node) {
+        this.context = context;
+        this.groupId = groupId;
+        this.log = log;
+        this.node = node;
+        this.leaderState = node.state().leaderState();
+        this.followers = new FollowerContacts(context, node);
+        this.transfer = new LeadershipTransfer(context.environment.getEventLoop());
+    }
+
+    boolean isCurrent() {
+        return leaderState.equals(node.state().leaderState());
+    }
+
+    boolean reserveCapacity(int operationSizeBytes) {
+        if (transfer.isActive()
+                || uncommittedBytes > context.getGroupBudgetBytes()
+                || log.getLastIndex() - getCommitIndex() >= GroupLog.MAX_BATCH_ENTRY_COUNT) {
+            return false;
+        }
+        uncommittedBytes += operationSizeBytes;
+        return true;
+    }
+
+    void releaseCapacity(int operationSizeBytes) {
+        uncommittedBytes -= operationSizeBytes;
+    }
+
+    /**
+     * Counts the leader's own copy of its log toward a commit after the next fsync. Followers get the entries
+     * meanwhile, and two of them can commit without it.
+     */
+    void acknowledgeWhenDurable() {
+        long index = log.getLastIndex();
+        log.runWhenDurable(() -> {
+            if (isCurrent()) {
+                leaderState.flushedLogIndex(index);
+                node.tryAdvanceCommitIndex();
+                continueTransfer();
+            }
+        });
+    }
+
+    /** Returns the last index that every follower has. */
+    long getReplicatedIndex() {
+        long index = Long.MAX_VALUE;
+        for (FollowerState follower : leaderState.getFollowerStates().values()) {
+            index = Math.min(index, follower.matchIndex());
+        }
+        return index;
+    }
+
+    public List<Integer> listFollowerIds() {
+        return node.state().remoteMembers().stream()
+                .map(MicroRaftCodec::getNodeId)
+                .toList();
+    }
+
+    /** Returns the heartbeat for {@code followerId}, or null if it is not a member. */
+    public @Nullable GroupMessage createHeartbeat(int followerId) {
+        FollowerState follower = followers.findFollower(followerId);
+        if (follower == null) {
+            return null;
+        }
+        long matchIndex = follower.matchIndex();
+        return createRequest(AppendEntries.newBuilder()
+                .setPrevious(
+                        matchIndex < log.getBaseIndex()
+                                ? LogPosition.getDefaultInstance()
+                                : log.getPosition(matchIndex)));
+    }
+
+    void sendEntries(int followerId, long querySequence, long flowSequence) {
+        long nextIndex =
+                Objects.requireNonNull(followers.findFollower(followerId)).nextIndex();
+        Contact contact = followers.getContact(followerId);
+        boolean isThrottled = followers.isThrottled(followerId);
+        if (isThrottled && contact.creditBytes <= 0) {
+            // MicroRaft repeats the request when its backoff ends.
+            return;
+        }
+        contact.sentQuerySequence = querySequence;
+        int maxSizeBytes = Math.min(
+                isThrottled ? (int) contact.creditBytes : FollowerContacts.MAX_BATCH_SIZE_BYTES,
+                context.slowNodes.getMaxBatchSizeBytes(followerId));
+        long baseIndex = nextIndex == 1 && prefersStateTransfer(followerId)
+                ? Math.max(1, log.getBaseIndex())
+                : log.getBaseIndex();
+        AppendEntries.Builder request = AppendEntries.newBuilder()
+                .setPrevious(log.getPosition(Math.max(nextIndex - 1, baseIndex)))
+                .setIsLogStart(nextIndex <= baseIndex)
+                .setQuerySequence(querySequence)
+                .setFlowSequence(flowSequence);
+        if (request.getIsLogStart()
+                || nextIndex > log.getLastIndex()
+                || contact.hasEntriesInFlight
+                || contact.isReading) {
+            context.sendMessage(followerId, createRequest(request));
+        } else if (log.isCached(nextIndex)) {
+            sendBatch(followerId, request, log.getCachedBatch(nextIndex, maxSizeBytes));
+        } else {
+            contact.isReading = true;
+            Consumer<List<RaftEntry>> onRead = entries -> {
+                contact.isReading = false;
+                if (entries.isEmpty()) {
+                    log.discardThrough(nextIndex);
+                } else if (isCurrent()) {
+                    sendBatch(followerId, request, entries);
+                }
+            };
+            Futures.handleResult(
+                    context.environment, log.readBatch(nextIndex, maxSizeBytes), onRead, _ -> onRead.accept(List.of()));
+        }
+    }
+
+    /**
+     * Applying a long log would occupy a new member's event loop for seconds. A state transfer is paced, and runs in
+     * the background.
+     */
+    private boolean prefersStateTransfer(int followerId) {
+        return getCommitIndex() > GroupLog.MAX_BATCH_ENTRY_COUNT
+                && !node.state().isVotingMember(new Endpoint(followerId));
+    }
+
+    private void sendBatch(int followerId, AppendEntries.Builder request, List<RaftEntry> entries) {
+        Contact contact = followers.getContact(followerId);
+        contact.hasEntriesInFlight = true;
+        if (followers.isThrottled(followerId)) {
+            contact.creditBytes -=
+                    entries.stream().mapToInt(RaftEntry::getSerializedSize).sum();
+        }
+        if (contact.timedIndex == 0) {
+            contact.timedIndex = entries.getLast().getIndex();
+            contact.timedSinceNanos = getNanoTime();
+        }
+        context.sendMessage(followerId, createRequest(request.addAllEntries(entries)));
+    }
+
+    /** MicroRaft confirms queries with its next append request, which a busy or throttled follower gets late. */
+    void sendQueryChecks() {
+        if (!isCurrent() || leaderState.queryState().liveQueriesCount() == 0) {
+            return;
+        }
+        long querySequence = leaderState.queryState().querySequenceNumber();
+        for (int followerId : listFollowerIds()) {
+            Contact contact = followers.getContact(followerId);
+            if (contact.sentQuerySequence < querySequence) {
+                contact.sentQuerySequence = querySequence;
+                context.sendMessage(
+                        followerId, createMessage().setQueryCheck(querySequence).build());
+            }
+        }
+    }
+
+    void handleResponse(int followerId, GroupMessage message) {
+        FollowerState follower = followers.findFollower(followerId);
+        if (message.getTerm() > log.getCurrentTerm()) {
+            node.toFollower(message.getTerm());
+        } else if (follower != null && message.getTerm() == log.getCurrentTerm()) {
+            if (message.hasAppendResult()) {
+                handleResult(followerId, follower, message);
+                sendQueryChecks();
+            } else if (message.hasQueryConfirmation()) {
+                node.tryAckQuery(message.getQueryConfirmation(), new Endpoint(followerId));
+                sendQueryChecks();
+            } else if (getCommitIndex() == log.getLastIndex()) {
+                // Heartbeats keep only an idle leader: one whose entries do not commit steps down.
+                followers.getContact(followerId).silentTicks = 0;
+            } else if (context.slowNodes.isPartnerSlow(followerId) && !context.slowNodes.isLocalNodeSlow()) {
+                // Another leader would wait for the same follower.
+                followers.capSilence(followerId);
+            }
+        }
+    }
+
+    private void handleResult(int followerId, FollowerState follower, GroupMessage message) {
+        Contact contact = followers.getContact(followerId);
+        contact.silentTicks = 0;
+        contact.hasEntriesInFlight = false;
+        AppendResult result = message.getAppendResult();
+        if (result.getIsSuccess()) {
+            if (contact.timedIndex != 0 && result.getIndex() >= contact.timedIndex) {
+                contact.timedIndex = 0;
+                context.slowNodes.recordRoundTrip(followerId, getNanoTime() - contact.timedSinceNanos);
+            }
+            // After a state transfer, the follower has applied entries that this leader never sent to it.
+            long appliedIndex = Math.min(result.getRetryIndex() - 1, getCommitIndex());
+            node.handle(MicroRaftCodec.decodeMessage(
+                    followerId,
+                    appliedIndex <= result.getIndex()
+                            ? message
+                            : message.toBuilder()
+                                    .setAppendResult(result.toBuilder().setIndex(appliedIndex))
+                                    .build()));
+        } else {
+            // MicroRaft would step back one entry per round trip, and never below the match index, which a follower
+            // with an old disk needs.
+            if (result.getIndex() == follower.nextIndex() && result.getRetryIndex() < follower.nextIndex()) {
+                follower.matchIndex(0);
+                follower.nextIndex(result.getRetryIndex());
+            }
+            node.handle(MicroRaftCodec.decodeMessage(
+                    followerId,
+                    message.toBuilder()
+                            .setAppendResult(result.toBuilder().clearIndex())
+                            .build()));
+        }
+        if (isCurrent()) {
+            if (follower.matchIndex() < log.getLastIndex()) {
+                node.sendAppendEntriesRequest(new Endpoint(followerId));
+            }
+            continueTransfer();
+        }
+    }
+
+    /** Whether a majority of the voters has answered recently. */
+    boolean hasQuorum() {
+        return followers.hasQuorum(transfer.isActive());
+    }
+
+    void onTick() {
+        followers.onTick();
+        if (transfer.isActive()) {
+            transfer.onTick();
+        } else if (isSettled()) {
+            changeMembers();
+        }
+    }
+
+    /** Whether {@code followerId} is a live voter that could take over without a long catch-up. */
+    boolean canTransferTo(int followerId) {
+        return transfer.canStart()
+                && isSettled()
+                && node.state().isVotingMember(new Endpoint(followerId))
+                && isCaughtUp(followerId);
+    }
+
+    /** Refuses operations for a short time, and tells {@code followerId} to campaign once it has the whole log. */
+    void transferTo(int followerId) {
+        transfer.startAttempt(followerId);
+        continueTransfer();
+    }
+
+    private void continueTransfer() {
+        Integer transferTargetId = transfer.getTargetId();
+        if (transferTargetId == null || getCommitIndex() < log.getLastIndex()) {
+            return;
+        }
+        FollowerState target = followers.findFollower(transferTargetId);
+        if (target != null && target.matchIndex() == log.getLastIndex()) {
+            // A follower that has timed out ignores the trigger until it hears from its leader again.
+            context.sendMessage(transferTargetId, Objects.requireNonNull(createHeartbeat(transferTargetId)));
+            context.sendMessage(
+                    transferTargetId,
+                    createMessage().setElectionTrigger(log.getLastPosition()).build());
+            transfer.onElectionTriggered(context.slowNodes.isLocalNodeSlow());
+        }
+    }
+
+    private void changeMembers() {
+        List<Integer> copyset = context.getCopysetNodeIds(groupId);
+        GroupMembers members = MicroRaftCodec.encodeMembers(
+                node.state().members(), node.state().votingMembers());
+        if (members.getLearnerIdsCount() == 0
+                && members.getVoterIdsCount() == copyset.size()
+                && members.getVoterIdsList().containsAll(copyset)) {
+            return;
+        }
+        GroupMembers next = MemberChanges.planNextMembers(
+                members,
+                copyset,
+                context.nodeId,
+                this::isCaughtUp,
+                Comparator.comparingInt(id -> followers.getContact(id).silentTicks));
+        if (!next.equals(members)) {
+            followers.retainContacts(listFollowerIds());
+            // A change that fails is derived again from the members at a later tick.
+            var _ = node.replicate(MicroRaftCodec.decodeOperation(
+                    RaftEntry.newBuilder().setMembers(next).build()));
+        }
+    }
+
+    /** Whether this term has committed an entry and no membership change is pending. */
+    private boolean isSettled() {
+        return log.getPosition(getCommitIndex()).getTerm() == log.getCurrentTerm()
+                && node.getEffectiveMembers().getLogIndex() <= getCommitIndex();
+    }
+
+    private boolean isCaughtUp(int followerId) {
+        FollowerState follower = followers.findFollower(followerId);
+        return follower != null
+                && follower.matchIndex() > Math.max(0, getCommitIndex() - GroupLog.MAX_BATCH_ENTRY_COUNT)
+                && followers.isLive(followerId);
+    }
+
+    private long getNanoTime() {
+        return context.environment.getEventLoop().getNanoTime();
+    }
+
+    private long getCommitIndex() {
+        return node.state().commitIndex();
+    }
+
+    private GroupMessage createRequest(AppendEntries.Builder request) {
+        return createMessage()
+                .setAppend(request.setCommitIndex(getCommitIndex()))
+                .build();
+    }
+
+    private GroupMessage.Builder createMessage() {
+        return GroupMessage.newBuilder().setGroupId(groupId).setTerm(log.getCurrentTerm());
+    }
+}

@@ -1,0 +1,327 @@
+package io.stageflow.cluster.raft.group;
+
+import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.raft.RaftMethods;
+import io.stageflow.cluster.raft.proto.GroupRequest;
+import io.stageflow.cluster.raft.proto.LeaderHint;
+import io.stageflow.cluster.rpc.Packet;
+import io.stageflow.cluster.rpc.RpcMethod;
+import io.stageflow.core.graph.UnavailableException;
+import io.stageflow.core.scheduler.EventLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Sends operations and queries to the leaders of any groups. While a request is late, the router asks the group's other
+ * members who leads, and repeats the request only if the answer changes. A paused leader therefore costs an election,
+ * and a busy one gets no duplicates. Owned by the event loop.
+ */
+public final class RequestRouter {
+    private static final long LOOKUP_DELAY_NANOS = Duration.ofMillis(400).toNanos();
+    private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(2);
+    /** Covers a lost frame. It doubles with each expiry. */
+    private static final long FIRST_ATTEMPT_TIMEOUT_NANOS =
+            Duration.ofMillis(1500).toNanos();
+
+    private static final long UNAVAILABLE_RETRY_DELAY_NANOS =
+            Duration.ofMillis(700).toNanos();
+    private static final long MIN_RETRY_DELAY_NANOS = Duration.ofMillis(2).toNanos();
+    private static final long BASE_RETRY_DELAY_NANOS = Duration.ofMillis(100).toNanos();
+
+    /**
+     * A request that has waited for a time T is retried, and its leader looked up, at intervals of T divided by this.
+     */
+    private static final int BACKOFF_DIVISOR = 8;
+
+    /** When many groups are late, this node or the whole cluster is saturated, and more lookups would make it worse. */
+    private static final int MAX_LOOKUP_NODE_COUNT_PER_TICK = 2;
+
+    private static final long NORMAL_RESPONSE_NANOS = Duration.ofMillis(30).toNanos();
+    private static final long MAX_AVOIDANCE_NANOS = Duration.ofSeconds(8).toNanos();
+
+    /**
+     * A member is avoided for this multiple of its response time, because a slow one needs its CPU to vote and commit.
+     */
+    private static final int AVOIDANCE_FACTOR = 20;
+
+    private static final class Request {
+        final RpcMethod<GroupRequest, LeaderHint> method;
+        final Packet<GroupRequest> packet;
+        final long startNanos;
+        final long deadlineNanos;
+        final CompletableFuture<byte[]> future = new CompletableFuture<>();
+        int attemptCount;
+        boolean isBackingOff;
+        int targetId;
+        long sendTimeNanos;
+        long attemptTimeoutNanos = FIRST_ATTEMPT_TIMEOUT_NANOS;
+        long retryDelayNanos = MIN_RETRY_DELAY_NANOS;
+
+        Request(
+                RpcMethod<GroupRequest, LeaderHint> method,
+                Packet<GroupRequest> packet,
+                long startNanos,
+                Duration timeout) {
+            this.method = method;
+            this.packet = packet;
+            this.startNanos = startNanos;
+            this.deadlineNanos = startNanos + timeout.toNanos();
+        }
+    }
+
+    private static final class Route {
+        final int groupId;
+        final SequencedSet<Request> pendingRequests = new LinkedHashSet<>();
+        int targetId;
+        /** The term in which {@code targetId} is known to lead, or 0 for a guess. */
+        int term;
+
+        long lastLookupNanos;
+
+        /** Whether a request has timed out since the last success or change of leader. */
+        boolean isUnavailable;
+
+        Route(int groupId, int targetId, long nowNanos) {
+            this.lastLookupNanos = nowNanos;
+            this.groupId = groupId;
+            this.targetId = targetId;
+        }
+    }
+
+    private final RaftContext context;
+    private final EventLoop eventLoop;
+    private final Map<Integer, Route> routes = new HashMap<>();
+    private final Set<Route> activeRoutes = new LinkedHashSet<>();
+    private final Set<Integer> lookupNodeIds = new HashSet<>();
+    private final Map<Integer, Long> avoidanceEndNanosByNodeId = new HashMap<>();
+    private long retryCount;
+
+    public RequestRouter(RaftContext context) {
+        this.context = context;
+        this.eventLoop = context.environment.getEventLoop();
+        context.environment
+                .getMetrics()
+                .registerCounter("raft_request_retries", "Operations and queries that were sent again", () ->
+                        (double) retryCount);
+    }
+
+    public int getLeaderHint(int groupId) {
+        return getRoute(groupId).targetId;
+    }
+
+    public CompletableFuture<byte[]> submitRequest(
+            RpcMethod<GroupRequest, LeaderHint> method, int groupId, byte[] payload, Duration timeout) {
+        Route route = getRoute(groupId);
+        Request request = new Request(
+                method, RaftMethods.createRequest(groupId, List.of(payload)), eventLoop.getNanoTime(), timeout);
+        request.attemptTimeoutNanos = Math.max(request.attemptTimeoutNanos, timeout.toNanos() / 2);
+        route.pendingRequests.add(request);
+        activeRoutes.add(route);
+        sendRequest(route, request);
+        return request.future;
+    }
+
+    /** Records that {@code leaderId} leads in {@code term}, and redirects the pending requests if that is news. */
+    public void updateLeader(int groupId, int leaderId, int term) {
+        Route route = getRoute(groupId);
+        if (term > route.term) {
+            route.term = term;
+            route.isUnavailable = false;
+            route.targetId = leaderId;
+            redirectRequests(route);
+        }
+    }
+
+    private void redirectRequests(Route route) {
+        route.pendingRequests.stream()
+                .filter(request -> request.targetId != route.targetId)
+                .forEach(request -> scheduleRetry(route, request));
+    }
+
+    public void onTick() {
+        activeRoutes.removeIf(route -> route.pendingRequests.isEmpty());
+        Map<Integer, List<Route>> routesByNodeId = new LinkedHashMap<>();
+        for (Route route : activeRoutes.stream()
+                .filter(this::isLookupDue)
+                .sorted(Comparator.comparingLong(route -> route.lastLookupNanos))
+                .toList()) {
+            for (int nodeId : context.getCopysetNodeIds(route.groupId)) {
+                if (nodeId != route.targetId
+                        && !lookupNodeIds.contains(nodeId)
+                        && getRemainingAvoidanceNanos(nodeId) == 0) {
+                    routesByNodeId
+                            .computeIfAbsent(nodeId, _ -> new ArrayList<>())
+                            .add(route);
+                }
+            }
+        }
+        routesByNodeId.entrySet().stream()
+                .limit(MAX_LOOKUP_NODE_COUNT_PER_TICK)
+                .forEach(entry -> findLeaders(entry.getKey(), entry.getValue()));
+    }
+
+    private boolean isLookupDue(Route route) {
+        Request oldestRequest = route.pendingRequests.getFirst();
+        long nowNanos = eventLoop.getNanoTime();
+        return !oldestRequest.isBackingOff
+                && nowNanos - oldestRequest.sendTimeNanos
+                        > (route.term == 0 ? BASE_RETRY_DELAY_NANOS : LOOKUP_DELAY_NANOS)
+                && nowNanos - route.lastLookupNanos > getBackoffNanos(oldestRequest);
+    }
+
+    private long getBackoffNanos(Request request) {
+        return (eventLoop.getNanoTime() - request.startNanos) / BACKOFF_DIVISOR;
+    }
+
+    /** The calls share a socket write, and {@code nodeId} gets no others until it has answered them. */
+    private void findLeaders(int nodeId, List<Route> lateRoutes) {
+        lookupNodeIds.add(nodeId);
+        long startNanos = eventLoop.getNanoTime();
+        Runnable endLookup = () -> {
+            lookupNodeIds.remove(nodeId);
+            avoidMember(nodeId, startNanos);
+        };
+        lateRoutes.forEach(route -> route.lastLookupNanos = startNanos);
+        Futures.handleResult(
+                context.environment,
+                Futures.awaitAll(lateRoutes.stream()
+                        .map(route -> context.rpc
+                                .call(
+                                        nodeId,
+                                        RaftMethods.FIND_LEADER,
+                                        RaftMethods.createRequest(route.groupId, List.of()),
+                                        LOOKUP_TIMEOUT)
+                                .thenAccept(response -> applyHint(route, response.message())))
+                        .toList()),
+                _ -> endLookup.run(),
+                _ -> endLookup.run());
+    }
+
+    private void avoidMember(int nodeId, long sendTimeNanos) {
+        long nowNanos = eventLoop.getNanoTime();
+        avoidanceEndNanosByNodeId.put(
+                nodeId,
+                nowNanos
+                        + Math.min(
+                                MAX_AVOIDANCE_NANOS,
+                                AVOIDANCE_FACTOR * (nowNanos - sendTimeNanos - NORMAL_RESPONSE_NANOS)));
+    }
+
+    private long getRemainingAvoidanceNanos(int nodeId) {
+        long nowNanos = eventLoop.getNanoTime();
+        return Math.max(0, avoidanceEndNanosByNodeId.getOrDefault(nodeId, nowNanos) - nowNanos);
+    }
+
+    private void sendRequest(Route route, Request request) {
+        request.isBackingOff = false;
+        request.sendTimeNanos = eventLoop.getNanoTime();
+        long remainingNanos = request.deadlineNanos - request.sendTimeNanos;
+        if (remainingNanos <= 0) {
+            route.isUnavailable = true;
+            route.pendingRequests.remove(request);
+            request.future.completeExceptionally(
+                    new UnavailableException("No leader of groupId=%d on nodeIds=%s answered before the timeout"
+                            .formatted(route.groupId, context.getCopysetNodeIds(route.groupId))));
+            return;
+        }
+        int attempt = ++request.attemptCount;
+        request.targetId = route.targetId;
+        // A local call cannot be lost, so repeating it would only add to the entries of a group that commits slowly.
+        Duration timeout = Duration.ofNanos(
+                request.targetId == context.nodeId
+                        ? remainingNanos
+                        : Math.min(remainingNanos, request.attemptTimeoutNanos));
+        Futures.handleResult(
+                context.environment,
+                context.rpc.call(request.targetId, request.method, request.packet, timeout),
+                response -> {
+                    if (response.attachments().isEmpty()) {
+                        handleRefusal(route, request, attempt, response.message());
+                    } else {
+                        route.pendingRequests.remove(request);
+                        route.isUnavailable = false;
+                        applyHint(route, response.message());
+                        retryOldestRequest(route);
+                        request.future.complete(response.attachments().getFirst());
+                    }
+                },
+                _ -> handleRefusal(route, request, attempt, LeaderHint.getDefaultInstance()));
+    }
+
+    /**
+     * A success shows that the leader has capacity again. New requests would otherwise take it from those that back
+     * off.
+     */
+    private void retryOldestRequest(Route route) {
+        if (!route.pendingRequests.isEmpty() && route.pendingRequests.getFirst().isBackingOff) {
+            retryCount++;
+            sendRequest(route, route.pendingRequests.getFirst());
+        }
+    }
+
+    private void handleRefusal(Route route, Request request, int attempt, LeaderHint hint) {
+        if (attempt != request.attemptCount || request.future.isDone()) {
+            return;
+        }
+        if (request.targetId == route.targetId) {
+            avoidMember(request.targetId, request.sendTimeNanos);
+            route.targetId = hint.hasLeaderId() ? hint.getLeaderId() : selectNextMember(route);
+            boolean isNewLeader = hint.getTerm() > route.term;
+            route.term = hint.getTerm();
+            if (isNewLeader) {
+                route.isUnavailable = false;
+                redirectRequests(route);
+            }
+        }
+        if (eventLoop.getNanoTime() - request.sendTimeNanos >= request.attemptTimeoutNanos) {
+            request.attemptTimeoutNanos *= 2;
+        }
+        if (route.isUnavailable && !hint.hasLeaderId()) {
+            request.retryDelayNanos = Math.max(request.retryDelayNanos, UNAVAILABLE_RETRY_DELAY_NANOS);
+        }
+        scheduleRetry(route, request);
+        request.retryDelayNanos =
+                Math.min(2 * request.retryDelayNanos, Math.max(BASE_RETRY_DELAY_NANOS, getBackoffNanos(request)));
+    }
+
+    private int selectNextMember(Route route) {
+        List<Integer> nodeIds = new ArrayList<>(context.getCopysetNodeIds(route.groupId));
+        Collections.rotate(nodeIds, -1 - nodeIds.indexOf(route.targetId));
+        return Collections.min(nodeIds, Comparator.comparingLong(this::getRemainingAvoidanceNanos));
+    }
+
+    private void scheduleRetry(Route route, Request request) {
+        int attempt = request.attemptCount;
+        request.isBackingOff = true;
+        eventLoop.schedule(
+                Math.clamp(request.deadlineNanos - eventLoop.getNanoTime(), 0, request.retryDelayNanos), () -> {
+                    if (attempt == request.attemptCount && !request.future.isDone()) {
+                        retryCount++;
+                        sendRequest(route, request);
+                    }
+                });
+    }
+
+    private void applyHint(Route route, LeaderHint hint) {
+        if (hint.hasLeaderId()) {
+            updateLeader(route.groupId, hint.getLeaderId(), hint.getTerm());
+        }
+    }
+
+    private Route getRoute(int groupId) {
+        return routes.computeIfAbsent(
+                groupId,
+                id -> new Route(id, context.leaderPlacement.getPreferredLeaderId(id), eventLoop.getNanoTime()));
+    }
+}

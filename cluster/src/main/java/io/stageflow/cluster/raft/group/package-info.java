@@ -1,0 +1,2 @@
+/** Consensus within one group: elections, replication and leadership. */
+package io.stageflow.cluster.raft.group;

@@ -1,0 +1,238 @@
+package io.stageflow.cluster.raft.recovery;
+
+import com.google.protobuf.ByteString;
+import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.membership.ClusterMap;
+import io.stageflow.cluster.raft.RaftMethods;
+import io.stageflow.cluster.raft.group.RaftContext;
+import io.stageflow.cluster.raft.proto.GroupMembers;
+import io.stageflow.cluster.raft.proto.LogPosition;
+import io.stageflow.cluster.raft.proto.LossSuspicion;
+import io.stageflow.cluster.raft.proto.ReplicaReport;
+import io.stageflow.cluster.raft.wal.GroupLog;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Asks the other members of a group for their term and log (I11). Whatever this replica promised before its start, a
+ * candidate or a leader received that promise and reports it. Owned by the event loop.
+ */
+public final class RecoveryProbe {
+    private static final Duration TIMEOUT = Duration.ofSeconds(3);
+    private static final int RETRY_INTERVAL_TICKS = 3;
+    private static final long INITIAL_MAP_EPOCH = 1;
+    private static final Comparator<ReplicaReport> RECENCY_ORDER = Comparator.comparing(
+                    ReplicaReport::getLast, GroupLog.RECENCY_ORDER)
+            .thenComparingLong(report -> report.getApplied().getIndex());
+
+    private final RaftContext context;
+    private final int groupId;
+    private final NavigableMap<Integer, ReplicaReport> reports = new TreeMap<>();
+    private int tickCount;
+
+    public RecoveryProbe(RaftContext context, int groupId) {
+        this.context = context;
+        this.groupId = groupId;
+    }
+
+    /**
+     * Repeats the unanswered requests. Returns true when every needed report has arrived; the other methods then
+     * describe the outcome.
+     */
+    public boolean advance(ReplicaReport ownReport) {
+        // A lost node may have been the only one that knew the map epoch in its report.
+        ClusterMap map = context.membership.getMap();
+        reports.keySet().removeIf(nodeId -> map.nodes().containsKey(nodeId) && map.isLost(nodeId));
+        reports.put(context.nodeId, ownReport);
+        long mapEpoch = ownReport.getMapEpoch();
+        if (findBestNodeId().isEmpty()) {
+            // Members that create a group must agree on its copyset.
+            reports.values().removeIf(report -> report.getMapEpoch() < mapEpoch);
+        }
+        List<Integer> awaitedNodeIds = listAwaitedNodeIds();
+        if (tickCount++ % RETRY_INTERVAL_TICKS == 0) {
+            awaitedNodeIds.forEach(this::requestReport);
+            // A node may have crashed before it stored or spread the map epoch that it reported.
+            reports.forEach((nodeId, report) -> {
+                if (report.getMapEpoch() > mapEpoch) {
+                    requestReport(nodeId);
+                }
+            });
+            List<Integer> copyset = context.getCopysetNodeIds(groupId);
+            if (!copyset.containsAll(awaitedNodeIds)) {
+                // A newer report may show that the awaited node no longer votes.
+                copyset.stream()
+                        .filter(nodeId -> nodeId != context.nodeId && reports.containsKey(nodeId))
+                        .forEach(this::requestReport);
+            }
+        }
+        // A stale map may name none of the group's current members.
+        return awaitedNodeIds.isEmpty()
+                && reports.values().stream().allMatch(report -> report.getMapEpoch() <= mapEpoch);
+    }
+
+    public List<Integer> listAwaitedNodeIds() {
+        Set<Integer> nodeIds = new TreeSet<>(context.getCopysetNodeIds(groupId));
+        if (!doesEveryMajorityIncludeAPartner()) {
+            nodeIds.addAll(listPossibleVoterIds());
+        }
+        Predicate<Integer> isAwaited =
+                nodeId -> nodeId != context.nodeId && !reports.containsKey(nodeId) && !context.isGone(nodeId);
+        ClusterMap map = context.membership.getMap();
+        if (findBestNodeId().isEmpty()
+                && map.epoch() > INITIAL_MAP_EPOCH
+                && nodeIds.stream().noneMatch(isAwaited)) {
+            // The group may still be on the nodes of an earlier map, and must not be created twice.
+            nodeIds.addAll(map.nodes().keySet());
+        }
+        return nodeIds.stream().filter(isAwaited).toList();
+    }
+
+    public List<ByteString> listMemberCodes() {
+        return reports.values().stream().map(ReplicaReport::getCode).toList();
+    }
+
+    public int getHighestTerm() {
+        return reports.values().stream()
+                .mapToInt(report ->
+                        Math.max(report.getTerm(), report.getHighWaterMark().getTerm()))
+                .max()
+                .orElseThrow();
+    }
+
+    /**
+     * Returns the last position that may be committed. An unapplied entry that only a learner holds is not, and no
+     * candidate could offer it.
+     */
+    public LogPosition getBestPosition() {
+        return reports.values().stream()
+                .map(report -> GroupLog.createPosition(
+                        report.getApplied().getTerm(), report.getApplied().getIndex()))
+                .reduce(getBestVoterPosition(), BinaryOperator.maxBy(GroupLog.RECENCY_ORDER));
+    }
+
+    private LogPosition getBestVoterPosition() {
+        return Collections.max(listVoterReports(), RECENCY_ORDER).getLast();
+    }
+
+    private List<ReplicaReport> listVoterReports() {
+        List<Integer> voterIds = findBestNodeId().isEmpty() ? List.copyOf(reports.keySet()) : listPossibleVoterIds();
+        return voterIds.stream().map(this::getReport).toList();
+    }
+
+    /** Whether an entry that was once durable is now in no log, and two voters may have acknowledged and lost it. */
+    private boolean hasMissingEntry() {
+        LogPosition bestPosition = getBestPosition();
+        List<ReplicaReport> voterReports = listVoterReports();
+        return voterReports.stream()
+                                .filter(report -> !report.getIsLogComplete())
+                                .count()
+                        > 1
+                && voterReports.stream()
+                        .anyMatch(
+                                report -> GroupLog.RECENCY_ORDER.compare(report.getHighWaterMark(), bestPosition) > 0);
+    }
+
+    /**
+     * Returns the members for a replica that has none stored. Any membership entry that it applies later replaces them.
+     */
+    public GroupMembers getInitialMembers() {
+        GroupMembers members = getBestReport().getApplied().getMembers();
+        // A replica that has lost its state must not start as the only voter.
+        return members.getVoterIdsList().stream().anyMatch(voterId -> voterId != context.nodeId)
+                ? members
+                : GroupMembers.newBuilder()
+                        .addAllVoterIds(context.getCopysetNodeIds(groupId))
+                        .build();
+    }
+
+    /** Whether the map and a committed membership entry both exclude this node. */
+    public boolean isRemoved() {
+        return !context.getCopysetNodeIds(groupId).contains(context.nodeId)
+                && !listPossibleVoterIds().contains(context.nodeId);
+    }
+
+    /** Whether no voter can win an election again, and this replica has the best of the remaining logs. */
+    public boolean isChosenSurvivor() {
+        return (context.isMajorityGone(getBestReport().getVoterIdsList())
+                        || (!listPossibleVoterIds().contains(context.nodeId)
+                                && !getBestPosition().equals(getBestVoterPosition())))
+                && findBestNodeId().equals(Optional.of(context.nodeId));
+    }
+
+    /** Returns whether an entry may have been committed by two members that can no longer report it. */
+    public LossSuspicion getLossSuspicion() {
+        List<Integer> voterIds = listPossibleVoterIds();
+        long emptyVoterCount = voterIds.stream()
+                .filter(voterId -> getReport(voterId).getLast().getIndex() == 0)
+                .count();
+        if (hasMissingEntry()
+                || (emptyVoterCount > 1 && getBestReport().getApplied().getIndex() > 0)) {
+            return LossSuspicion.EVIDENT_LOSS;
+        }
+        return voterIds.stream().anyMatch(context::isGone) ? LossSuspicion.POSSIBLE_LOSS : LossSuspicion.NO_LOSS;
+    }
+
+    /**
+     * Whether the two other members of the copyset are two of at most three voters. They then report every election and
+     * commit, and a replaced node, which may never return, is not awaited. It is awaited if a partner is empty or both
+     * are behind this learner, because a missing report counts as an empty log.
+     */
+    private boolean doesEveryMajorityIncludeAPartner() {
+        List<Integer> copyset = context.getCopysetNodeIds(groupId);
+        ReplicaReport best = getBestReport();
+        return listPossibleVoterIds().size() <= copyset.size()
+                && !reports.isEmpty()
+                && getBestPosition().equals(getBestVoterPosition())
+                && copyset.stream()
+                        .filter(nodeId -> nodeId != context.nodeId)
+                        .allMatch(nodeId -> !context.isGone(nodeId)
+                                && (!reports.containsKey(nodeId)
+                                        || getReport(nodeId).getLast().getIndex() > 0)
+                                && best.getVoterIdsList().contains(nodeId)
+                                && best.getApplied()
+                                        .getMembers()
+                                        .getVoterIdsList()
+                                        .contains(nodeId));
+    }
+
+    private void requestReport(int nodeId) {
+        Futures.handleResult(
+                context.environment,
+                context.rpc.call(nodeId, RaftMethods.PROBE, RaftMethods.createRequest(groupId, List.of()), TIMEOUT),
+                response -> reports.put(nodeId, response.message()),
+                _ -> {});
+    }
+
+    private List<Integer> listPossibleVoterIds() {
+        ReplicaReport best = getBestReport();
+        return Stream.concat(best.getVoterIdsList().stream(), best.getApplied().getMembers().getVoterIdsList().stream())
+                .distinct()
+                .toList();
+    }
+
+    private ReplicaReport getBestReport() {
+        return findBestNodeId().map(this::getReport).orElse(ReplicaReport.getDefaultInstance());
+    }
+
+    /** Returns the node with the most recent log among those that know the members; the lowest id wins a tie. */
+    private Optional<Integer> findBestNodeId() {
+        return reports.keySet().stream()
+                .filter(nodeId -> getReport(nodeId).getApplied().hasMembers())
+                .max(Comparator.comparing(this::getReport, RECENCY_ORDER).thenComparing(Comparator.reverseOrder()));
+    }
+
+    private ReplicaReport getReport(int nodeId) {
+        return reports.getOrDefault(nodeId, ReplicaReport.getDefaultInstance());
+    }
+}

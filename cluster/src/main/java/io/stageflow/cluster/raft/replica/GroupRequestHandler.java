@@ -1,0 +1,101 @@
+package io.stageflow.cluster.raft.replica;
+
+import io.stageflow.cluster.raft.RaftMethods;
+import io.stageflow.cluster.raft.group.GroupMember;
+import io.stageflow.cluster.raft.group.RaftContext;
+import io.stageflow.cluster.raft.proto.GroupRequest;
+import io.stageflow.cluster.raft.proto.LeaderHint;
+import io.stageflow.cluster.raft.proto.ReplicaReport;
+import io.stageflow.cluster.raft.proto.StateChunk;
+import io.stageflow.cluster.raft.proto.StateChunkRequest;
+import io.stageflow.cluster.raft.recovery.StateSender;
+import io.stageflow.cluster.raft.wal.WriteAheadLog;
+import io.stageflow.cluster.rpc.Packet;
+import io.stageflow.cluster.rpc.Rpc;
+import io.stageflow.core.graph.UnavailableException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers the operations, queries, leader lookups, probes and state reads for this node's replicas. Owned by the event
+ * loop.
+ */
+final class GroupRequestHandler {
+    private final RaftContext context;
+    private final WriteAheadLog wal;
+    private final Map<Integer, Replica> replicas;
+    private final StateSender stateSender;
+
+    GroupRequestHandler(
+            RaftContext context, WriteAheadLog wal, Map<Integer, Replica> replicas, StateSender stateSender) {
+        this.context = context;
+        this.wal = wal;
+        this.replicas = replicas;
+        this.stateSender = stateSender;
+    }
+
+    void registerHandlers() {
+        Rpc rpc = context.rpc;
+        rpc.registerHandler(RaftMethods.REPLICATE, (_, request) -> serveRequest(request, GroupMember::replicate));
+        rpc.registerHandler(RaftMethods.QUERY, (_, request) -> serveRequest(request, GroupMember::runQuery));
+        rpc.registerHandler(
+                RaftMethods.FIND_LEADER,
+                (_, request) -> CompletableFuture.completedFuture(
+                        createResponse(request.message().getGroupId(), null)));
+        rpc.registerHandler(
+                RaftMethods.PROBE, (_, request) -> answerProbe(request.message().getGroupId()));
+        rpc.registerHandler(RaftMethods.READ_STATE, (senderId, request) -> readState(senderId, request.message()));
+    }
+
+    private CompletableFuture<Packet<LeaderHint>> serveRequest(
+            Packet<GroupRequest> request,
+            BiFunction<GroupMember, byte[], CompletableFuture<byte @Nullable []>> action) {
+        int groupId = request.message().getGroupId();
+        Replica replica = replicas.get(groupId);
+        GroupMember member = replica == null ? null : replica.getMember();
+        return member != null && wal.hasCapacity()
+                ? action.apply(member, request.attachments().getFirst())
+                        .thenApply(result -> createResponse(groupId, result))
+                : CompletableFuture.completedFuture(createResponse(groupId, null));
+    }
+
+    private Packet<LeaderHint> createResponse(int groupId, byte @Nullable [] result) {
+        LeaderHint.Builder hint = LeaderHint.newBuilder();
+        Replica replica = replicas.get(groupId);
+        if (replica != null && replica.getLeaderId() != null) {
+            hint.setLeaderId(replica.getLeaderId()).setTerm(replica.log.getCurrentTerm());
+        }
+        return new Packet<>(hint.build(), result == null ? List.of() : List.of(result));
+    }
+
+    /** Reports only what is durable, so that no member waits for an entry that a crash can still take back. */
+    private CompletableFuture<Packet<ReplicaReport>> answerProbe(int groupId) {
+        CompletableFuture<Packet<ReplicaReport>> response = new CompletableFuture<>();
+        Replica replica = replicas.get(groupId);
+        if (replica != null) {
+            if (!wal.hasCapacity()) {
+                throw new UnavailableException("the Raft log is not writable");
+            }
+            // The sender may have lost its copy, so this one must not depend on log records that were never read back.
+            context.requestStoreFlush();
+            ReplicaReport report = replica.createReport();
+            replica.log.runWhenDurable(() -> response.complete(Packet.of(report)));
+        } else {
+            response.complete(Packet.of(ReplicaReport.newBuilder()
+                    .setMapEpoch(context.membership.getMap().epoch())
+                    .build()));
+        }
+        return response;
+    }
+
+    private CompletableFuture<Packet<StateChunk>> readState(int receiverId, StateChunkRequest request) {
+        Replica replica = replicas.get(request.getGroupId());
+        if (replica != null && replica.canSendState()) {
+            return stateSender.readChunk(receiverId, request, replica.state).thenApply(Packet::of);
+        }
+        throw new UnavailableException("groupId=" + request.getGroupId() + " has no complete replica here");
+    }
+}

@@ -1,0 +1,336 @@
+package io.stageflow.cluster.raft.replica;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.membership.ClusterMap;
+import io.stageflow.cluster.membership.Copyset;
+import io.stageflow.cluster.membership.Membership;
+import io.stageflow.cluster.raft.GroupStateMachine;
+import io.stageflow.cluster.raft.RaftGroups;
+import io.stageflow.cluster.raft.RaftMethods;
+import io.stageflow.cluster.raft.ReplicaStatus;
+import io.stageflow.cluster.raft.group.FollowerBudget;
+import io.stageflow.cluster.raft.group.Leadership;
+import io.stageflow.cluster.raft.group.LeadershipBalancer;
+import io.stageflow.cluster.raft.group.RaftContext;
+import io.stageflow.cluster.raft.group.RequestRouter;
+import io.stageflow.cluster.raft.proto.AppendEntries;
+import io.stageflow.cluster.raft.proto.GroupMessage;
+import io.stageflow.cluster.raft.proto.GroupMessageBatch;
+import io.stageflow.cluster.raft.proto.RaftEntry;
+import io.stageflow.cluster.raft.proto.WalRecord;
+import io.stageflow.cluster.raft.recovery.StateSender;
+import io.stageflow.cluster.raft.wal.WriteAheadLog;
+import io.stageflow.cluster.rpc.Rpc;
+import io.stageflow.core.graph.KeyValueReader;
+import io.stageflow.core.metrics.Metrics;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@link RaftGroups} of a node, on MicroRaft. It creates the replicas that the cluster map assigns to the node and
+ * passes them their messages and ticks. Owned by the event loop.
+ */
+public final class MicroRaftGroups implements RaftGroups {
+
+    private final RaftContext context;
+    private final GroupStateMachine partitionStateMachine;
+    private final GroupStateMachine mapStateMachine;
+    private final WriteAheadLog wal;
+    private final RequestRouter router;
+    private final StateSender stateSender;
+    private final LeadershipBalancer balancer;
+    private final MembersFlusher membersFlusher;
+    private final FollowerBudget followerBudget = new FollowerBudget();
+    private final NavigableMap<Integer, Replica> replicas = new TreeMap<>();
+    private List<Integer> partnerIds = List.of();
+    private long lastTickNanos;
+
+    public MicroRaftGroups(
+            NodeEnvironment environment,
+            Rpc rpc,
+            Membership membership,
+            GroupStateMachine partitionStateMachine,
+            GroupStateMachine mapStateMachine) {
+        this.context = new RaftContext(environment, rpc, membership);
+        this.partitionStateMachine = partitionStateMachine;
+        this.mapStateMachine = mapStateMachine;
+        this.wal = new WriteAheadLog(environment, context.background, new WalOwner());
+        this.router = new RequestRouter(context);
+        this.stateSender = new StateSender(context);
+        this.balancer = new LeadershipBalancer(context);
+        this.membersFlusher = new MembersFlusher(context);
+        Metrics metrics = environment.getMetrics();
+        for (ReplicaStatus.Phase phase : ReplicaStatus.Phase.values()) {
+            metrics.registerGauge(
+                    "raft_replicas",
+                    "Replicas on this node",
+                    () -> (double) listReplicaStatuses().stream()
+                            .filter(status -> status.phase() == phase)
+                            .count(),
+                    "phase",
+                    phase.name().toLowerCase(Locale.ROOT));
+        }
+        metrics.registerGauge(
+                "raft_log_memory_bytes",
+                "Cached entries and log positions of all replicas",
+                () -> (double) replicas.values().stream()
+                        .mapToLong(replica -> replica.log.getMemoryBytes())
+                        .sum());
+    }
+
+    /** Replays the write-ahead log into the state machines, which blocks, and starts the replicas. */
+    public void start() {
+        try {
+            context.highWaterMarks.loadMarks();
+            wal.open(() -> {
+                replicas.values().forEach(Replica::endReplay);
+                replicas.values().removeIf(Replica::isRemoved);
+                updateMap(context.membership.getMap());
+            });
+        } catch (IOException exception) {
+            throw new UncheckedIOException("Cannot read the Raft log: " + exception.getMessage(), exception);
+        }
+        Rpc rpc = context.rpc;
+        rpc.registerListener(RaftMethods.MESSAGES, (senderId, request) -> handleMessages(senderId, request.message()));
+        new GroupRequestHandler(context, wal, replicas, stateSender).registerHandlers();
+        rpc.addDisconnectListener(nodeId -> replicas.values().forEach(replica -> replica.onDisconnect(nodeId)));
+        context.membership.registerHeartbeatExtension(Membership.HeartbeatTopic.RAFT, new Heartbeats());
+        context.membership.addMapListener(this::updateMap);
+        lastTickNanos = context.environment.getEventLoop().getNanoTime();
+        context.environment.getEventLoop().scheduleRepeatedly(RaftContext.TICK_INTERVAL, this::onTick);
+    }
+
+    @Override
+    public CompletableFuture<byte[]> replicate(int groupId, byte[] operation, Duration timeout) {
+        if (operation.length > MAX_OPERATION_SIZE_BYTES) {
+            throw new IllegalArgumentException("operation has sizeBytes=%d, above the limit of %d"
+                    .formatted(operation.length, MAX_OPERATION_SIZE_BYTES));
+        }
+        return router.submitRequest(RaftMethods.REPLICATE, groupId, operation, timeout);
+    }
+
+    @Override
+    public CompletableFuture<byte[]> runQuery(int groupId, byte[] query, Duration timeout) {
+        return router.submitRequest(RaftMethods.QUERY, groupId, query, timeout);
+    }
+
+    @Override
+    public int getLeaderHint(int groupId) {
+        return router.getLeaderHint(groupId);
+    }
+
+    @Override
+    public int getPreferredLeaderId(int groupId) {
+        return context.leaderPlacement.getPreferredLeaderId(groupId);
+    }
+
+    @Override
+    public boolean isLocalNodeSlow() {
+        return context.slowNodes.isLocalNodeSlow();
+    }
+
+    @Override
+    public boolean isLocalLeader(int groupId) {
+        Replica replica = replicas.get(groupId);
+        return replica != null && replica.getLeadership() != null;
+    }
+
+    @Override
+    public void setSourceLoad(double sourceLoad) {
+        wal.setSourceLoad(sourceLoad);
+        context.sourceLoad = sourceLoad;
+    }
+
+    @Override
+    public List<Integer> listLocalGroups() {
+        return List.copyOf(replicas.keySet());
+    }
+
+    @Override
+    public @Nullable KeyValueReader getLocalState(int groupId) {
+        Replica replica = replicas.get(groupId);
+        return replica != null && replica.isCaughtUp() ? replica.state.getReader() : null;
+    }
+
+    /** Reads the part of the write-ahead log that a start needs, and returns whether it is intact. */
+    public CompletableFuture<Boolean> verifyLog() {
+        return wal.verifyRecords();
+    }
+
+    /** Returns the condition of each local replica, in ascending order of group id. */
+    public List<ReplicaStatus> listReplicaStatuses() {
+        return replicas.values().stream().map(Replica::getStatus).toList();
+    }
+
+    /**
+     * Whether this node is a caught-up voter in each group of the copyset. The target of a move also waits until no
+     * former member votes, even after a restart.
+     */
+    public boolean isCopysetComplete(int copysetId) {
+        ClusterMap map = context.membership.getMap();
+        return IntStream.range(ClusterMap.MAP_GROUP_ID, map.getPartitionCount())
+                .filter(groupId -> map.getGroupCopyset(groupId).copysetId() == copysetId)
+                .mapToObj(replicas::get)
+                .allMatch(replica -> replica != null && isSettledVoter(replica));
+    }
+
+    private boolean isSettledVoter(Replica replica) {
+        ReplicaStatus status = replica.getStatus();
+        Copyset copyset = context.membership.getMap().getGroupCopyset(status.groupId());
+        return (status.phase() == ReplicaStatus.Phase.FOLLOWER || status.phase() == ReplicaStatus.Phase.LEADER)
+                && status.voterIds().contains(context.nodeId)
+                && (!copyset.isMoveTarget(context.nodeId)
+                        || (copyset.nodeIds().containsAll(status.voterIds())
+                                && membersFlusher.areMembersDurable(status.groupId(), replica)));
+    }
+
+    private void updateMap(ClusterMap map) {
+        partnerIds = map.listPartners(context.nodeId);
+        IntStream.range(ClusterMap.MAP_GROUP_ID, map.getPartitionCount())
+                .filter(groupId -> map.getGroupCopyset(groupId).nodeIds().contains(context.nodeId))
+                .forEach(this::openReplica);
+        context.setReplicaCount(replicas.size());
+    }
+
+    private Replica openReplica(int groupId) {
+        return replicas.computeIfAbsent(
+                groupId,
+                id -> new Replica(
+                        context, id, wal, id == ClusterMap.MAP_GROUP_ID ? mapStateMachine : partitionStateMachine));
+    }
+
+    private void handleMessages(int senderId, GroupMessageBatch batch) {
+        if (context.isGone(senderId)) {
+            return;
+        }
+        boolean hasCapacity = wal.hasCapacity();
+        // A replica that stored members whom its map lacks would make others' probes take them for removed nodes.
+        boolean isMapStale = batch.getMapEpoch() > context.membership.getMap().epoch();
+        long startNanos = context.environment.getEventLoop().getNanoTime();
+        for (GroupMessage message : batch.getMessagesList()) {
+            Replica replica = replicas.get(message.getGroupId());
+            if (replica != null
+                    && (hasCapacity || (!wal.isFailing() && isAwaitedByCommit(message)))
+                    && !(isMapStale
+                            && message.getAppend().getEntriesList().stream().anyMatch(RaftEntry::hasMembers))) {
+                replica.handleMessage(senderId, message);
+            }
+        }
+        followerBudget.recordMessages(
+                batch.getSerializedSize(), context.environment.getEventLoop().getNanoTime() - startNanos);
+    }
+
+    /** Such messages need no capacity, because the leader's budget bounds the uncommitted entries. */
+    private static boolean isAwaitedByCommit(GroupMessage message) {
+        AppendEntries append = message.getAppend();
+        return message.hasAppendResult()
+                || (append.getEntriesCount() > 0 && append.getPrevious().getIndex() >= append.getCommitIndex());
+    }
+
+    private void onTick() {
+        wal.checkStore();
+        long nowNanos = context.environment.getEventLoop().getNanoTime();
+        context.slowNodes.onTick(followerBudget.isCongested());
+        followerBudget.onTick(nowNanos - lastTickNanos, context.slowNodes.isLocalNodeSlow(), replicas.size());
+        lastTickNanos = nowNanos;
+        context.membership.setLocalNodeCpuStarved(followerBudget.isStarved());
+        balancer.onTick();
+        if (replicas.values().removeIf(Replica::isRemoved)) {
+            updateMap(context.membership.getMap());
+        }
+
+        for (int groupId : listLocalGroups()) {
+            Replica replica = openReplica(groupId);
+            replica.onTick(wal.isFailing());
+            Integer leaderId = replica.getLeaderId();
+            if (leaderId != null) {
+                router.updateLeader(groupId, leaderId, replica.log.getCurrentTerm());
+            }
+            Leadership leadership = replica.getLeadership();
+            if (leadership != null) {
+                balancer.balanceGroup(groupId, leadership);
+            }
+            sendHeartbeatsOutsidePartners(replica);
+        }
+        router.onTick();
+        context.highWaterMarks.onTick();
+        stateSender.onTick();
+        membersFlusher.onTick(replicas);
+        limitLogPositions();
+    }
+
+    private void limitLogPositions() {
+        if (replicas.values().stream()
+                        .mapToLong(replica -> replica.log.getPositionBytes())
+                        .sum()
+                > context.getPositionBudgetBytes()) {
+            Collections.max(replicas.values(), Comparator.comparingLong(replica -> replica.log.getPositionBytes()))
+                    .log
+                    .discardOldestPositions();
+        }
+    }
+
+    /** While a group moves, some of its members share no copyset, and exchange no node heartbeats. */
+    private void sendHeartbeatsOutsidePartners(Replica replica) {
+        for (int peerId : replica.listPeerIds()) {
+            GroupMessage heartbeat = partnerIds.contains(peerId) ? null : replica.createHeartbeat(peerId);
+            if (heartbeat != null) {
+                context.sendMessage(peerId, heartbeat);
+            }
+        }
+    }
+
+    private final class Heartbeats implements Membership.HeartbeatExtension {
+        @Override
+        public ByteString createPayload(int partnerNodeId) {
+            GroupMessageBatch.Builder batch = GroupMessageBatch.newBuilder();
+            for (Replica replica : replicas.values()) {
+                GroupMessage heartbeat = replica.createHeartbeat(partnerNodeId);
+                if (heartbeat != null) {
+                    batch.addMessages(heartbeat);
+                }
+            }
+            return batch.setSpeed(followerBudget.addLimits(context.slowNodes
+                            .createReport(partnerNodeId)
+                            .setLingerNanos(wal.getMinWriteIntervalNanos())))
+                    .build()
+                    .toByteString();
+        }
+
+        @Override
+        public void onPayload(int partnerNodeId, ByteString payload) throws InvalidProtocolBufferException {
+            GroupMessageBatch batch = GroupMessageBatch.parseFrom(payload);
+            context.slowNodes.onReport(partnerNodeId, batch.getSpeed());
+            handleMessages(partnerNodeId, batch);
+        }
+    }
+
+    private final class WalOwner implements WriteAheadLog.Owner {
+        @Override
+        public void visitRecord(WalRecord record, long position) {
+            openReplica(record.getGroupId()).replayRecord(record, position);
+        }
+
+        @Override
+        public void appendCheckpoint() {
+            replicas.values().forEach(replica -> replica.log.appendCheckpoint());
+        }
+
+        @Override
+        public void onSegmentsDeleted(long firstPosition) {
+            replicas.values().forEach(replica -> replica.log.discardBeforeWalPosition(firstPosition));
+        }
+    }
+}

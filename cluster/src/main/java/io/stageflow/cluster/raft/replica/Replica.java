@@ -1,0 +1,396 @@
+package io.stageflow.cluster.raft.replica;
+
+import io.stageflow.cluster.raft.GroupStateMachine;
+import io.stageflow.cluster.raft.IncompatibleCodeException;
+import io.stageflow.cluster.raft.ReplicaStatus;
+import io.stageflow.cluster.raft.group.GroupMember;
+import io.stageflow.cluster.raft.group.Leadership;
+import io.stageflow.cluster.raft.group.RaftContext;
+import io.stageflow.cluster.raft.group.VoteRestriction;
+import io.stageflow.cluster.raft.proto.AppendEntries;
+import io.stageflow.cluster.raft.proto.AppliedState;
+import io.stageflow.cluster.raft.proto.GroupMembers;
+import io.stageflow.cluster.raft.proto.GroupMessage;
+import io.stageflow.cluster.raft.proto.LogPosition;
+import io.stageflow.cluster.raft.proto.LossSuspicion;
+import io.stageflow.cluster.raft.proto.RaftEntry;
+import io.stageflow.cluster.raft.proto.ReplicaReport;
+import io.stageflow.cluster.raft.proto.StateChecksum;
+import io.stageflow.cluster.raft.proto.TermStart;
+import io.stageflow.cluster.raft.proto.WalRecord;
+import io.stageflow.cluster.raft.recovery.ChecksumComparison;
+import io.stageflow.cluster.raft.recovery.RecoveryProbe;
+import io.stageflow.cluster.raft.recovery.StateReceiver;
+import io.stageflow.cluster.raft.wal.GroupLog;
+import io.stageflow.cluster.raft.wal.GroupState;
+import io.stageflow.cluster.raft.wal.WriteAheadLog;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One group's log, state and life cycle on this node. Owned by the event loop.
+ *
+ * <p>A replica starts with a {@link RecoveryProbe}, and runs a {@link GroupMember} from then on. It restarts the member
+ * after a state transfer, and probes again when it has no leader and elections alone may not bring one.
+ */
+final class Replica {
+    private static final int REPROBE_INTERVAL_TICKS = 20;
+    private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
+
+    final GroupLog log;
+    final GroupState state;
+    private final RaftContext context;
+    private final int groupId;
+    private final ChecksumComparison checksums;
+    private VoteRestriction restriction = VoteRestriction.forbidAll();
+    private @Nullable RecoveryProbe probe;
+    private @Nullable GroupMember member;
+    private @Nullable StateReceiver receiver;
+    private @Nullable String incompatibility;
+    private boolean isRestarting;
+    private boolean isRemoved;
+    private boolean isRaisingMark;
+    private int leaderlessTicks;
+
+    Replica(RaftContext context, int groupId, WriteAheadLog wal, GroupStateMachine stateMachine) {
+        this.context = context;
+        this.groupId = groupId;
+        this.state = new GroupState(groupId, context.environment.getKeyValueStore(), stateMachine);
+        this.log = new GroupLog(groupId, wal, state);
+        this.checksums = new ChecksumComparison(groupId, state);
+        this.probe = new RecoveryProbe(context, groupId);
+    }
+
+    @Nullable
+    GroupMember getMember() {
+        return member;
+    }
+
+    @Nullable
+    Leadership getLeadership() {
+        return member == null ? null : member.getLeadership();
+    }
+
+    @Nullable
+    Integer getLeaderId() {
+        return member == null ? null : member.getLeaderId();
+    }
+
+    /** Whether the group has left this node and the replica's state is deleted. */
+    boolean isRemoved() {
+        return isRemoved;
+    }
+
+    /** Whether the state is complete, and is not being replaced or deleted. */
+    boolean canSendState() {
+        return state.getApplied().hasMembers() && !isRestarting;
+    }
+
+    /** Whether the state includes all that the other members had when this replica probed them. */
+    boolean isCaughtUp() {
+        return restriction.allowsVoteFor(state.getPosition());
+    }
+
+    void replayRecord(WalRecord record, long walPosition) {
+        log.replayRecord(record, walPosition);
+        isRemoved = record.getIsDeletion();
+    }
+
+    /** Deletes the state again if the replay rebuilt that of a deleted replica. */
+    void endReplay() {
+        log.alignWithState();
+        isRemoved &= !context.getCopysetNodeIds(groupId).contains(context.nodeId)
+                && context.highWaterMarks.getMark(groupId).getIndex() == 0;
+        if (isRemoved) {
+            state.deleteAll();
+        }
+    }
+
+    void handleMessage(int senderId, GroupMessage message) {
+        if (member == null) {
+            return;
+        }
+        if (message.hasChecksum() && message.getTerm() == log.getCurrentTerm()) {
+            checksums.compareChecksum(senderId, message.getChecksum());
+        }
+        AppendEntries append = message.getAppend();
+        if (!append.getIsLogStart() || message.getTerm() < log.getCurrentTerm() || includes(append.getPrevious())) {
+            member.handleMessage(senderId, message);
+            return;
+        }
+        // Without its flow sequence, the rejection shows that this member is alive but causes no immediate retry.
+        member.handleMessage(
+                senderId,
+                message.toBuilder()
+                        .setAppend(append.toBuilder().clearFlowSequence())
+                        .build());
+        if (receiver == null) {
+            receiver = new StateReceiver(context, groupId, state, senderId);
+            receiver.start();
+        }
+    }
+
+    void onDisconnect(int nodeId) {
+        if (member != null && Objects.equals(getLeaderId(), nodeId)) {
+            member.expireLeader();
+        }
+    }
+
+    /** Returns this group's part of the next heartbeat to {@code partnerId}, if it has one. */
+    @Nullable
+    GroupMessage createHeartbeat(int partnerId) {
+        GroupMessage heartbeat = createRoleHeartbeat(partnerId);
+        StateChecksum checksum = heartbeat == null ? null : state.getChecksum();
+        return heartbeat == null || checksum == null
+                ? heartbeat
+                : heartbeat.toBuilder().setChecksum(checksum).build();
+    }
+
+    /** Returns the members with which this replica exchanges heartbeats: its followers, or its leader. */
+    List<Integer> listPeerIds() {
+        Leadership leadership = getLeadership();
+        return leadership != null
+                ? leadership.listFollowerIds()
+                : Stream.ofNullable(getLeaderId()).toList();
+    }
+
+    private @Nullable GroupMessage createRoleHeartbeat(int partnerId) {
+        Leadership leadership = getLeadership();
+        if (leadership != null) {
+            return leadership.createHeartbeat(partnerId);
+        }
+        return Objects.equals(getLeaderId(), partnerId)
+                ? GroupMessage.newBuilder()
+                        .setGroupId(groupId)
+                        .setTerm(log.getCurrentTerm())
+                        .setIsFollowing(true)
+                        .build()
+                : null;
+    }
+
+    ReplicaReport createReport() {
+        return ReplicaReport.newBuilder()
+                .setMapEpoch(context.membership.getMap().epoch())
+                .setTerm(log.getCurrentTerm())
+                .setLast(log.getLastPosition())
+                .setApplied(state.getApplied())
+                .setCode(state.describeCode())
+                .addAllVoterIds(listLatestVoterIds())
+                .setHighWaterMark(context.highWaterMarks.getMark(groupId))
+                .setIsLogComplete(restriction.allowsVoteFor(log.getLastPosition())
+                        && restriction.getLossSuspicion() != LossSuspicion.EVIDENT_LOSS)
+                .build();
+    }
+
+    ReplicaStatus getStatus() {
+        ReplicaStatus.Phase phase;
+        List<Integer> awaitedNodeIds = List.of();
+        if (member == null) {
+            phase = ReplicaStatus.Phase.PROBING;
+            awaitedNodeIds = probe == null ? List.of() : probe.listAwaitedNodeIds();
+        } else if (getLeaderId() == null) {
+            phase = ReplicaStatus.Phase.WITHOUT_LEADER;
+            awaitedNodeIds = listLatestVoterIds().stream()
+                    .filter(id -> context.membership.isSuspected(id) && !context.isGone(id))
+                    .toList();
+        } else if (!isCaughtUp() || receiver != null) {
+            phase = ReplicaStatus.Phase.CATCHING_UP;
+        } else {
+            phase = getLeadership() == null ? ReplicaStatus.Phase.FOLLOWER : ReplicaStatus.Phase.LEADER;
+        }
+        return new ReplicaStatus(
+                groupId,
+                phase,
+                log.getCurrentTerm(),
+                state.getIndex(),
+                state.getApplied().getMembers().getVoterIdsList(),
+                awaitedNodeIds,
+                checksums.retainDivergentPeers(listPeerIds()),
+                incompatibility);
+    }
+
+    void onTick(boolean isLogFailing) {
+        try {
+            if (member != null) {
+                RuntimeException failure = member.getStopCause();
+                if (failure != null) {
+                    throw failure;
+                }
+                member.onTick(isLogFailing);
+                log.onTick();
+            }
+            if (!isRestarting) {
+                raiseHighWaterMark();
+                advanceProbe();
+                advanceStateTransfer();
+            }
+        } catch (UncheckedIOException failure) {
+            stopAfterStorageFailure(failure);
+        } catch (IncompatibleCodeException failure) {
+            suspendReplica(failure);
+        }
+    }
+
+    /** The replica then only answers probes, and notices when the group leaves this node. */
+    private void suspendReplica(IncompatibleCodeException cause) {
+        incompatibility = cause.getMessage();
+        LOGGER.error("The replica of groupId={} is suspended: {}", groupId, incompatibility);
+        stopMember();
+        receiver = null;
+        probe = null;
+        restriction = VoteRestriction.forbidAll();
+    }
+
+    private void raiseHighWaterMark() {
+        if (!isRaisingMark) {
+            isRaisingMark = true;
+            LogPosition lastPosition = log.getLastPosition();
+            log.runWhenDurable(() -> {
+                isRaisingMark = false;
+                context.highWaterMarks.raiseMark(groupId, lastPosition);
+            });
+        }
+    }
+
+    private void advanceProbe() {
+        if (getLeaderId() != null) {
+            leaderlessTicks = 0;
+            probe = null;
+        } else if (probe == null) {
+            if (++leaderlessTicks % REPROBE_INTERVAL_TICKS == 0 && needsProbe()) {
+                probe = new RecoveryProbe(context, groupId);
+            }
+        } else if (probe.advance(createReport())) {
+            completeProbe(probe);
+            probe = null;
+        }
+    }
+
+    private boolean needsProbe() {
+        return member == null
+                || !restriction.allowsVoteFor(log.getLastPosition())
+                || !context.getCopysetNodeIds(groupId).contains(context.nodeId)
+                || context.isMajorityGone(listLatestVoterIds());
+    }
+
+    private void completeProbe(RecoveryProbe outcome) {
+        stopMember();
+        if (outcome.isRemoved()) {
+            LOGGER.info("Deleting the replica of groupId={}, which has moved to other nodes", groupId);
+            isRestarting = true;
+            restriction = VoteRestriction.forbidAll();
+            context.highWaterMarks.removeMark(groupId);
+            context.runInBackground(
+                    state::deleteAll,
+                    () -> {
+                        log.appendDeletion();
+                        isRemoved = true;
+                    },
+                    this::stopAfterStorageFailure);
+            return;
+        }
+        if (incompatibility != null) {
+            return;
+        }
+        state.setMemberCodes(outcome.listMemberCodes());
+        restriction = new VoteRestriction(outcome.getBestPosition(), restriction.getLossSuspicion());
+        restriction.raiseLossSuspicion(outcome.getLossSuspicion());
+        context.highWaterMarks.raiseMark(groupId, outcome.getBestPosition());
+        log.raiseTerm(outcome.getHighestTerm());
+        if (!state.getApplied().hasMembers()) {
+            state.replaceApplied(state.getApplied().toBuilder()
+                    .setMembers(outcome.getInitialMembers())
+                    .build());
+        } else if (outcome.isChosenSurvivor() && !context.isGone(context.nodeId)) {
+            becomeOnlyVoter();
+        }
+        restartMember();
+    }
+
+    /** Commits the whole log by the operator's decision. The group then grows back into its copyset. */
+    private void becomeOnlyVoter() {
+        LOGGER.warn(
+                "The majority of groupId={} is lost; it resumes from this replica at index={}",
+                groupId,
+                log.getLastIndex());
+        log.raiseTerm(log.getCurrentTerm() + 1);
+        RaftEntry.Builder entry = RaftEntry.newBuilder().setTerm(log.getCurrentTerm());
+        log.appendEntry(entry.setIndex(log.getLastIndex() + 1)
+                .setTermStart(
+                        TermStart.newBuilder().setFollowsPossibleLoss(true).setHasLostMajority(true))
+                .build());
+        log.appendEntry(entry.setIndex(log.getLastIndex() + 1)
+                .setMembers(GroupMembers.newBuilder().addVoterIds(context.nodeId))
+                .build());
+        log.listUnappliedEntries().forEach(state::applyEntry);
+        restriction.clearLossSuspicion();
+    }
+
+    private void advanceStateTransfer() {
+        AppliedState copy = receiver == null ? null : receiver.getCopiedState();
+        if (receiver != null && receiver.isCancelled()) {
+            receiver = null;
+        } else if (copy != null) {
+            receiver = null;
+            if (includes(GroupLog.createPosition(copy.getTerm(), copy.getIndex()))) {
+                state.deleteGeneration(copy.getGeneration());
+            } else {
+                stopMember();
+                state.replaceApplied(copy);
+                log.alignWithState();
+                restartMember();
+            }
+        }
+    }
+
+    /** Flushes the store first: the log cannot reproduce a change that was made outside it. */
+    private void restartMember() {
+        isRestarting = true;
+        context.runInBackground(
+                context.environment.getKeyValueStore()::flush,
+                () -> {
+                    isRestarting = false;
+                    member = new GroupMember(context, groupId, log, state, restriction);
+                    member.start(context.leaderPlacement.getPreferredLeaderId(groupId) == context.nodeId);
+                },
+                this::stopAfterStorageFailure);
+    }
+
+    private void stopMember() {
+        GroupMember runningMember = member;
+        if (runningMember != null) {
+            member = null;
+            runningMember.stop();
+        }
+        if (receiver != null) {
+            receiver.cancel();
+        }
+    }
+
+    /** The next probe starts the member again from the last entry that it applied. */
+    private void stopAfterStorageFailure(Throwable failure) {
+        LOGGER.error("The replica of groupId={} pauses because its store failed: {}", groupId, failure.toString());
+        stopMember();
+        log.alignWithState();
+        probe = null;
+        isRestarting = false;
+    }
+
+    private boolean includes(LogPosition committedPosition) {
+        return committedPosition.getIndex() <= state.getIndex() || log.contains(committedPosition);
+    }
+
+    private List<Integer> listLatestVoterIds() {
+        return log.listUnappliedEntries().reversed().stream()
+                .filter(RaftEntry::hasMembers)
+                .map(RaftEntry::getMembers)
+                .findFirst()
+                .orElse(state.getApplied().getMembers())
+                .getVoterIdsList();
+    }
+}

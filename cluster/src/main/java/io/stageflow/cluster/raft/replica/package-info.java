@@ -1,0 +1,2 @@
+/** Assembles the replicas of one node. */
+package io.stageflow.cluster.raft.replica;

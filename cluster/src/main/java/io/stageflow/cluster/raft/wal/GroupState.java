@@ -1,0 +1,245 @@
+package io.stageflow.cluster.raft.wal;
+
+import com.google.protobuf.ByteString;
+import io.stageflow.cluster.io.KeyValueStore;
+import io.stageflow.cluster.raft.GroupStateMachine;
+import io.stageflow.cluster.raft.proto.AppliedState;
+import io.stageflow.cluster.raft.proto.LogPosition;
+import io.stageflow.cluster.raft.proto.RaftEntry;
+import io.stageflow.cluster.raft.proto.StateChecksum;
+import io.stageflow.cluster.raft.proto.StateChunk;
+import io.stageflow.core.graph.Codec;
+import io.stageflow.core.graph.KeyValueReader;
+import io.stageflow.core.graph.OverlayTransaction;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One group's state machine in the node's {@link KeyValueStore}. Owned by the event loop, except where a method says
+ * otherwise.
+ *
+ * <p>A key is the group id (4 bytes), a generation (0 or 1) and the entry key. A state transfer fills the unused
+ * generation, and one write of the {@link AppliedState} switches to it.
+ */
+public final class GroupState {
+    private static final int DESCRIPTOR_TAG = 2;
+    private static final byte[] EMPTY_RESULT = new byte[0];
+    private static final Logger LOGGER = LoggerFactory.getLogger(GroupState.class);
+
+    /** Receives each entry's writes, with entry keys. */
+    public interface ChangeListener {
+        void onEntryApplied(long index, OverlayTransaction writes);
+    }
+
+    public final List<ChangeListener> changeListeners = new ArrayList<>();
+
+    private final int groupId;
+    private final KeyValueStore store;
+    private final GroupStateMachine stateMachine;
+    private AppliedState applied;
+    private PrefixedReader reader;
+    private List<ByteString> memberCodes = List.of();
+    private boolean hasChangedResults;
+
+    public GroupState(int groupId, KeyValueStore store, GroupStateMachine stateMachine) {
+        this.groupId = groupId;
+        this.store = store;
+        this.stateMachine = stateMachine;
+        applied = Codec.decodeTrusted(AppliedState::parseFrom, store.get(createPrefix(DESCRIPTOR_TAG)));
+        reader = createReader(store, applied.getGeneration());
+        stateMachine.checkState(groupId, reader);
+    }
+
+    public AppliedState getApplied() {
+        return applied;
+    }
+
+    public long getIndex() {
+        return applied.getIndex();
+    }
+
+    public LogPosition getPosition() {
+        return GroupLog.createPosition(applied.getTerm(), applied.getIndex());
+    }
+
+    public KeyValueReader getReader() {
+        return reader;
+    }
+
+    /** Thread-safe. */
+    public PrefixedReader createReader(KeyValueReader source, int generation) {
+        return new PrefixedReader(source, createPrefix(generation));
+    }
+
+    public byte[] runQuery(byte[] query) {
+        return stateMachine.runQuery(groupId, reader, query);
+    }
+
+    public ByteString createTermOperation() {
+        return ByteString.copyFrom(stateMachine.createTermOperation(memberCodes));
+    }
+
+    public ByteString describeCode() {
+        return stateMachine.describeCode();
+    }
+
+    public void setMemberCodes(List<ByteString> memberCodes) {
+        this.memberCodes = memberCodes;
+    }
+
+    /** Returns null until the group has started its checksum. */
+    public @Nullable StateChecksum getChecksum() {
+        return applied.hasChecksum()
+                ? StateChecksum.newBuilder()
+                        .setPosition(getPosition())
+                        .setValue(applied.getChecksum())
+                        .build()
+                : null;
+    }
+
+    /** Applies the next committed entry and returns its result. */
+    public byte[] applyEntry(RaftEntry entry) {
+        AppliedState.Builder next = applied.toBuilder();
+        OverlayTransaction transaction = new OverlayTransaction(reader);
+        byte[] result = executeEntry(entry, transaction, next);
+        commitWrites(transaction, next.build());
+        return result;
+    }
+
+    /**
+     * Applies the next {@code entries} again after a start. Before anything is written, it compares the result with
+     * {@code expectedChecksum}, which the previous process recorded after the last of them.
+     */
+    void replayEntries(List<RaftEntry> entries, int expectedChecksum) {
+        AppliedState.Builder next = applied.toBuilder();
+        OverlayTransaction allWrites = new OverlayTransaction(reader);
+        for (RaftEntry entry : entries) {
+            OverlayTransaction transaction = new OverlayTransaction(allWrites);
+            executeEntry(entry, transaction, next);
+            transaction.copyWritesTo(allWrites);
+        }
+        if (next.getChecksum() != expectedChecksum && !hasChangedResults) {
+            stateMachine.checkChangedResults(groupId, reader);
+            hasChangedResults = true;
+            LOGGER.error(
+                    "The entries of groupId={} up to index={} gave other results than before this start",
+                    groupId,
+                    next.getIndex());
+        }
+        commitWrites(allWrites, next.build());
+    }
+
+    /** Writes the changes of {@code entry} to the empty {@code transaction}, and advances {@code descriptor}. */
+    private byte[] executeEntry(RaftEntry entry, OverlayTransaction transaction, AppliedState.Builder descriptor) {
+        if (entry.getIndex() != descriptor.getIndex() + 1) {
+            throw new IllegalStateException("index=%d does not follow appliedIndex=%d in groupId=%d"
+                    .formatted(entry.getIndex(), descriptor.getIndex(), groupId));
+        }
+        descriptor.setIndex(entry.getIndex()).setTerm(entry.getTerm());
+        byte[] result = EMPTY_RESULT;
+        if (entry.hasOperation()) {
+            result = stateMachine.applyOperation(
+                    groupId, transaction, entry.getOperation().toByteArray());
+        } else if (entry.hasMembers()) {
+            descriptor.setMembers(entry.getMembers()).setMembersIndex(entry.getIndex());
+        } else if (entry.getTermStart().getFollowsPossibleLoss()) {
+            stateMachine.applyPossibleLoss(
+                    groupId, transaction, entry.getTermStart().getHasLostMajority());
+        }
+        ByteString termOperation = entry.getTermStart().getOperation();
+        if (!termOperation.isEmpty()) {
+            stateMachine.applyOperation(groupId, transaction, termOperation.toByteArray());
+        }
+        if (descriptor.hasChecksum() || !termOperation.isEmpty()) {
+            descriptor.setChecksum(extendChecksum(descriptor.getChecksum(), transaction));
+        }
+        return result;
+    }
+
+    private static int extendChecksum(int previousChecksum, OverlayTransaction transaction) {
+        CRC32C checksum = new CRC32C();
+        ByteBuffer header = ByteBuffer.allocate(2 * Integer.BYTES);
+        checksum.update(header.putInt(0, previousChecksum).array());
+        transaction.visitWrites((key, value) -> {
+            checksum.update(header.putInt(0, key.length)
+                    .putInt(Integer.BYTES, value == null ? -1 : value.length)
+                    .array());
+            checksum.update(key);
+            if (value != null) {
+                checksum.update(value);
+            }
+        });
+        return (int) checksum.getValue();
+    }
+
+    private void commitWrites(OverlayTransaction transaction, AppliedState next) {
+        List<KeyValueStore.Mutation> mutations = new ArrayList<>();
+        transaction.visitWrites(
+                (key, value) -> mutations.add(new KeyValueStore.Mutation(reader.addPrefix(key), value)));
+        writeBatch(mutations, next);
+        changeListeners.forEach(listener -> listener.onEntryApplied(next.getIndex(), transaction));
+    }
+
+    /** Replaces the descriptor, and deletes the old generation if {@code next} names the other one. */
+    public void replaceApplied(AppliedState next) {
+        int oldGeneration = applied.getGeneration();
+        stateMachine.checkState(groupId, createReader(store, next.getGeneration()));
+        writeBatch(new ArrayList<>(), next);
+        if (next.getGeneration() != oldGeneration) {
+            reader = createReader(store, next.getGeneration());
+            deleteGeneration(oldGeneration);
+        }
+    }
+
+    /**
+     * Skips an empty generation, because a range deletion empties the store's cache and slows its reads. Thread-safe.
+     */
+    public void deleteGeneration(int generation) {
+        AtomicBoolean hasEntries = new AtomicBoolean();
+        store.scan(createPrefix(generation), createPrefix(generation + 1), (_, _) -> {
+            hasEntries.set(true);
+            return false;
+        });
+        if (hasEntries.get()) {
+            store.deleteRange(createPrefix(generation), createPrefix(generation + 1));
+        }
+    }
+
+    /** Stores the entries of {@code chunk} in the unused {@code generation}. Thread-safe. */
+    public void writeChunk(int generation, StateChunk chunk) {
+        PrefixedReader target = createReader(store, generation);
+        store.write(chunk.getDeletedKeysList().stream()
+                .map(key -> new KeyValueStore.Mutation(target.addPrefix(key.toByteArray()), null))
+                .toList());
+        store.write(IntStream.range(0, chunk.getKeysCount())
+                .mapToObj(index -> new KeyValueStore.Mutation(
+                        target.addPrefix(chunk.getKeys(index).toByteArray()),
+                        chunk.getValues(index).toByteArray()))
+                .toList());
+    }
+
+    /** Deletes both generations and the descriptor atomically. The object is not used afterwards. */
+    public void deleteAll() {
+        store.deleteRange(createPrefix(0), createPrefix(DESCRIPTOR_TAG + 1));
+    }
+
+    private void writeBatch(List<KeyValueStore.Mutation> mutations, AppliedState next) {
+        mutations.add(new KeyValueStore.Mutation(createPrefix(DESCRIPTOR_TAG), next.toByteArray()));
+        store.write(mutations);
+        applied = next;
+    }
+
+    private byte[] createPrefix(int tag) {
+        return ByteBuffer.allocate(Integer.BYTES + 1)
+                .putInt(groupId)
+                .put((byte) tag)
+                .array();
+    }
+}

@@ -1,0 +1,256 @@
+package io.stageflow.cluster.source;
+
+import io.stageflow.cluster.delivery.DeliveryRouter;
+import io.stageflow.cluster.delivery.Resequencer;
+import io.stageflow.cluster.delivery.UndeliveredRequest;
+import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.log.MessageId;
+import io.stageflow.cluster.log.MessageLog;
+import io.stageflow.cluster.log.RecordContent;
+import io.stageflow.cluster.log.StreamId;
+import io.stageflow.cluster.queue.ExecutionContext;
+import io.stageflow.cluster.source.BodyBuffer.CompleteBody;
+import io.stageflow.core.graph.BodyReference;
+import io.stageflow.core.graph.UnavailableException;
+import io.stageflow.core.metrics.Metrics;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** Takes admitted requests from the end of their body to the keyed stage. Owned by the event loop. */
+final class RequestWriter<I> {
+    /** A request whose client has sent the whole body. */
+    record Commit<I>(
+            List<String> keys,
+            I input,
+            byte[] encodedInput,
+            CompletableFuture<CompleteBody> body,
+            CompletableFuture<String> acknowledgment,
+            Runnable onApplied) {}
+
+    /** Estimates of the objects that track a request until it is finished, and each of its keys until it is applied. */
+    private static final int REQUEST_OVERHEAD_BYTES = 128;
+
+    private static final int KEY_OVERHEAD_BYTES = 512;
+
+    /**
+     * After a change of stream, a commit waits this many intervals for the new stream and for its predecessor to
+     * finish.
+     */
+    private static final int MAX_STREAM_POLL_COUNT = 100;
+
+    private static final Duration STREAM_POLL_INTERVAL = Duration.ofMillis(50);
+
+    private final ExecutionContext<I> context;
+    private final NodeEnvironment environment;
+    private final MessageLog log;
+    private final AdmissionWindow window;
+    private final BodyMemory memory;
+
+    /** The acknowledged requests that are not applied, oldest first. */
+    private final Set<OwnRequest> undeliveredRequests = new LinkedHashSet<>();
+
+    private long acknowledgedCount;
+
+    RequestWriter(ExecutionContext<I> context, AdmissionWindow window, BodyMemory memory) {
+        this.context = context;
+        this.environment = context.environment();
+        this.log = context.log();
+        this.window = window;
+        this.memory = memory;
+        Metrics metrics = environment.getMetrics();
+        metrics.registerCounter(
+                "source_accepted_requests", "Requests that this node acknowledged", () -> (double) acknowledgedCount);
+        metrics.registerCounter(
+                "source_delivered_requests", "Acknowledged requests that all their keys have applied", () ->
+                        (double) (acknowledgedCount - undeliveredRequests.size()));
+        metrics.registerGauge(
+                "source_undelivered_requests", "Acknowledged requests that are not applied", undeliveredRequests::size);
+        metrics.registerGauge(
+                "source_oldest_undelivered_seconds",
+                "Age of the oldest such request",
+                () -> undeliveredRequests.stream()
+                        .filter(request -> !log.isFinished(request.messageId))
+                        .mapToDouble(OwnRequest::getAgeSeconds)
+                        .findFirst()
+                        .orElse(0));
+    }
+
+    /** Thread-safe. */
+    Session openSession() {
+        return new Session();
+    }
+
+    Stream<UndeliveredRequest> streamUndeliveredRequests() {
+        return undeliveredRequests.stream().map(OwnRequest::describeRequest);
+    }
+
+    private static UnavailableException createNoStreamException() {
+        return new UnavailableException("this node has no open stream that can continue the session");
+    }
+
+    /** One ordering key. */
+    final class Session {
+        private final Resequencer resequencer = context.createResequencer();
+
+        /**
+         * Commits wait here for their own chunks and for those of earlier commits, so that appends keep their order.
+         */
+        private final ArrayDeque<Commit<I>> waitingCommits = new ArrayDeque<>(2);
+
+        /**
+         * Completes when the last appended request is acknowledged. Once it fails, the session acknowledges nothing.
+         */
+        private CompletableFuture<?> lastAcknowledgment = CompletableFuture.completedFuture(null);
+
+        void commitRequest(Commit<I> commit) {
+            waitingCommits.add(commit);
+            commit.body().whenComplete((_, _) -> appendWaitingCommits(0));
+        }
+
+        /** A record cannot name a predecessor in another stream. */
+        private boolean canAppend() {
+            StreamId streamId = log.getCurrentStream();
+            Resequencer.Request predecessor = resequencer.getLastUnfinished();
+            return streamId != null
+                    && (predecessor == null || predecessor.messageId.streamId().equals(streamId));
+        }
+
+        private void appendWaitingCommits(int pollCount) {
+            while (!waitingCommits.isEmpty() && waitingCommits.element().body().isDone()) {
+                if (!canAppend() && pollCount < MAX_STREAM_POLL_COUNT) {
+                    environment
+                            .getEventLoop()
+                            .schedule(STREAM_POLL_INTERVAL.toNanos(), () -> appendWaitingCommits(pollCount + 1));
+                    return;
+                }
+                Commit<I> next = waitingCommits.remove();
+                Futures.handleResult(
+                        environment,
+                        next.body(),
+                        body -> appendRecord(next, body),
+                        failure -> failCommit(next, failure));
+            }
+        }
+
+        private void failCommit(Commit<I> commit, Throwable failure) {
+            lastAcknowledgment = commit.acknowledgment();
+            commit.acknowledgment().completeExceptionally(failure);
+        }
+
+        private void appendRecord(Commit<I> commit, CompleteBody body) {
+            Resequencer.Request predecessor = resequencer.getLastUnfinished();
+            if (!canAppend() || lastAcknowledgment.isCompletedExceptionally()) {
+                memory.addBytes(-body.tail().length);
+                log.discardChunks(body.chunks());
+                failCommit(commit, createNoStreamException());
+                return;
+            }
+            long predecessorSequence = predecessor == null ? 0 : predecessor.messageId.sequence();
+            RecordContent content = new RecordContent(
+                    predecessorSequence, commit.keys(), commit.encodedInput(), body.chunks(), body.tail());
+            MessageLog.Append append = log.append(content);
+            DeliveryRouter.Route route = context.router().createOwnRoute(append.messageId(), commit.keys());
+            OwnRequest request =
+                    new OwnRequest(append.messageId(), commit.keys(), body.tail().length, commit.onApplied());
+            resequencer.addRequest(request);
+            CompletableFuture<BodyReference> durable = lastAcknowledgment.thenCompose(_ -> append.durable());
+            lastAcknowledgment = commit.acknowledgment();
+            Futures.handleResult(
+                    environment,
+                    durable,
+                    reference -> {
+                        request.markAcknowledged();
+                        context.pipeline().processItem(commit.input(), content, item -> {
+                            request.markProcessed();
+                            resequencer.releaseRequest(request, route, item, reference);
+                        });
+                        // In a task of its own, so that this client's callbacks run before those of its successor.
+                        environment
+                                .getEventLoop()
+                                .execute(() -> commit.acknowledgment()
+                                        .complete(append.messageId().toString()));
+                    },
+                    failure -> {
+                        request.abandon();
+                        commit.acknowledgment().completeExceptionally(failure);
+                    });
+        }
+    }
+
+    /** The window slot and the memory of one request of this node's stream. */
+    private final class OwnRequest extends Resequencer.Request {
+        private final AdmissionWindow.Slot slot;
+        private final List<String> keys;
+        private final Runnable appliedCallback;
+        private boolean isProcessed;
+        private long heldBytes;
+        private long acknowledgedNanos;
+
+        OwnRequest(MessageId messageId, List<String> keys, int tailSizeBytes, Runnable appliedCallback) {
+            super(messageId);
+            this.appliedCallback = appliedCallback;
+            slot = window.acquireSlot(keys);
+            this.keys = keys;
+            heldBytes = tailSizeBytes; // The BodyBuffer has counted these bytes.
+            setHeldBytes(getOverheadBytes() + tailSizeBytes);
+        }
+
+        double getAgeSeconds() {
+            return (double) (environment.getEventLoop().getNanoTime() - acknowledgedNanos) / 1e9;
+        }
+
+        UndeliveredRequest describeRequest() {
+            return new UndeliveredRequest(
+                    messageId.toString(),
+                    keys,
+                    getAgeSeconds(),
+                    isProcessed ? context.router().describeWait(keys) : "in a stateless stage");
+        }
+
+        void markAcknowledged() {
+            acknowledgedNanos = environment.getEventLoop().getNanoTime();
+            acknowledgedCount++;
+            undeliveredRequests.add(this);
+        }
+
+        void markProcessed() {
+            isProcessed = true;
+            slot.markProcessed();
+            setHeldBytes(getOverheadBytes());
+        }
+
+        /** The stream was fenced; the node that seals it decides whether the record is delivered. */
+        void abandon() {
+            slot.release();
+            setHeldBytes(0);
+        }
+
+        @Override
+        public void onApplied() {
+            slot.complete();
+            undeliveredRequests.remove(this);
+            setHeldBytes(REQUEST_OVERHEAD_BYTES);
+            appliedCallback.run();
+        }
+
+        @Override
+        public void onFinished() {
+            setHeldBytes(0);
+        }
+
+        private long getOverheadBytes() {
+            return REQUEST_OVERHEAD_BYTES + (long) keys.size() * KEY_OVERHEAD_BYTES;
+        }
+
+        private void setHeldBytes(long sizeBytes) {
+            memory.addBytes(sizeBytes - heldBytes);
+            heldBytes = sizeBytes;
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** Receives the bodies of admitted requests and appends them to the message log. */
+package io.stageflow.cluster.source;

@@ -1,0 +1,116 @@
+package io.stageflow.cluster.takeover;
+
+import io.stageflow.cluster.execution.proto.AttemptExchange;
+import io.stageflow.cluster.execution.proto.TakeoverAttempt;
+import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.log.StreamId;
+import io.stageflow.cluster.log.StreamRecovery;
+import io.stageflow.cluster.membership.Membership;
+import io.stageflow.cluster.rpc.Packet;
+import io.stageflow.cluster.rpc.Rpc;
+import io.stageflow.cluster.rpc.RpcMethod;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Keeps the takeover attempts at each stream on all its reachable holders, so that they outlive the process that made
+ * them. It needs no majority, which a message that kills processes would soon remove. Owned by the event loop.
+ */
+final class AttemptRegistry {
+    /** The sequence of an attempt that runs many records at once. */
+    static final long ALL_SEQUENCES = 0;
+
+    private static final RpcMethod<AttemptExchange, AttemptExchange> EXCHANGE =
+            new RpcMethod<>(82, "exchange-attempts", AttemptExchange.parser(), AttemptExchange.parser());
+    private static final Duration TIMEOUT = Duration.ofSeconds(1);
+
+    private final Rpc rpc;
+    private final Membership membership;
+    private final StreamRecovery recovery;
+    private final long processId;
+    private final Map<StreamId, Map<Long, TakeoverAttempt>> attemptsByStream = new HashMap<>();
+    private long version;
+
+    AttemptRegistry(NodeEnvironment environment, Rpc rpc, Membership membership, StreamRecovery recovery) {
+        this.rpc = rpc;
+        this.membership = membership;
+        this.recovery = recovery;
+        this.processId = environment.getRandom().nextLong();
+        rpc.registerHandler(
+                EXCHANGE,
+                (_, request) ->
+                        CompletableFuture.completedFuture(Packet.of(createExchange(mergeExchange(request.message())))));
+    }
+
+    /**
+     * Registers that this process is about to run {@code sequence}. Returns the sequences at which processes that no
+     * longer answer were registered.
+     */
+    CompletableFuture<List<Long>> beginAttempt(StreamId streamId, long sequence) {
+        return publishAttempt(streamId, TakeoverAttempt.newBuilder().setSequence(sequence));
+    }
+
+    CompletableFuture<List<Long>> endAttempt(StreamId streamId) {
+        return publishAttempt(streamId, TakeoverAttempt.newBuilder());
+    }
+
+    void retainStreams(Collection<StreamId> streamIds) {
+        attemptsByStream.keySet().retainAll(streamIds);
+    }
+
+    private CompletableFuture<List<Long>> publishAttempt(StreamId streamId, TakeoverAttempt.Builder attempt) {
+        getAttempts(streamId)
+                .put(
+                        processId,
+                        attempt.setProcessId(processId).setVersion(++version).build());
+        List<Integer> nodeIds = recovery.listOpenStreams().stream()
+                .filter(stream -> stream.streamId().equals(streamId))
+                .flatMap(stream -> stream.holderNodeIds().stream())
+                .filter(nodeId -> !membership.isSuspected(nodeId))
+                .toList();
+        return rpc.callAll(nodeIds, EXCHANGE, createExchange(streamId), TIMEOUT, _ -> false)
+                .thenApply(responses -> {
+                    Set<Long> liveProcessIds = new HashSet<>(List.of(processId));
+                    for (AttemptExchange response : responses.values()) {
+                        mergeExchange(response);
+                        liveProcessIds.add(response.getSenderProcessId());
+                    }
+                    return getAttempts(streamId).values().stream()
+                            .filter(other -> other.hasSequence() && !liveProcessIds.contains(other.getProcessId()))
+                            .map(TakeoverAttempt::getSequence)
+                            .toList();
+                });
+    }
+
+    private Map<Long, TakeoverAttempt> getAttempts(StreamId streamId) {
+        return attemptsByStream.computeIfAbsent(streamId, _ -> new TreeMap<>());
+    }
+
+    private AttemptExchange createExchange(StreamId streamId) {
+        return AttemptExchange.newBuilder()
+                .setStreamNodeId(streamId.nodeId())
+                .setStreamEpoch(streamId.epoch())
+                .setSenderProcessId(processId)
+                .addAllAttempts(getAttempts(streamId).values())
+                .build();
+    }
+
+    private StreamId mergeExchange(AttemptExchange exchange) {
+        StreamId streamId = new StreamId(exchange.getStreamNodeId(), exchange.getStreamEpoch());
+        for (TakeoverAttempt attempt : exchange.getAttemptsList()) {
+            getAttempts(streamId)
+                    .merge(
+                            attempt.getProcessId(),
+                            attempt,
+                            (known, received) -> received.getVersion() > known.getVersion() ? received : known);
+        }
+        return streamId;
+    }
+}

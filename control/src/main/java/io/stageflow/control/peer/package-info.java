@@ -1,0 +1,2 @@
+/** Measures peers and selects among them. */
+package io.stageflow.control.peer;

@@ -1,2 +1,0 @@
-/** The batch, concurrency and admission controllers. Each is a pure function of the measurements that it is given. */
-package io.stageflow.core.control;

@@ -1,0 +1,152 @@
+package io.stageflow.mail.application;
+
+import io.stageflow.cluster.io.MemoryShare;
+import io.stageflow.core.graph.Graph;
+import io.stageflow.core.graph.StatelessStage;
+import io.stageflow.mail.MailGraph;
+import io.stageflow.mail.directory.UserDirectory;
+import io.stageflow.mail.imap.ImapResources;
+import io.stageflow.mail.imap.ImapServer;
+import io.stageflow.mail.imap.ImapSettings;
+import io.stageflow.mail.imap.LoginThrottle;
+import io.stageflow.mail.mailbox.MailboxStage;
+import io.stageflow.mail.proto.Delivery;
+import io.stageflow.mail.proto.Envelope;
+import io.stageflow.mail.search.IndexStage;
+import io.stageflow.mail.smtp.SmtpServer;
+import io.stageflow.mail.smtp.SmtpSettings;
+import io.stageflow.server.admin.AdminServer;
+import io.stageflow.server.config.Settings;
+import io.stageflow.server.node.Application;
+import io.stageflow.server.node.ControlRoutes;
+import io.stageflow.server.node.NodeSettings;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The mail graph with its SMTP and IMAP front ends, configured from a node's settings. */
+public final class MailApplication implements Application<Envelope> {
+    private final NodeSettings nodeSettings;
+    private final ReceiverConfiguration receiver;
+    private final List<ImapSettings> imapListeners = new ArrayList<>();
+    private final int maxImapConnectionCount;
+    private final Path migrationDirectory;
+    private final DirectoryConfiguration directoryConfiguration;
+
+    private final StatelessStage<Envelope, Delivery> scoreAndScanStage;
+    private final PublicCertificate certificate;
+    private volatile @Nullable SmtpServer smtpServer;
+
+    public MailApplication(Settings settings, NodeSettings nodeSettings) throws IOException {
+        this.nodeSettings = nodeSettings;
+        receiver = ReceiverConfiguration.readSettings(settings, nodeSettings);
+        char delimiter = settings.find("imap.hierarchy_delimiter", MailApplication::parseDelimiter)
+                .orElse('/');
+        imapListeners.add(settings.require("imap.listen", value -> createImapSettings(value, false, delimiter)));
+        settings.find("imap.tls_listen", value -> createImapSettings(value, true, delimiter))
+                .ifPresent(imapListeners::add);
+        maxImapConnectionCount = settings.find(
+                        "imap.max_connections", ReceiverConfiguration.createConnectionCountParser())
+                .orElse(receiver.smtpSettings().maxConnectionCount());
+        migrationDirectory = settings.find("migration.directory", settings::resolvePath)
+                .orElse(nodeSettings.dataDirectory().resolve("migration"));
+        directoryConfiguration = new DirectoryConfiguration(settings, nodeSettings.dataDirectory());
+        scoreAndScanStage = ScannerConfiguration.createStage(
+                settings, receiver.smtpSettings().hostname());
+        certificate = new PublicCertificate(settings);
+    }
+
+    private static char parseDelimiter(String value) {
+        if (!value.matches("[./]")) {
+            throw new IllegalArgumentException("expected a slash or a period");
+        }
+        return value.charAt(0);
+    }
+
+    private ImapSettings createImapSettings(String address, boolean usesImplicitTls, char delimiter)
+            throws IOException {
+        SmtpSettings smtp = receiver.smtpSettings();
+        return new ImapSettings(
+                Settings.resolveListenAddress(address),
+                smtp.maxMessageSizeBytes(),
+                usesImplicitTls,
+                smtp.loadBalancers(),
+                delimiter);
+    }
+
+    @Override
+    public Graph<Envelope> createGraph() {
+        IndexStage indexStage = new IndexStage(getIndexDirectory(), nodeSettings.memoryBudgetBytes() / 10);
+        return MailGraph.createGraph(scoreAndScanStage, new MailboxStage(), indexStage);
+    }
+
+    @Override
+    public void startFrontEnds(Services<Envelope> services) throws IOException {
+        addReindexRoute(services);
+        certificate.registerMetrics(services.metrics());
+        UserDirectory directory = directoryConfiguration.startDirectory(services);
+        new TraceRoutes(services, directory).addRoutes();
+        smtpServer = receiver.startServer(services, directory, certificate::getContext);
+        new MigrationRoutes(migrationDirectory, services.runtime(), directory).addRoutes(services.adminServer());
+        ImapResources imapResources = new ImapResources(
+                maxImapConnectionCount,
+                MemoryShare.CLIENT_READS.getBytes(nodeSettings.memoryBudgetBytes()),
+                services.metrics());
+        LoginThrottle loginThrottle = new LoginThrottle(services.runtime(), System::nanoTime);
+        services.metrics()
+                .registerCounter("imap_failed_logins", "Logins with wrong credentials", loginThrottle::getFailureCount);
+        for (ImapSettings imapSettings : imapListeners) {
+            new ImapServer(
+                            imapSettings,
+                            imapResources,
+                            loginThrottle,
+                            services.eventLoopGroup(),
+                            services.runtime(),
+                            directory,
+                            certificate::getContext,
+                            services.metrics())
+                    .start();
+        }
+    }
+
+    @Override
+    public void stopFrontEnds() {
+        Objects.requireNonNull(smtpServer).close();
+    }
+
+    @Override
+    public int getWeightPercent() {
+        return Objects.requireNonNull(smtpServer).getWeightPercent();
+    }
+
+    private static void addReindexRoute(Services<Envelope> services) {
+        services.operations().addOperation("reindex", _ -> {
+            services.runtime()
+                    .getDeferredClient(MailGraph.INDEX_STAGE)
+                    .rebuildLocalStore()
+                    .join();
+            return true;
+        });
+        services.adminServer().addRoute("POST", "/reindex", exchange -> {
+            int nodeId =
+                    ControlRoutes.getNodeParameter(exchange, services.runtime()).nodeId();
+            var result = services.operations()
+                    .runOnNode(nodeId, "reindex", "", Boolean.class, Duration.ofMinutes(1))
+                    .join();
+            return AdminServer.Response.createJson(result.error() == null ? 200 : 503, result);
+        });
+    }
+
+    @Override
+    public List<Path> listDataPaths() {
+        return List.of(getIndexDirectory());
+    }
+
+    private Path getIndexDirectory() {
+        return nodeSettings.dataDirectory().resolve("index");
+    }
+}

@@ -1,0 +1,85 @@
+package io.stageflow.mail.application;
+
+import com.sun.net.httpserver.HttpExchange;
+import io.stageflow.core.graph.GraphRuntime;
+import io.stageflow.mail.directory.UserDirectory;
+import io.stageflow.mail.maildir.ImportOptions;
+import io.stageflow.mail.maildir.MaildirExporter;
+import io.stageflow.mail.maildir.MaildirImporter;
+import io.stageflow.mail.maildir.TransferProgress;
+import io.stageflow.mail.proto.Envelope;
+import io.stageflow.server.admin.AdminServer;
+import io.stageflow.server.config.Settings;
+import io.stageflow.server.config.UserError;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/** The admin routes that import and export Maildirs. They reach only files below {@code rootDirectory}. */
+public record MigrationRoutes(Path rootDirectory, GraphRuntime<Envelope> runtime, UserDirectory directory) {
+    /** Shorter than the client's timeout. The client repeats a request that is not complete. */
+    private static final long REQUEST_NANOS = Duration.ofSeconds(45).toNanos();
+
+    /** The response; {@code directory} is the absolute path on the node. */
+    public record Result(String directory, TransferProgress progress) {}
+
+    void addRoutes(AdminServer server) {
+        server.addRoute("POST", "/mailbox/import", exchange -> transferMailbox(exchange, true));
+        server.addRoute("POST", "/mailbox/export", exchange -> transferMailbox(exchange, false));
+    }
+
+    private static ImportOptions readImportOptions(HttpExchange exchange) {
+        return new ImportOptions(
+                getOption(
+                        exchange,
+                        "uid_validity",
+                        Settings.createEnumParser(ImportOptions.UidValidity.class),
+                        ImportOptions.UidValidity.AUTO),
+                getOption(exchange, "assume_expunged", Settings::parseBoolean, false));
+    }
+
+    private static <T> T getOption(HttpExchange exchange, String name, Settings.ValueParser<T> parser, T defaultValue) {
+        return ("&" + exchange.getRequestURI().getRawQuery()).contains("&" + name + "=")
+                ? AdminServer.getParameter(exchange, name, parser)
+                : defaultValue;
+    }
+
+    private AdminServer.Response transferMailbox(HttpExchange exchange, boolean isImport) throws InterruptedException {
+        Path root = rootDirectory.toAbsolutePath().normalize();
+        Path maildir =
+                root.resolve(AdminServer.getParameter(exchange, "maildir")).normalize();
+        if (!maildir.startsWith(root)) {
+            return AdminServer.Response.createError(
+                    400, "maildir=" + maildir + " is outside migration.directory=" + root);
+        }
+        String address = AdminServer.getParameter(exchange, "address");
+        List<UserDirectory.Account> accounts =
+                directory.resolveRecipient(address).join();
+        if (accounts.size() != 1) {
+            return AdminServer.Response.createError(
+                    400, "address=" + address + " names " + accounts.size() + " mailboxes");
+        }
+        String mailbox = accounts.getFirst().mailbox();
+        long startNanos = System.nanoTime();
+        BooleanSupplier mayContinue = () -> System.nanoTime() - startNanos < REQUEST_NANOS;
+        try {
+            return AdminServer.Response.createJson(
+                    200,
+                    new Result(
+                            maildir.toString(),
+                            isImport
+                                    ? new MaildirImporter(runtime, mailbox, readImportOptions(exchange), mayContinue)
+                                            .importMailbox(maildir)
+                                    : new MaildirExporter(
+                                                    runtime,
+                                                    mailbox,
+                                                    getOption(exchange, "delete", Settings::parseBoolean, false),
+                                                    mayContinue)
+                                            .exportMailbox(maildir)));
+        } catch (IOException failure) {
+            return AdminServer.Response.createError(400, UserError.describeFailure(failure));
+        }
+    }
+}

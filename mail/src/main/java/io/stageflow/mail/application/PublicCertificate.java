@@ -1,0 +1,58 @@
+package io.stageflow.mail.application;
+
+import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
+import io.netty.handler.ssl.OpenSslContextOption;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import io.stageflow.core.metrics.Metrics;
+import io.stageflow.server.config.Settings;
+import io.stageflow.server.tls.Certificates;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The reloadable certificate of SMTP and IMAP, from the {@code tls.*} settings. Thread-safe. */
+final class PublicCertificate {
+    private record LoadedCertificate(SslContext context, Instant expiryTime) {}
+
+    private final @Nullable Supplier<LoadedCertificate> certificate;
+
+    PublicCertificate(Settings settings) {
+        certificate = settings.findReloadable(
+                        "tls.certificate_file",
+                        value -> loadCertificate(
+                                settings.resolvePath(value), settings.require("tls.key_file", settings::resolvePath)))
+                .orElse(null);
+    }
+
+    /** Returns null if no certificate is configured. */
+    @Nullable
+    SslContext getContext() {
+        return certificate == null ? null : certificate.get().context();
+    }
+
+    void registerMetrics(Metrics metrics) {
+        Supplier<LoadedCertificate> configured = certificate;
+        if (configured != null) {
+            Certificates.registerExpiryGauge(
+                    metrics, "public", () -> configured.get().expiryTime());
+        }
+    }
+
+    private static LoadedCertificate loadCertificate(Path certificateFile, Path keyFile) throws IOException {
+        return new LoadedCertificate(
+                SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile())
+                        // OPENSSL would add a finalizer to each connection. A replaced context is not released, because
+                        // a handshake may be starting with it.
+                        .sslProvider(SslProvider.OPENSSL_REFCNT)
+                        // Netty's default compresses the certificate again in each handshake.
+                        .option(
+                                OpenSslContextOption.CERTIFICATE_COMPRESSION_ALGORITHMS,
+                                OpenSslCertificateCompressionConfig.newBuilder().build())
+                        .build(),
+                Certificates.readCertificates(certificateFile)[0].getNotAfter().toInstant());
+    }
+}

@@ -1,0 +1,64 @@
+package io.stageflow.mail.application;
+
+import io.stageflow.core.graph.StatelessStage;
+import io.stageflow.mail.proto.Delivery;
+import io.stageflow.mail.proto.Envelope;
+import io.stageflow.mail.scanner.ClamdScanner;
+import io.stageflow.mail.scanner.ClientHostnames;
+import io.stageflow.mail.scanner.ExternalScanStage;
+import io.stageflow.mail.scanner.ExternalScanner;
+import io.stageflow.mail.scanner.RspamdScanner;
+import io.stageflow.mail.score.ScoreStage;
+import io.stageflow.mail.score.SignatureSet;
+import io.stageflow.mail.score.SpamModel;
+import io.stageflow.server.config.Settings;
+import java.io.IOException;
+import java.net.SocketAddress;
+import java.net.UnixDomainSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+
+/** Reads the {@code score.*} settings. */
+final class ScannerConfiguration {
+    private ScannerConfiguration() {}
+
+    /** Returns the built-in score stage, extended by the configured scanners. */
+    static StatelessStage<Envelope, Delivery> createStage(Settings settings, String hostname) throws IOException {
+        ScoreStage builtInStage = createBuiltInStage(settings, hostname);
+        List<ExternalScanner> scanners = new ArrayList<>();
+        settings.find("score.clamd", ScannerConfiguration::parseAddress)
+                .map(ClamdScanner::new)
+                .ifPresent(scanners::add);
+        settings.find("score.rspamd", ScannerConfiguration::parseAddress)
+                .map(address -> new RspamdScanner(address, hostname, ClientHostnames::findHostname))
+                .ifPresent(scanners::add);
+        if (scanners.isEmpty()) {
+            return builtInStage;
+        }
+        ExternalScanStage stage = new ExternalScanStage(builtInStage, scanners);
+        Executors.newSingleThreadScheduledExecutor(
+                        Thread.ofPlatform().name("scanner-ping").daemon().factory())
+                .scheduleWithFixedDelay(stage::checkDaemons, 0, 1, TimeUnit.SECONDS);
+        return stage;
+    }
+
+    private static ScoreStage createBuiltInStage(Settings settings, String hostname) throws IOException {
+        SpamModel defaultModel = SpamModel.loadDefault();
+        SignatureSet testSignatures = SignatureSet.loadFiles(List.of());
+        return new ScoreStage(
+                hostname,
+                settings.findReloadable("score.model_file", value -> SpamModel.loadFile(settings.resolvePath(value)))
+                        .orElse(() -> defaultModel),
+                settings.findReloadable(
+                                "score.signature_files",
+                                _ -> SignatureSet.loadFiles(
+                                        settings.getList("score.signature_files", settings::resolvePath)))
+                        .orElse(() -> testSignatures));
+    }
+
+    private static SocketAddress parseAddress(String value) throws IOException {
+        return value.startsWith("/") ? UnixDomainSocketAddress.of(value) : Settings.resolveAddress(value);
+    }
+}

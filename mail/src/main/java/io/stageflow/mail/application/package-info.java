@@ -1,0 +1,2 @@
+/** The mail application: its settings, front ends and admin routes. */
+package io.stageflow.mail.application;

@@ -1,0 +1,145 @@
+package io.stageflow.server.admin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.stageflow.core.graph.UnavailableException;
+import io.stageflow.server.config.Json;
+import io.stageflow.server.config.UserError;
+import io.stageflow.server.tls.NodeCredentials;
+import java.io.IOException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A client for the admin API. It tries its nodes in turn; all routes are idempotent. */
+public final class AdminClient implements AutoCloseable {
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(2);
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
+
+    private final List<URI> urls;
+    private final @Nullable String token;
+    private final HttpClient client;
+    private volatile @Nullable URI lastAnsweredUrl;
+
+    /** {@code credentialsDirectory} holds the authority and the token for {@code https} URLs. */
+    public AdminClient(List<URI> urls, @Nullable Path credentialsDirectory) throws IOException {
+        this.urls = urls;
+        token = credentialsDirectory == null ? null : NodeCredentials.readToken(credentialsDirectory);
+        HttpClient.Builder builder =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(PROBE_TIMEOUT);
+        if (credentialsDirectory != null) {
+            builder.sslContext(NodeCredentials.createClientContext(credentialsDirectory));
+        }
+        client = builder.build();
+    }
+
+    public static URI parseUrl(String value) {
+        URI url = URI.create(value);
+        if (url.getHost() == null || !value.matches("https?://.*")) {
+            throw new IllegalArgumentException("expected http://host:port or https://host:port");
+        }
+        return url;
+    }
+
+    /**
+     * Returns the JSON response of the first node that answers, or throws {@link UserError} with the node's error
+     * message.
+     */
+    public <T> T sendRequest(String method, String path, Map<String, ?> parameters, Class<T> responseType)
+            throws InterruptedException {
+        String target = parameters.isEmpty()
+                ? path
+                : parameters.entrySet().stream()
+                        .map(entry -> entry.getKey() + "=" + URLEncoder.encode(String.valueOf(entry.getValue()), UTF_8))
+                        .collect(Collectors.joining("&", path + "?", ""));
+        String lastFailure = "";
+        URI preferredUrl = lastAnsweredUrl;
+        for (URI url : Stream.concat(Stream.ofNullable(preferredUrl), urls.stream())
+                .distinct()
+                .toList()) {
+            try {
+                if (!url.equals(preferredUrl)) {
+                    // A paused node accepts connections, and would use up the whole request timeout.
+                    sendHttpRequest("GET", url.resolve("/ready"), PROBE_TIMEOUT);
+                }
+                HttpResponse<String> response = sendHttpRequest(method, url.resolve(target), REQUEST_TIMEOUT);
+                lastAnsweredUrl = url;
+                if (response.statusCode() != 200) {
+                    String message =
+                            Json.MAPPER.readTree(response.body()).path("error").asString();
+                    throw response.statusCode() == 503 ? createTemporaryError(message) : new UserError(message);
+                }
+                return Json.MAPPER.readValue(response.body(), responseType);
+            } catch (IOException failure) {
+                lastFailure = url + ": " + failure;
+            }
+        }
+        throw createTemporaryError("no node answered; " + lastFailure);
+    }
+
+    /** Repeats a POST request while it fails temporarily, for at most {@code timeout}. Reports each new failure. */
+    public <T> T repeatRequest(String path, Class<T> responseType, Duration timeout, Consumer<String> onFailure)
+            throws InterruptedException {
+        Instant deadline = Instant.now().plus(timeout);
+        for (String lastMessage = ""; ; Thread.sleep(RETRY_INTERVAL)) {
+            try {
+                return sendRequest("POST", path, Map.of(), responseType);
+            } catch (UserError error) {
+                if (!error.isTemporary() || Instant.now().isAfter(deadline)) {
+                    throw error;
+                }
+                if (!lastMessage.equals(error.getMessage())) {
+                    lastMessage = String.valueOf(error.getMessage());
+                    onFailure.accept(lastMessage);
+                }
+            }
+        }
+    }
+
+    private static UserError createTemporaryError(String message) {
+        return new UserError(message, new UnavailableException(message));
+    }
+
+    /** Returns the status of the node at {@code url}, or empty if it does not answer. */
+    public Optional<NodeStatus> fetchStatus(URI url) throws InterruptedException {
+        try {
+            return Optional.of(sendHttpRequest("GET", url.resolve("/status"), PROBE_TIMEOUT))
+                    .filter(response -> response.statusCode() == 200)
+                    .map(response -> Json.MAPPER.readValue(response.body(), NodeStatus.class));
+        } catch (IOException _) {
+            return Optional.empty();
+        }
+    }
+
+    @Override
+    public void close() {
+        client.close();
+    }
+
+    private HttpResponse<String> sendHttpRequest(String method, URI url, Duration timeout)
+            throws IOException, InterruptedException {
+        HttpRequest.Builder request =
+                HttpRequest.newBuilder(url).timeout(timeout).method(method, HttpRequest.BodyPublishers.noBody());
+        if (token != null && url.getScheme().equals("https")) {
+            request.header("Authorization", "Bearer " + token);
+        }
+        HttpResponse<String> response = client.send(request.build(), HttpResponse.BodyHandlers.ofString());
+        if (!response.headers().allValues("Content-Type").contains("application/json")) {
+            throw new IOException("the response is not from a Stageflow admin API");
+        }
+        return response;
+    }
+}

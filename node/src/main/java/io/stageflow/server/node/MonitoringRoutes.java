@@ -1,0 +1,167 @@
+package io.stageflow.server.node;
+
+import io.stageflow.cluster.ClusterNode;
+import io.stageflow.cluster.delivery.UndeliveredRequest;
+import io.stageflow.cluster.membership.ClusterMap;
+import io.stageflow.cluster.membership.Copyset;
+import io.stageflow.cluster.membership.NodeInfo;
+import io.stageflow.core.graph.Graph;
+import io.stageflow.server.admin.AdminServer;
+import io.stageflow.server.admin.Dashboard;
+import io.stageflow.server.admin.MetricSample;
+import io.stageflow.server.admin.NodeOperations;
+import io.stageflow.server.admin.NodeStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The routes of the admin API that change nothing. */
+public final class MonitoringRoutes {
+    /** The response of {@code GET /queue}: the oldest undelivered requests of the nodes that answered. */
+    public record QueueListing(List<UndeliveredRequest> requests, List<Integer> silentNodeIds) {}
+
+    public static final int MAX_LISTED_REQUEST_COUNT = 100;
+    private static final Duration NODE_TIMEOUT = Duration.ofSeconds(3);
+
+    private final ProductionEnvironment environment;
+    private final ClusterNode<?> node;
+    private final AdminServer server;
+    private final NodeOperations operations;
+    private final List<ClusterStatus.Stage> stages = new ArrayList<>();
+
+    MonitoringRoutes(ProductionEnvironment environment, Application.Services<?> services, Graph<?> graph) {
+        this.environment = environment;
+        node = services.runtime();
+        server = services.adminServer();
+        operations = services.operations();
+        stages.add(new ClusterStatus.Stage(graph.source().name(), "source"));
+        graph.statelessVertices().forEach(vertex -> stages.add(new ClusterStatus.Stage(vertex.name(), "stateless")));
+        stages.add(new ClusterStatus.Stage(graph.keyedVertex().name(), "keyed"));
+        graph.deferredVertices().forEach(vertex -> stages.add(new ClusterStatus.Stage(vertex.name(), "deferred")));
+    }
+
+    void addRoutes() {
+        long startNanos = environment.getEventLoop().getNanoTime();
+        environment
+                .getMetrics()
+                .registerGauge(
+                        "node_uptime_seconds",
+                        "Time since the node started",
+                        () -> (double) (environment.getEventLoop().getNanoTime() - startNanos) / 1e9);
+        environment
+                .getMetrics()
+                .registerGauge(
+                        "node_problems",
+                        "Reasons why the node is not fully in service",
+                        () -> node.listProblems().size());
+        environment
+                .getMetrics()
+                .registerGauge(
+                        "raft_state_mismatches",
+                        "Replicas on this node whose state checksum differs from another member's",
+                        () -> node.listStateMismatches().size());
+        operations.addOperation("status", _ -> createStatus(sample -> sample.value() != 0));
+        operations.addOperation(
+                "queue",
+                _ -> environment.callOnEventLoop(
+                        () -> node.listUndeliveredRequests(_ -> true, MAX_LISTED_REQUEST_COUNT)));
+        server.addRoute("GET", "/status", _ -> AdminServer.Response.createJson(200, createStatus(_ -> true)));
+        server.addRoute("GET", "/cluster", _ -> AdminServer.Response.createJson(200, collectClusterStatus()));
+        server.addRoute(
+                "GET",
+                "/copysets",
+                _ -> AdminServer.Response.createJson(
+                        200,
+                        node.getMembership().getMap().copysets().stream()
+                                .map(Copyset::nodeIds)
+                                .toList()));
+        server.addRoute(
+                "GET",
+                "/lost-items",
+                exchange -> AdminServer.Response.createJson(200, LostItemsPage.readPage(exchange, node)));
+        server.addRoute(
+                "GET",
+                "/lost-ranges",
+                _ -> AdminServer.Response.createJson(
+                        200, LostIdRange.listRanges(node.listStreamGaps().join(), null)));
+        server.addRoute("GET", "/queue", _ -> AdminServer.Response.createJson(200, collectQueue()));
+        server.addRoute("GET", "/metrics", _ -> MetricSample.createPrometheusResponse(readSamples()));
+        server.addPublicRoute("/ready", _ -> {
+            boolean isAccepting = environment.callOnEventLoop(node::isAccepting);
+            return AdminServer.Response.createJson(isAccepting ? 200 : 503, Map.of("accepting", isAccepting));
+        });
+        Dashboard.addRoutes(server);
+    }
+
+    private List<MetricSample> readSamples() {
+        return environment.callOnEventLoop(() -> MetricSample.readSamples(environment.getMetrics()));
+    }
+
+    private NodeStatus createStatus(Predicate<MetricSample> filter) {
+        Map<String, Double> values = new TreeMap<>();
+        readSamples().stream().filter(filter).forEach(sample -> values.put(sample.formatName(), sample.value()));
+        List<String> problems = new ArrayList<>(environment.callOnEventLoop(node::listProblems));
+        boolean isReady = problems.isEmpty();
+        double unrepairedCount = values.getOrDefault("log_unrepaired_copysets", 0.0);
+        if (unrepairedCount > 0) {
+            problems.add("repairing %.0f copysets, whose bodies may have one copy".formatted(unrepairedCount));
+        }
+        return new NodeStatus(
+                environment.getNodeId(),
+                ProcessHandle.current().pid(),
+                isReady,
+                problems,
+                ProcessMetrics.getCpuSeconds(),
+                values);
+    }
+
+    private ClusterStatus collectClusterStatus() {
+        ClusterMap map = node.getMembership().getMap();
+        Map<Integer, NodeOperations.Result<NodeStatus>> results =
+                operations.runOnAllNodes("status", "", NodeStatus.class, NODE_TIMEOUT).stream()
+                        .collect(Collectors.toMap(NodeOperations.Result::nodeId, result -> result));
+        List<ClusterStatus.Node> nodes = new ArrayList<>();
+        for (NodeInfo info : map.nodes().values()) {
+            var result = results.getOrDefault(
+                    info.nodeId(), new NodeOperations.Result<>(info.nodeId(), null, "declared lost", 0));
+            NodeStatus status = result.value();
+            nodes.add(new ClusterStatus.Node(
+                    info.nodeId(),
+                    info.address(),
+                    info.failureDomain(),
+                    info.state(),
+                    map.holdsData(info.nodeId()),
+                    status != null && status.problems().isEmpty(),
+                    status == null ? List.of(String.valueOf(result.error())) : status.problems(),
+                    result.responseSeconds(),
+                    status == null ? Map.of() : status.metrics()));
+        }
+        return new ClusterStatus(map.epoch(), map.getPartitionCount(), stages, nodes);
+    }
+
+    private QueueListing collectQueue() {
+        Set<String> listedIds = new HashSet<>();
+        var results = operations.runOnAllNodes("queue", "", UndeliveredRequest[].class, NODE_TIMEOUT);
+        return new QueueListing(
+                results.stream()
+                        .flatMap(result -> Stream.ofNullable(result.value()))
+                        .flatMap(Stream::of)
+                        .sorted(Comparator.comparingDouble(UndeliveredRequest::ageSeconds)
+                                .reversed())
+                        .filter(request -> listedIds.add(request.id()))
+                        .limit(MAX_LISTED_REQUEST_COUNT)
+                        .toList(),
+                results.stream()
+                        .filter(result -> result.value() == null)
+                        .map(NodeOperations.Result::nodeId)
+                        .toList());
+    }
+}

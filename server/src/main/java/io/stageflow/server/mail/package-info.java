@@ -1,2 +1,0 @@
-/** The mail application: its settings, front ends and admin routes. */
-package io.stageflow.server.mail;
