@@ -13,11 +13,8 @@ import io.stageflow.cluster.membership.proto.MapKnowledge;
 import io.stageflow.cluster.membership.proto.MapRecord;
 import io.stageflow.cluster.membership.proto.MapRequest;
 import io.stageflow.cluster.membership.proto.NodeHeartbeat;
-import io.stageflow.cluster.raft.GroupStateMachine;
-import io.stageflow.cluster.raft.RaftGroups;
 import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.cluster.rpc.Rpc;
-import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.scheduler.EventLoop;
 import java.time.Duration;
@@ -27,13 +24,10 @@ import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,7 +36,7 @@ public final class MembershipService implements Membership {
     private static final Logger LOGGER = LoggerFactory.getLogger(MembershipService.class);
     private static final List<HeartbeatTopic> TOPICS = List.of(HeartbeatTopic.values());
     private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(1);
-    private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration STORE_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration EPOCH_EXCHANGE_INTERVAL = Duration.ofSeconds(1);
 
     private final NodeEnvironment environment;
@@ -66,7 +60,6 @@ public final class MembershipService implements Membership {
     private volatile ClusterMap map;
 
     private List<Integer> partnerIds = List.of();
-    private @Nullable RaftGroups raftGroups;
     private boolean isFetchingMap;
     private boolean isLocalNodeCpuStarved;
 
@@ -97,18 +90,6 @@ public final class MembershipService implements Membership {
                 () -> isLocalNodeCpuStarved ? 1 : 0);
     }
 
-    /** Returns the state machine of group {@link ClusterMap#MAP_GROUP_ID}. */
-    public GroupStateMachine getStateMachine() {
-        return new MapStateMachine();
-    }
-
-    /** Starts the heartbeats, and commits later changes of the map through {@code raftGroups}. */
-    public void start(RaftGroups raftGroups) {
-        this.raftGroups = raftGroups;
-        startHeartbeats();
-    }
-
-    /** Starts a node that follows the map but never changes it. */
     public void startHeartbeats() {
         rpc.registerListener(HEARTBEAT, (senderId, request) -> onHeartbeat(senderId, request.message()));
         rpc.registerHandler(FETCH_MAP, (_, _) -> CompletableFuture.completedFuture(Packet.of(encodeKnowledge())));
@@ -168,24 +149,9 @@ public final class MembershipService implements Membership {
         isLocalNodeCpuStarved = isStarved;
     }
 
-    /**
-     * Commits the result of {@code change} under the next epoch. If another change commits first, {@code change} is
-     * applied again to that map, so it must be idempotent. Fails with the exception of {@code change}, or with
-     * {@link UnavailableException}, after which the change may still commit.
-     */
-    public CompletableFuture<ClusterMap> changeMap(UnaryOperator<ClusterMap> change) {
-        RaftGroups groups = Objects.requireNonNull(raftGroups, "start(RaftGroups) was not called");
-        return CompletableFuture.completedFuture(map).thenCompose(baseMap -> {
-            MapRecord proposal = MapCodec.encodeMap(change.apply(baseMap)).toBuilder()
-                    .setEpoch(baseMap.epoch() + 1)
-                    .build();
-            return groups.replicate(ClusterMap.MAP_GROUP_ID, proposal.toByteArray(), COMMIT_TIMEOUT)
-                    .thenCompose(result -> {
-                        MapRecord committed = MapStateMachine.parseRecord(result);
-                        mergeKnowledge(committed, List.of());
-                        return committed.equals(proposal) ? CompletableFuture.completedFuture(map) : changeMap(change);
-                    });
-        });
+    /** Adopts and spreads a map that the map group has committed, unless a newer one is known. */
+    public void adoptCommittedMap(MapRecord record) {
+        mergeKnowledge(record, List.of());
     }
 
     /** Adopts {@code record} if it is newer than the current map, and the declarations in {@code declaredNodeIds}. */
@@ -204,15 +170,15 @@ public final class MembershipService implements Membership {
     }
 
     /** Declares {@code lostNodeId} lost, and completes when each of {@code witnessNodeIds} has stored that. */
-    CompletableFuture<Void> storeDeclaration(int lostNodeId, List<Integer> witnessNodeIds) {
+    public CompletableFuture<Void> storeDeclaration(int lostNodeId, List<Integer> witnessNodeIds) {
         mergeKnowledge(MapRecord.getDefaultInstance(), List.of(lostNodeId));
         Packet<MapKnowledge> request = Packet.of(encodeKnowledge());
         return Futures.awaitAll(witnessNodeIds.stream()
-                .map(nodeId -> rpc.call(nodeId, STORE_KNOWLEDGE, request, COMMIT_TIMEOUT))
+                .map(nodeId -> rpc.call(nodeId, STORE_KNOWLEDGE, request, STORE_TIMEOUT))
                 .toList());
     }
 
-    boolean hasUncommittedDeclarations() {
+    public boolean hasUncommittedDeclarations() {
         return !lostNodeIds.isEmpty();
     }
 

@@ -8,15 +8,15 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class PlacementTest {
-    static List<NodeInfo> createNodes(int nodeCount, int domainCount) {
+public class PlacementTest {
+    public static List<NodeInfo> createNodes(int nodeCount, int domainCount) {
         return IntStream.range(0, nodeCount)
                 .mapToObj(nodeId -> new NodeInfo(
                         nodeId, "node" + nodeId + ":1", "domain" + nodeId % domainCount, 1, NodeInfo.State.ACTIVE))
                 .toList();
     }
 
-    static void assertDistinctDomains(ClusterMap map) {
+    public static void assertDistinctDomains(ClusterMap map) {
         assertThat(map.copysets())
                 .allMatch(copyset -> copyset.nodeIds().stream()
                                 .map(nodeId -> map.getNode(nodeId).failureDomain())
@@ -25,7 +25,7 @@ class PlacementTest {
                         == 3);
     }
 
-    static int computeSlotCountSpread(ClusterMap map) {
+    public static int computeSlotCountSpread(ClusterMap map) {
         var slotCounts = map.nodes().values().stream()
                 .filter(node -> node.state() == NodeInfo.State.ACTIVE)
                 .mapToInt(node -> map.listCopysets(node.nodeId()).size())

@@ -2,10 +2,10 @@ package io.stageflow.server.node;
 
 import com.sun.net.httpserver.HttpExchange;
 import io.stageflow.cluster.ClusterNode;
-import io.stageflow.cluster.membership.ClusterAdministration;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.MapCodec;
 import io.stageflow.cluster.membership.NodeInfo;
+import io.stageflow.cluster.topology.ClusterAdministration;
 import io.stageflow.server.admin.AdminServer;
 import io.stageflow.server.config.Json;
 import io.stageflow.server.config.Settings;

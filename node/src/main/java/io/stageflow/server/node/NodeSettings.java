@@ -3,7 +3,7 @@ package io.stageflow.server.node;
 import io.stageflow.cluster.delivery.DeliveryForwarder;
 import io.stageflow.cluster.io.Compression;
 import io.stageflow.cluster.io.Mechanism;
-import io.stageflow.cluster.membership.ClusterAdministration;
+import io.stageflow.cluster.topology.ClusterAdministration;
 import io.stageflow.server.config.PrivateFiles;
 import io.stageflow.server.config.Settings;
 import io.stageflow.server.tls.NodeCredentials;

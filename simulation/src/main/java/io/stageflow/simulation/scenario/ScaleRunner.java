@@ -40,7 +40,12 @@ public final class ScaleRunner {
         cluster.createCluster();
         long coldStartMillis = awaitEveryNode(node -> node.listProblems().isEmpty());
         long epoch = simulation
-                .awaitResult(cluster.machines.getNode(0).node.getMembership().changeMap(current -> current))
+                .awaitResult(cluster.machines
+                        .getNode(0)
+                        .node
+                        .getAdministration()
+                        .getMapGroup()
+                        .changeMap(current -> current))
                 .epoch();
         long mapSpreadMillis =
                 awaitEveryNode(node -> node.getMembership().getMap().epoch() == epoch);

@@ -3,8 +3,8 @@ package io.stageflow.simulation.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.cluster.ClusterNode;
-import io.stageflow.cluster.membership.ClusterAdministration;
 import io.stageflow.cluster.membership.ClusterMap;
+import io.stageflow.cluster.topology.ClusterAdministration;
 import io.stageflow.core.graph.BodyReclaimedException;
 import io.stageflow.core.graph.OverloadReason;
 import io.stageflow.core.graph.Upload;

@@ -33,7 +33,7 @@ class StreamEpochTest {
         MembershipService membership = cluster.machines.getNode(0).getMembership();
         cluster.waitUntil(() -> !membership.getMap().holdsData(writerId));
         // With this weight the writer keeps exactly one slot.
-        cluster.runCall(_ -> membership.changeMap(map -> {
+        cluster.runCall(client -> client.getAdministration().getMapGroup().changeMap(map -> {
             Copyset copyset = map.copysets().stream()
                     .filter(candidate -> Collections.disjoint(
                             candidate.nodeIds(),

@@ -4,16 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stageflow.cluster.io.NodeEnvironment;
-import io.stageflow.cluster.membership.ClusterAdministration;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.Copyset;
 import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.membership.MembershipService;
 import io.stageflow.cluster.membership.NodeExcludedException;
-import io.stageflow.cluster.membership.StopCheck;
 import io.stageflow.cluster.membership.proto.StorageReport;
 import io.stageflow.cluster.raft.replica.MicroRaftGroups;
 import io.stageflow.cluster.rpc.Rpc;
+import io.stageflow.cluster.topology.ClusterAdministration;
+import io.stageflow.cluster.topology.MapStateMachine;
+import io.stageflow.cluster.topology.StopCheck;
 import io.stageflow.simulation.SimulatedCluster;
 import io.stageflow.simulation.Simulation;
 import java.time.Duration;
@@ -35,8 +36,7 @@ class MembershipTest {
         TestNode(NodeEnvironment environment, ClusterMap map) {
             Rpc rpc = new Rpc(environment);
             membership = new MembershipService(environment, rpc, map);
-            groups = new MicroRaftGroups(
-                    environment, rpc, membership, membership.getStateMachine(), membership.getStateMachine());
+            groups = new MicroRaftGroups(environment, rpc, membership, new MapStateMachine(), new MapStateMachine());
             administration = new ClusterAdministration(
                     environment, rpc, membership, groups, groups::isCopysetComplete, () -> false);
             administration.setReplacementDelay(Duration.ofSeconds(20));
@@ -52,7 +52,7 @@ class MembershipTest {
                                     .toList())
                             .build()));
             groups.start();
-            membership.start(groups);
+            membership.startHeartbeats();
             administration.start();
         }
     }
@@ -143,7 +143,7 @@ class MembershipTest {
         initialMap = SimulatedCluster.createMap(300);
         startCluster();
         long epoch = simulation
-                .awaitResult(cluster.getNode(0).membership.changeMap(map -> map))
+                .awaitResult(cluster.getNode(0).administration.getMapGroup().changeMap(map -> map))
                 .epoch();
         long commitNanos = simulation.getNanoTime();
         for (TestNode node : cluster.listRunningNodes()) {

@@ -12,6 +12,8 @@ import io.stageflow.cluster.membership.MembershipService;
 import io.stageflow.cluster.raft.ReplicaStatus;
 import io.stageflow.cluster.raft.replica.MicroRaftGroups;
 import io.stageflow.cluster.rpc.Rpc;
+import io.stageflow.cluster.topology.MapGroup;
+import io.stageflow.cluster.topology.MapStateMachine;
 import io.stageflow.core.graph.KeyValueReader;
 import io.stageflow.simulation.SimulatedCluster;
 import io.stageflow.simulation.SimulatedMachine;
@@ -38,7 +40,11 @@ import java.util.stream.IntStream;
 
 /** Simulated nodes that run membership and Raft only, and clients that check every answer for linearizability. */
 final class RaftCluster {
-    record Node(NodeEnvironment environment, MembershipService membership, MicroRaftGroups groups) {}
+    record Node(NodeEnvironment environment, MembershipService membership, MicroRaftGroups groups) {
+        CompletableFuture<ClusterMap> changeMap(UnaryOperator<ClusterMap> change) {
+            return new MapGroup(membership, groups).changeMap(change);
+        }
+    }
 
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
@@ -75,9 +81,9 @@ final class RaftCluster {
                 rpc,
                 membership,
                 new SequenceStateMachine(() -> SimulatedProcess.consumeCpu(environment, applyCpuNanos)),
-                membership.getStateMachine());
+                new MapStateMachine());
         groups.start();
-        membership.start(groups);
+        membership.startHeartbeats();
         new StoreMonitor(environment).start();
         return new Node(environment, membership, groups);
     }
@@ -230,7 +236,7 @@ final class RaftCluster {
         ClusterMap changedMap = null;
         for (int attempt = 0; attempt < 20 && changedMap == null; attempt++) {
             changedMap = simulation.awaitResult(
-                    nodes.getNode(nodeId).membership().changeMap(change).exceptionally(_ -> null));
+                    nodes.getNode(nodeId).changeMap(change).exceptionally(_ -> null));
         }
         assertThat(changedMap).isNotNull();
     }

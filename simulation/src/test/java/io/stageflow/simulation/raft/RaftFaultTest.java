@@ -118,9 +118,7 @@ class RaftFaultTest {
                         .getEventLoop()
                         .execute(() -> Futures.handleResult(
                                 node.environment(),
-                                node.membership()
-                                        .changeMap(
-                                                map -> RaftCluster.replaceNode(map, machine.getNodeId(), otherNodeId)),
+                                node.changeMap(map -> RaftCluster.replaceNode(map, machine.getNodeId(), otherNodeId)),
                                 _ -> {},
                                 _ -> {}));
             }

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stageflow.cluster.io.DiskFile;
-import io.stageflow.cluster.membership.ClusterAdministration;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.MapCodec;
 import io.stageflow.cluster.membership.NodeExcludedException;
 import io.stageflow.cluster.membership.NodeInfo;
+import io.stageflow.cluster.topology.ClusterAdministration;
 import io.stageflow.simulation.SimulatedCluster;
 import io.stageflow.simulation.SimulatedMachine;
 import io.stageflow.simulation.Simulation;

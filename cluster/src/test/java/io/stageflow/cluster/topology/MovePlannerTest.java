@@ -1,7 +1,13 @@
-package io.stageflow.cluster.membership;
+package io.stageflow.cluster.topology;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stageflow.cluster.membership.ClusterMap;
+import io.stageflow.cluster.membership.Copyset;
+import io.stageflow.cluster.membership.MapCodec;
+import io.stageflow.cluster.membership.NodeInfo;
+import io.stageflow.cluster.membership.Placement;
+import io.stageflow.cluster.membership.PlacementTest;
 import io.stageflow.cluster.membership.proto.NodeHealth;
 import java.util.List;
 import java.util.Map;

@@ -1,4 +1,4 @@
-package io.stageflow.cluster.membership;
+package io.stageflow.cluster.topology;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.stageflow.cluster.membership.proto.MapRecord;
@@ -14,7 +14,7 @@ import java.util.Objects;
  * <p>A proposer derives epoch {@code e + 1} from the committed epoch {@code e}, so this is an idempotent
  * compare-and-set. A group that lost its state accepts the next proposal, which restores it.
  */
-final class MapStateMachine implements GroupStateMachine {
+public final class MapStateMachine implements GroupStateMachine {
     private static final byte[] MAP_KEY = {'m'};
 
     @Override

@@ -1,5 +1,8 @@
-package io.stageflow.cluster.membership;
+package io.stageflow.cluster.topology;
 
+import io.stageflow.cluster.membership.ClusterMap;
+import io.stageflow.cluster.membership.Copyset;
+import io.stageflow.cluster.membership.Placement;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

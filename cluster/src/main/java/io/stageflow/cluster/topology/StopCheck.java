@@ -1,6 +1,9 @@
-package io.stageflow.cluster.membership;
+package io.stageflow.cluster.topology;
 
 import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.membership.ClusterMap;
+import io.stageflow.cluster.membership.Copyset;
+import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.membership.proto.StorageReport;
 import io.stageflow.cluster.membership.proto.StorageRequest;
 import io.stageflow.cluster.rpc.Packet;

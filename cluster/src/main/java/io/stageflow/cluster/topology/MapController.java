@@ -1,7 +1,9 @@
-package io.stageflow.cluster.membership;
+package io.stageflow.cluster.topology;
 
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.membership.ClusterMap;
+import io.stageflow.cluster.membership.MembershipService;
 import io.stageflow.cluster.membership.proto.NodeHealth;
 import io.stageflow.cluster.raft.RaftGroups;
 import java.time.Duration;
@@ -68,7 +70,7 @@ final class MapController {
         if (plannedMap.equals(baseMap) && !membership.hasUncommittedDeclarations()) {
             return CompletableFuture.allOf();
         }
-        return membership
+        return new MapGroup(membership, groups)
                 .changeMap(map -> map.equals(baseMap) ? plannedMap : map)
                 .thenAccept(map ->
                         LOGGER.info("Committed mapEpoch={} with movingSlotCount={}", map.epoch(), countMoves(map)));

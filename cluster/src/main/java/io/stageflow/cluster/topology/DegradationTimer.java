@@ -1,4 +1,4 @@
-package io.stageflow.cluster.membership;
+package io.stageflow.cluster.topology;
 
 import java.time.Duration;
 import org.slf4j.Logger;

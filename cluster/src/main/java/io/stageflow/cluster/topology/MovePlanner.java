@@ -1,5 +1,8 @@
-package io.stageflow.cluster.membership;
+package io.stageflow.cluster.topology;
 
+import io.stageflow.cluster.membership.ClusterMap;
+import io.stageflow.cluster.membership.Copyset;
+import io.stageflow.cluster.membership.NodeInfo;
 import io.stageflow.cluster.membership.proto.NodeHealth;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;

@@ -1,6 +1,10 @@
-package io.stageflow.cluster.membership;
+package io.stageflow.cluster.topology;
 
 import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.membership.ClusterMap;
+import io.stageflow.cluster.membership.MembershipService;
+import io.stageflow.cluster.membership.NodeInfo;
+import io.stageflow.cluster.membership.Placement;
 import io.stageflow.cluster.raft.RaftGroups;
 import io.stageflow.cluster.rpc.Rpc;
 import io.stageflow.core.graph.UnavailableException;
@@ -24,6 +28,7 @@ public final class ClusterAdministration {
 
     private final NodeEnvironment environment;
     private final MembershipService membership;
+    private final MapGroup mapGroup;
     private final HealthProbe healthProbe;
     private final MapController controller;
 
@@ -37,6 +42,7 @@ public final class ClusterAdministration {
             BooleanSupplier isDiskFull) {
         this.environment = environment;
         this.membership = membership;
+        this.mapGroup = new MapGroup(membership, groups);
         this.healthProbe = new HealthProbe(
                 environment,
                 rpc,
@@ -56,6 +62,10 @@ public final class ClusterAdministration {
         controller.scheduleRound();
     }
 
+    public MapGroup getMapGroup() {
+        return mapGroup;
+    }
+
     /** Sets how long a partner must be silent before this node agrees to its replacement. */
     public void setReplacementDelay(Duration replacementDelay) {
         healthProbe.setReplacementDelay(replacementDelay);
@@ -69,7 +79,7 @@ public final class ClusterAdministration {
         Predicate<ClusterMap> isKnown = map -> map.nodes().containsKey(node.nodeId()) || map.isExcluded(node.nodeId());
         return runOnEventLoop(() -> isKnown.test(membership.getMap())
                 ? CompletableFuture.completedFuture(membership.getMap())
-                : membership.changeMap(map -> isKnown.test(map) ? map : putNode(map, node)));
+                : mapGroup.changeMap(map -> isKnown.test(map) ? map : putNode(map, node)));
     }
 
     /** Sets the address, the failure domain and the weight of a member. Only a stopped node can change its address. */
@@ -77,7 +87,7 @@ public final class ClusterAdministration {
         int nodeId = node.nodeId();
         return runOnEventLoop(() -> healthProbe
                 .collectHealth(List.of(nodeId))
-                .thenCompose(healthByNodeId -> membership.changeMap(map -> {
+                .thenCompose(healthByNodeId -> mapGroup.changeMap(map -> {
                     NodeInfo member = getLiveNode(map, nodeId);
                     checkAllowed(
                             member.address().equals(node.address()) || healthByNodeId.isEmpty(),
@@ -92,15 +102,15 @@ public final class ClusterAdministration {
 
     /** Ends a drain, so that the node takes its share of the slots again. */
     public CompletableFuture<ClusterMap> undrainNode(int nodeId) {
-        return runOnEventLoop(() -> membership.changeMap(
-                map -> map.withNode(getLiveNode(map, nodeId).withState(NodeInfo.State.ACTIVE))));
+        return runOnEventLoop(() ->
+                mapGroup.changeMap(map -> map.withNode(getLiveNode(map, nodeId).withState(NodeInfo.State.ACTIVE))));
     }
 
     /**
      * Starts to move the node's slots to other nodes. The drain has ended when {@link ClusterMap#holdsData} is false.
      */
     public CompletableFuture<ClusterMap> drainNode(int nodeId) {
-        return runOnEventLoop(() -> membership.changeMap(map -> {
+        return runOnEventLoop(() -> mapGroup.changeMap(map -> {
             ClusterMap newMap = map.withNode(getLiveNode(map, nodeId).withState(NodeInfo.State.DRAINING));
             long domainCount = newMap.nodes().values().stream()
                     .filter(node -> node.state() == NodeInfo.State.ACTIVE)
@@ -117,7 +127,7 @@ public final class ClusterAdministration {
 
     /** Removes a node that is drained, or lost and replaced. Its process stops when it learns of this. */
     public CompletableFuture<ClusterMap> removeNode(int nodeId) {
-        return runOnEventLoop(() -> membership.changeMap(map -> {
+        return runOnEventLoop(() -> mapGroup.changeMap(map -> {
             checkAllowed(
                     map.removedNodeIds().contains(nodeId) || map.getNode(nodeId).state() != NodeInfo.State.ACTIVE,
                     "nodeId=%d is active; drain it or declare it lost first".formatted(nodeId));
