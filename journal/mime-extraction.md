@@ -4,9 +4,25 @@ Scoring and indexing both decode every message. The budget for the whole score s
 earlier microbenchmarks had mime4j's parser at 21-40 µs, Lucene's HTML filter at 65 µs and jsoup at 340 µs.
 
 So the loops that touch every byte are ours: the search for delimiters (eight bytes per step, none in a single-part
-message), the transfer decoders and an HTML state machine. Libraries do what is rare or table-driven: mime4j for
-parameters and encoded words, the JDK for charsets, jsoup for entity names. Extraction takes 9-16 µs, depending on the
+message), the transfer decoders and an HTML state machine. Libraries do what is rare or table-driven: the JDK
+and ICU for charsets, NekoHTML for their labels, jsoup for entity names. Extraction takes 9-16 µs, depending on the
 host's load. A property test checks that the result does not depend on read sizes, which search needs (I12).
+
+## One parser
+
+IMAP had a second parser, for offsets. The two disagreed on where a header ends, on RFC 2231 boundaries and on their limits,
+so a client could display a subject that search did not find. `MimeParser` now finds fields and delimiters, and two
+subclasses decode content or record offsets.
+
+| Question | Options | Choice |
+|---|---|---|
+| A header line that is no field | It ends the header (Postfix), which hides later fields. It is skipped (Dovecot), which hides a body without an empty line from scoring | The header continues, and the line also counts as text |
+| Parameters | mime4j decodes encoded words in quoted values, which made BODYSTRUCTURE invalid. The guess that its lower-level `parseValue` does not was wrong; comparing old and new output on the corpus showed it | Our tokenizer, shared with addresses |
+| Encoded words | mime4j drops the end of unpadded base64, and 8-bit bytes | Our transfer decoders; mime4j is gone |
+| A backslash before a letter in a quoted string | An escape, as in RFC 5322, turned two Windows paths of the corpus into one word each | It stays |
+
+The extracted text changed for 13 of the 6,046 corpus messages, most of them through a charset in HTML. Extraction took 14.3, 15.7 and
+15.2 µs before, and 15.7, 15.1 and 15.0 µs after (alternating runs, medians of 40 passes, thread CPU time on a busy host).
 
 ## Signatures
 
@@ -30,6 +46,15 @@ ASCII windows then gave 24 µs (`corpus`: 12 to 3). Random signatures have few s
 
 `Charset.forName` searches the class path for each unknown name, which showed in a profile as milliseconds per encoded
 word. A cache would still pay that for each new name, so names now resolve in a table built once.
+
+The JDK lacks UTF-7 and many labels of the WHATWG Encoding Standard.
+
+| Option | Result |
+|---|---|
+| jutf7 for UTF-7 | A property test made it throw on an 8-bit byte |
+| ICU as a provider, and a table of all installed charsets | Listing them takes 486 ms and 21 MB, against 72 ms and 0.7 MB without ICU |
+| Ask ICU for each label that the standard lacks | It loads the charset on each call: 11 to 42 µs per byte of a message with many such parts. It also resolves `cp932` to GBK |
+| A table of the standard's labels, and of the aliases of its charsets and 19 others (chosen) | 200 ms once; under 0.12 µs per byte on those messages |
 
 ## Left
 

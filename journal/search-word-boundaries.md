@@ -1,0 +1,23 @@
+# Word boundaries in search
+
+Conformance cases showed that word search missed text that a client displays, and that `C++` matched every word with a c.
+
+| Problem | Rejected without a measurement | Chosen |
+|---|---|---|
+| `0042` in `INV0042` | Split the word: `INV0042` becomes a phrase, and its search reads bodies | The suffix is a further term, in body words of up to 24 bytes |
+| `<span>a</span><span>b</span>` | Always or never split: style sheets decide, and editors also put markup inside words | The pieces and their concatenations are all terms |
+| Punctuation in a query | Index punctuation | The words select candidates, and a scan checks the substring |
+| `TEXT` finds less than `SUBJECT` | Index all suffixes of header words, which every delivery would pay for | `TEXT` also searches five header columns |
+
+`IndexBenchmark`, 100,000 corpus messages in one mailbox, three alternating runs on a busy machine. The changes were measured together,
+and with the shared MIME parser.
+
+| | Before | After |
+|---|---|---|
+| Analysis per message | 63, 58, 58 µs | 57, 63, 60 µs |
+| Bytes written per message | 829 | 847 |
+| `TEXT 48213` | 0.5-0.7 ms | 47-50 ms |
+| `FROM yahoo` | 11-13 ms | 15 ms |
+
+`TEXT` pays for its complete answer: it is now linear in the mailbox, like `FROM`. One column for all five fields would need one
+lookup per message instead of five; not tried.
