@@ -3,6 +3,7 @@ package io.stageflow.server.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stageflow.server.tls.Certificates;
 import io.stageflow.server.tls.NodeCredentials;
 import jakarta.mail.Session;
 import jakarta.mail.internet.MimeMessage;
@@ -44,6 +45,7 @@ final class ProductionCluster implements AutoCloseable {
     ProductionCluster(Path directory) throws IOException {
         this.directory = directory;
         Files.createFile(directory.resolve("signatures.ndb"));
+        Certificates.createLoopbackCertificate(directory.resolve("public.pem"), directory.resolve("public.key"));
         issueCredentials();
         for (int nodeId = 0; nodeId < FOUNDER_COUNT; nodeId++) {
             startNode(nodeId);
@@ -69,6 +71,8 @@ final class ProductionCluster implements AutoCloseable {
                 cluster_id = test
                 hostname = mx.example.test
                 security.credentials_directory = authority/127.0.0.1
+                tls.certificate_file = public.pem
+                tls.key_file = public.key
                 score.signature_files = signatures.ndb
                 directory.type = synthetic
                 directory.domain = example.test
