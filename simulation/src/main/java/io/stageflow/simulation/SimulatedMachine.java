@@ -28,6 +28,7 @@ public final class SimulatedMachine<N> {
     public static final class StorageImage {
         private final Map<String, FileContent> files;
         private final NavigableMap<byte[], byte[]> entries;
+        private int replacementCount;
 
         private StorageImage(SimulatedDisk disk, SimulatedKeyValueStore store) {
             this.files = disk.copyDurableFiles();
@@ -38,6 +39,7 @@ public final class SimulatedMachine<N> {
     private final Function<NodeEnvironment, N> nodeFactory;
     private final SimulatedDisk disk;
     private final SimulatedKeyValueStore store;
+    private int storageReplacementCount;
     private Consumer<Throwable> haltHandler;
     private BiConsumer<NodeEnvironment, Runnable> bootstrap = (_, startNode) -> startNode.run();
     private @Nullable SimulatedProcess process;
@@ -141,12 +143,20 @@ public final class SimulatedMachine<N> {
     }
 
     public StorageImage snapshotStorage() {
-        return new StorageImage(disk, store);
+        StorageImage image = new StorageImage(disk, store);
+        image.replacementCount = storageReplacementCount;
+        return image;
+    }
+
+    /** Whether the storage has developed from {@code image}, without a rollback or a wipe in between. */
+    public boolean descendsFrom(StorageImage image) {
+        return image.replacementCount == storageReplacementCount;
     }
 
     /** Cuts the power and rolls the storage back to {@code image}. */
     public void restoreStorage(StorageImage image) {
         cutPower();
+        storageReplacementCount++;
         disk.replaceFiles(image.files);
         store.replaceEntries(image.entries);
     }
@@ -157,6 +167,7 @@ public final class SimulatedMachine<N> {
      */
     public void replaceKeyValueStore(@Nullable StorageImage image) {
         kill();
+        storageReplacementCount++;
         store.replaceEntries(image == null ? Collections.emptyNavigableMap() : image.entries);
     }
 

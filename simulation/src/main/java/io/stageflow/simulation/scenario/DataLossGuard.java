@@ -61,7 +61,11 @@ final class DataLossGuard {
                     client.node.checkStop(machine.getNodeId()),
                     obstacles -> cluster.simulation.schedule(Duration.ZERO, () -> {
                         // The check reads no bodies, so it cannot see latent damage.
+                        // A retired partner may still run, but is about to be declared lost.
                         if (obstacles.isEmpty()
+                                && partnerIds.stream()
+                                        .map(cluster.machines::getMachine)
+                                        .noneMatch(cluster::isRetired)
                                 && lossCount == startLossCount
                                 && cluster.getLatentDamageMachine().isEmpty()) {
                             unverifiedProcesses.removeIf(process -> partnerIds.contains(process.getNodeId()));

@@ -224,9 +224,7 @@ final class FaultInjector {
             case FILE_DAMAGE ->
                 applyFault(() -> new FileDamage(cluster, dataLossGuard, random).damageRandomFile(machine), restart);
             case DISK_REPLACEMENT -> new DiskReplacement(cluster, dataLossGuard, machine)::end;
-            case STORE_LOSS ->
-                applyFault(
-                        () -> machine.replaceKeyValueStore(random.nextBoolean() ? null : drawImage(machine)), restart);
+            case STORE_LOSS -> storeFaults.replaceStore(machine, drawImage(machine));
             case STORE_WRITE_ERROR -> storeFaults.failWrites(machine);
             case STORE_READ_ERRORS -> storeFaults.failReads(machine);
             case STORE_STALL -> storeFaults.stallWrites(machine);

@@ -3,7 +3,9 @@ package io.stageflow.simulation.scenario;
 import io.stageflow.simulation.SimulatedMachine;
 import java.util.SplittableRandom;
 
-/** The I/O errors and stalls of a node's key-value store. Each method returns the action that ends its fault. */
+/**
+ * The I/O errors, stalls and losses of a node's key-value store. Each method returns the action that ends its fault.
+ */
 record StoreFaults(ScenarioCluster cluster, SplittableRandom random) {
     /** The node must recover from this one by itself. */
     Runnable failWrites(SimulatedMachine<Client> machine) {
@@ -22,5 +24,16 @@ record StoreFaults(ScenarioCluster cluster, SplittableRandom random) {
     Runnable stallWrites(SimulatedMachine<Client> machine) {
         machine.getKeyValueStore().setStalled(machine.isRunning());
         return () -> machine.getKeyValueStore().setStalled(false);
+    }
+
+    /** Empties the store or rolls it back to {@code image}, and leaves the other files. */
+    Runnable replaceStore(SimulatedMachine<Client> machine, SimulatedMachine.StorageImage image) {
+        boolean isRollback = random.nextBoolean();
+        // The index of another disk describes other segments of the same names, as if these had been overwritten.
+        if (isRollback && !machine.descendsFrom(image)) {
+            cluster.markLatentDamage(machine);
+        }
+        machine.replaceKeyValueStore(isRollback ? image : null);
+        return () -> cluster.ensureRunning(machine);
     }
 }

@@ -13,6 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StopCheckTest {
     private static final String SEGMENT_PATH = "log/00000001.segment";
@@ -45,14 +46,20 @@ class StopCheckTest {
         assertDiskOfNode2Replaceable(cluster, elements);
     }
 
-    @Test
-    void oneChecksumFailureCausesTheVerificationOfItsSegment() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oneChecksumFailureCausesTheVerificationOfItsSegment(boolean restartsPartner) throws IOException {
         LogCluster cluster = new LogCluster(1, 3);
         List<Element> elements = storeBodiesOnNodes1And2(cluster);
         try (DiskFile file = cluster.machines.getMachine(1).getDisk().openFile(SEGMENT_PATH)) {
             file.write(0, ByteBuffer.allocate((int) file.getSizeBytes()));
         }
-        cluster.waitUntil(() -> cluster.machines.sumMetric("log_corrupt_batches") > 0);
+        if (restartsPartner) {
+            cluster.machines.getMachine(1).kill();
+            cluster.machines.getMachine(1).start();
+        } else {
+            cluster.waitUntil(() -> cluster.machines.sumMetric("log_corrupt_batches") > 0);
+        }
         assertDiskOfNode2Replaceable(cluster, elements);
     }
 

@@ -54,6 +54,8 @@ final class SegmentFiles {
     /** The segments in which this process has found damage. */
     private final Set<Long> damagedSegmentIds = ConcurrentHashMap.newKeySet();
 
+    private final Set<Long> sampledSegmentIds = ConcurrentHashMap.newKeySet();
+
     /** The highest segment that was truncated or deleted while this process ran. Nothing more is appended to it. */
     private final AtomicLong truncatedSegmentId = new AtomicLong();
 
@@ -168,8 +170,14 @@ final class SegmentFiles {
         }
     }
 
-    /** Whether the bytes of {@code batch} exist. Reads them only if their segment is known to be damaged. */
+    /**
+     * Whether the bytes of {@code batch} exist. Reads them if their segment is known to be damaged, and otherwise one
+     * batch per segment, which finds a file with other content.
+     */
     boolean isBatchStored(IndexedBatch batch) throws IOException {
+        if (isWithinSegment(batch) && sampledSegmentIds.add(batch.getPosition() >>> 32) && !isBatchIntact(batch)) {
+            reportCorruptBatch(batch);
+        }
         return isWithinSegment(batch)
                 && (!damagedSegmentIds.contains(batch.getPosition() >>> 32) || isBatchIntact(batch));
     }
@@ -220,6 +228,7 @@ final class SegmentFiles {
         disk.deleteFile(formatPath(segmentId));
         knownSizes.remove(segmentId);
         damagedSegmentIds.remove(segmentId);
+        sampledSegmentIds.remove(segmentId);
         return sizeBytes;
     }
 
