@@ -38,9 +38,11 @@ public final class LogStore {
     public static final byte[] NO_RECORD = {};
 
     /** The result of reading a dead record that its keys have not released. */
+    @SuppressWarnings("MutablePublicArray") // Only the length is read.
     public static final byte[] DISCARDED_RECORD = {0, 0};
 
     /** The result of reading a released record. */
+    @SuppressWarnings("MutablePublicArray") // Only the length is read.
     public static final byte[] RECLAIMED_RECORD = {0};
 
     private static final int MIN_RECLAIMED_BYTES = 256 << 10;
