@@ -210,7 +210,7 @@ final class FolderWriter extends FolderReader {
         long sourceValue = batch.getSourceUidValidity();
         long previousValue = lacksUidValidity ? 0 : getUidValidity();
         if (batch.getRenewsUidValidity()) {
-            if (folder.getSourceUidValidity() == 0 && getUidValidity() <= sourceValue) {
+            if (getUidValidity() <= sourceValue) {
                 assignUidValidity(sourceValue, 0);
             }
         } else if (folder.getLastUid() == 0 && (isVersion1 || canAdoptUidValidity(previousValue, sourceValue))) {

@@ -76,7 +76,7 @@ final class DovecotIndex {
     }
 
     private static void readLog(DataInputStream input, SequenceSet uids) throws IOException {
-        long remainingBytes = Short.toUnsignedInt(Short.reverseBytes(input.readShort())) - Integer.BYTES;
+        long remainingBytes = Short.toUnsignedLong(Short.reverseBytes(input.readShort())) - Integer.BYTES;
         while (remainingBytes >= 0) {
             input.skipNBytes(remainingBytes);
             // The size of a record is big-endian, in units of 4 bytes and with 7 bits per byte.

@@ -195,6 +195,11 @@ public final class MaildirImporter {
                     "the import cannot resume, because folder=%s was imported from another Maildir, or this one had no dovecot-uidlist and has changed. Move its files to a folder with a new name to import them all."
                             .formatted(name));
         }
+        if (options.uidValidity() != ImportOptions.UidValidity.NEW
+                && state.getSourceUidValidity() >= target.getUidValidity()) {
+            // Only an explicit option overrides the value that an earlier run has chosen.
+            action.setRenewsUidValidity(false);
+        }
         return MessageUploads.createCommand(folderId, name, target)
                 .setImportMessages(action.setPreviousSourceUid(state.getLastSourceUid()));
     }

@@ -14,6 +14,7 @@ public final class IndexOutputs {
         return IndexOutput.newBuilder()
                 .setHeaderPrefix(delivery.getHeaderPrefix())
                 .setBodySizeBytes(delivery.getBodySizeBytes())
+                .setFinalAttachmentNumber(delivery.getFinalAttachmentNumber())
                 .addAllAttachmentOffsets(delivery.getAttachmentOffsetsList())
                 .build()
                 .toByteArray();

@@ -247,6 +247,19 @@ class MaildirTransferTest {
     }
 
     @Test
+    void repeatedImportAssignsANewUidValidityOnceOnRequest() throws Exception {
+        Path maildir = writeFiles(
+                Map.of("stageflow-export", "user", "dovecot-uidlist", "3 V4000000000 N2\n1 :a\n", "new/a", "\na"));
+        try (ImapFixture fixture = new ImapFixture(directory.resolve("a"))) {
+            for (UidValidity option : List.of(UidValidity.KEEP, UidValidity.AUTO, UidValidity.NEW, UidValidity.NEW)) {
+                importAll(fixture, maildir, new ImportOptions(option, false));
+                assertThat(readUidValidity(fixture.selectInbox(), "INBOX"))
+                        .isEqualTo(option == UidValidity.NEW ? 4_000_000_001L : 4_000_000_000L);
+            }
+        }
+    }
+
+    @Test
     void exportFindsAMessageThatMovesToAnExportedFolder() throws Exception {
         Path export = directory.resolve("export");
         try (ImapFixture fixture = new ImapFixture(directory.resolve("a"))) {
