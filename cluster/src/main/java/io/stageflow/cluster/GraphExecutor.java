@@ -18,9 +18,11 @@ import io.stageflow.cluster.raft.RaftGroups;
 import io.stageflow.cluster.rpc.Rpc;
 import io.stageflow.cluster.source.DurableSource;
 import io.stageflow.cluster.takeover.TakeoverCoordinator;
+import io.stageflow.control.batch.BatchController;
 import io.stageflow.core.graph.Graph;
 import io.stageflow.core.graph.OverloadReason;
 import io.stageflow.core.graph.Source;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
@@ -53,7 +55,6 @@ public final class GraphExecutor<I> {
             public ByteString createPayload(int partnerNodeId) {
                 return ExecutionHeartbeat.newBuilder()
                         .setVersion(1)
-                        .setBacklogAgeNanos(source.backlogAges.getOwnAgeNanos())
                         .addAllReports(pipeline.createReports())
                         .addAllStalledPartitionIds(router.listStalledPartitions(MAX_REPORTED_PARTITION_COUNT))
                         .build()
@@ -64,7 +65,6 @@ public final class GraphExecutor<I> {
             public void onPayload(int partnerNodeId, ByteString payload) throws InvalidProtocolBufferException {
                 ExecutionHeartbeat heartbeat = ExecutionHeartbeat.parseFrom(payload);
                 pipeline.updateReports(partnerNodeId, heartbeat.getReportsList());
-                source.backlogAges.setPartnerAgeNanos(partnerNodeId, heartbeat.getBacklogAgeNanos());
                 takeovers.setStalledPartitions(partnerNodeId, heartbeat.getStalledPartitionIdsList());
             }
         });
@@ -74,6 +74,13 @@ public final class GraphExecutor<I> {
     public void start(DeferredRunner deferredRunner, Membership membership) {
         source.start(deferredRunner, membership);
         takeovers.start();
+        context.environment().getEventLoop().scheduleRepeatedly(Duration.ofMillis(50), () -> {
+            double load = BatchController.computeLoad(source.getOfferedLoad(), deferredRunner.getBacklogAgeNanos());
+            context.log().setSourceLoad(load);
+            context.router().setSourceLoad(load);
+            context.router()
+                    .setDeferredBacklog(deferredRunner.getBacklogAgeNanos(), deferredRunner.getNewOutputWaitNanos());
+        });
     }
 
     /**

@@ -1,5 +1,8 @@
 package io.stageflow.control;
 
+import io.stageflow.control.retry.RetryPolicy;
+import java.time.Duration;
+
 /**
  * The constants of the control layer. Each comment gives the effect, and the journal entry that has the measurement.
  */
@@ -9,6 +12,24 @@ public final class ControlSettings {
     // Peer selection.
 
     // Retries.
+
+    /** Appends, reads and stage batches, for which a client waits. journal/retries.md. */
+    public static final RetryPolicy FOREGROUND_RETRY = new RetryPolicy(Duration.ofMillis(40), Duration.ofSeconds(2));
+
+    /** Deliveries to relays and leaders, and other work that is already durable. journal/retries.md. */
+    public static final RetryPolicy DELIVERY_RETRY = new RetryPolicy(Duration.ofMillis(500), Duration.ofSeconds(8));
+
+    /** Requests that may wait for an election, and deferred ranges. journal/retries.md. */
+    public static final RetryPolicy BACKGROUND_RETRY = new RetryPolicy(Duration.ofSeconds(3), Duration.ofSeconds(24));
+
+    /** A timeout exceeds its policy's minimum by this multiple of the expected latency. journal/retries.md. */
+    public static final double TIMEOUT_LATENCY_FACTOR = 3;
+
+    /** The hedges and early retries that a node may send per first attempt. journal/retries.md. */
+    public static final double RETRY_SHARE = 0.05;
+
+    /** The hedges and early retries that a node may send at once, as when a peer fails. journal/retries.md. */
+    public static final int RETRY_BURST_COUNT = 1000;
 
     // Linger and batches.
 

@@ -7,6 +7,7 @@ import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.io.Transport;
 import io.stageflow.cluster.rpc.proto.RpcHeader;
+import io.stageflow.control.retry.RetryBudget;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.EventLoop;
 import java.io.UncheckedIOException;
@@ -60,6 +61,7 @@ public final class Rpc implements Transport.Receiver {
     private final Map<Integer, Registration<?, ?>> registrations = new HashMap<>();
     private final Map<Long, PendingCall<?>> pendingCalls = new LinkedHashMap<>();
     private final List<IntConsumer> disconnectListeners = new ArrayList<>();
+    private final RetryBudget retryBudget = new RetryBudget();
     private long nextRequestId;
     private Runnable exclusionListener = () -> {};
     private IntPredicate isMember = _ -> true;
@@ -71,6 +73,11 @@ public final class Rpc implements Transport.Receiver {
         // A random origin keeps a response to an earlier process of this node from matching a new request.
         this.nextRequestId = environment.getRandom().nextLong(1, Long.MAX_VALUE / 2);
         environment.getTransport().setReceiver(this);
+    }
+
+    /** Returns the budget that all hedges and early retries of this node share. */
+    public RetryBudget getRetryBudget() {
+        return retryBudget;
     }
 
     public <Q extends MessageLite, R extends MessageLite> void registerHandler(

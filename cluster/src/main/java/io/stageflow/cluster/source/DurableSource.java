@@ -11,7 +11,6 @@ import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.partition.PartitionClient;
 import io.stageflow.cluster.queue.ExecutionContext;
 import io.stageflow.control.admission.AdmissionController;
-import io.stageflow.control.batch.BatchController;
 import io.stageflow.core.graph.Admission;
 import io.stageflow.core.graph.OverloadReason;
 import io.stageflow.core.graph.Source;
@@ -41,10 +40,6 @@ public final class DurableSource<I> implements Source<I> {
 
     private static final long STARVED_OVERLOAD_NANOS = 5_000_000_000L;
 
-    /** A saturated node serves several sockets per wake-up, with warm caches. */
-    private static final long MAX_POLL_INTERVAL_NANOS = 3_000_000;
-
-    public final BacklogAges backlogAges = new BacklogAges();
     private final ExecutionContext<I> context;
     private final AdmissionWindow window;
     private final BodyMemory memory;
@@ -85,7 +80,6 @@ public final class DurableSource<I> implements Source<I> {
     }
 
     public void start(DeferredRunner deferredRunner, Membership membership) {
-        membership.addMapListener(_ -> backlogAges.clearPartnerAges());
         context.environment().getEventLoop().scheduleRepeatedly(AdmissionController.UPDATE_INTERVAL, () -> {
             buffers.reclaimMemory();
             window.setDeliveryLingerNanos(context.router().getExtraLingerNanos());
@@ -100,19 +94,6 @@ public final class DurableSource<I> implements Source<I> {
             isSheddingAll = isAdmissionControlEnabled
                     && membership.isLocalNodeCpuStarved()
                     && window.getNanosSinceRefusal() < STARVED_OVERLOAD_NANOS;
-            backlogAges.setOwnAgeNanos(deferredRunner.getBacklogAgeNanos());
-            double load = BatchController.computeLoad(
-                    window.getLoad(), backlogAges.computeSharedAgeNanos(nodeId -> !membership.isSuspected(nodeId)));
-            // No deferred work uses the CPU while requests linger, and their latency limits what the window admits.
-            boolean isLatencyBound = window.isPersistentlyFull() && deferredRunner.getBacklogPressure() < 1;
-            context.environment()
-                    .getEventLoop()
-                    .setPollIntervalNanos(
-                            isLatencyBound ? 0 : BatchController.scaleInterval(0, MAX_POLL_INTERVAL_NANOS, load));
-            context.log().setSourceLoad(isLatencyBound ? BatchController.HALF_INTERVAL_LOAD : load);
-            context.router().setSourceLoad(load);
-            context.router()
-                    .setDeferredBacklog(deferredRunner.getBacklogAgeNanos(), deferredRunner.getNewOutputWaitNanos());
             closedReason =
                     context.pipeline().isAvailable() ? context.log().checkWritable() : OverloadReason.STAGE_UNAVAILABLE;
         });
