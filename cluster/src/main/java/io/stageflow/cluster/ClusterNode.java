@@ -28,6 +28,7 @@ import io.stageflow.cluster.rpc.Rpc;
 import io.stageflow.cluster.topology.ClusterAdministration;
 import io.stageflow.cluster.topology.MapStateMachine;
 import io.stageflow.cluster.topology.StopCheck;
+import io.stageflow.control.load.LoadMonitor;
 import io.stageflow.core.graph.BodyReader;
 import io.stageflow.core.graph.DeferredClient;
 import io.stageflow.core.graph.Graph;
@@ -116,6 +117,16 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
         new ReleaseOutbox(environment, groups, log, deferredRunner::findReleasableSequence).start();
         versionActivator.start();
         administration.start();
+        scheduleLoadTick();
+    }
+
+    private void scheduleLoadTick() {
+        EventLoop eventLoop = environment.getEventLoop();
+        long dueNanos = eventLoop.getNanoTime() + LoadMonitor.LOAD_TICK_NANOS;
+        eventLoop.schedule(LoadMonitor.LOAD_TICK_NANOS, () -> {
+            environment.getLoadMonitor().endTick(eventLoop.getNanoTime() - dueNanos);
+            scheduleLoadTick();
+        });
     }
 
     /** Returns why this node is not fully in service, naming the nodes that it awaits. Empty if it is. */

@@ -7,6 +7,7 @@ import io.stageflow.cluster.io.MemoryShare;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.io.Transport;
 import io.stageflow.cluster.io.WriteBackStore;
+import io.stageflow.control.load.LoadMonitor;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.scheduler.EventLoop;
 import io.stageflow.core.scheduler.TaskExecutor;
@@ -50,6 +51,7 @@ public final class SimulatedProcess implements NodeEnvironment, EventLoop {
     private final long nanoTimeOrigin;
     private final KeyValueStore store;
     private final Metrics metrics = new Metrics();
+    private final LoadMonitor loadMonitor = new LoadMonitor();
     private final List<SimulatedExecutor> executors = new ArrayList<>();
     private final ArrayDeque<Runnable> runQueue = new ArrayDeque<>();
     private final Runnable wakeup = this::runNextTask;
@@ -145,6 +147,11 @@ public final class SimulatedProcess implements NodeEnvironment, EventLoop {
     @Override
     public long getMemoryBudgetBytes() {
         return machine.memoryBudgetBytes;
+    }
+
+    @Override
+    public LoadMonitor getLoadMonitor() {
+        return loadMonitor;
     }
 
     @Override

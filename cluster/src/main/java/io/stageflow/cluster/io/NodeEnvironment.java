@@ -1,5 +1,6 @@
 package io.stageflow.cluster.io;
 
+import io.stageflow.control.load.LoadMonitor;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.scheduler.EventLoop;
 import io.stageflow.core.scheduler.TaskExecutor;
@@ -46,6 +47,8 @@ public interface NodeEnvironment {
     long getMemoryBudgetBytes();
 
     Metrics getMetrics();
+
+    LoadMonitor getLoadMonitor();
 
     default Compression getBodyCompression() {
         return Compression.DEFAULT;

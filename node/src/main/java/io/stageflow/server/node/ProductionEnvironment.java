@@ -15,6 +15,7 @@ import io.stageflow.cluster.membership.NodeExcludedException;
 import io.stageflow.cluster.transport.NettyEventLoop;
 import io.stageflow.cluster.transport.NettyTransport;
 import io.stageflow.cluster.transport.TransportConfig;
+import io.stageflow.control.load.LoadMonitor;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.scheduler.TaskExecutor;
 import io.stageflow.core.scheduler.ThreadPool;
@@ -36,6 +37,7 @@ final class ProductionEnvironment implements NodeEnvironment {
 
     private final NodeSettings settings;
     private final Metrics metrics = new Metrics();
+    private final LoadMonitor loadMonitor = new LoadMonitor();
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
     private final NettyEventLoop eventLoop = new NettyEventLoop("event-loop", this::halt);
     private final TaskExecutor workers =
@@ -131,6 +133,11 @@ final class ProductionEnvironment implements NodeEnvironment {
     @Override
     public long getMemoryBudgetBytes() {
         return settings.memoryBudgetBytes();
+    }
+
+    @Override
+    public LoadMonitor getLoadMonitor() {
+        return loadMonitor;
     }
 
     @Override

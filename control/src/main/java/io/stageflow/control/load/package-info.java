@@ -1,0 +1,2 @@
+/** The one definition of a node's load. */
+package io.stageflow.control.load;
