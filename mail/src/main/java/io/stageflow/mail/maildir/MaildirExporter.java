@@ -33,6 +33,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -82,7 +83,7 @@ public final class MaildirExporter {
                         + " passes, so some may be missing. Run the export again.");
             }
             for (Map.Entry<FolderEntry, MailboxReply> entry : states.entrySet()) {
-                if (!entry.getValue().equals(previousStates.get(entry.getKey()))
+                if (!Objects.equals(entry.getValue(), previousStates.get(entry.getKey()))
                         && !exportFolder(tree, entry.getKey(), entry.getValue())) {
                     return new TransferProgress(messageCount, false, List.copyOf(warnings), List.of());
                 }
