@@ -19,7 +19,7 @@ oversized message can still be refused after some of it is on disk.
 
 ## Refusals after the body
 
-A body above 64 KiB needs a memory permit. Uploads asked for it on reaching that size, and failed when three times the
+At first, a body above 64 KiB needed a memory permit. Uploads asked for it on reaching that size, and failed when three times the
 number of permits were queued, so even a sender that had declared its SIZE could send megabytes and get 451.
 
 | Option | Outcome |
@@ -28,8 +28,33 @@ number of permits were queued, so even a sender that had declared its SIZE could
 | Reserve 128 KiB for every upload without SIZE | Rejected on paper: a node with a 256 MiB budget could hold about 240 transactions, nearly all of them small |
 | Reserve at MAIL if SIZE is large; count other waiting uploads by their actual bytes | Chosen |
 
-On such a node, 300 simultaneous bodies of 1 MB without SIZE all got 250; the old limit was 153. A body without SIZE is
-still refused late once waiting bodies fill 40% of the body memory.
+On such a node, 300 simultaneous bodies of 1 MB without SIZE all got 250; the old limit was 153. A body without SIZE was
+still refused late once waiting bodies filled 40% of the body memory.
+
+## Slow senders: a spool replaces the permits
+
+An upload kept its permit to its end, and a node with a 768 MiB heap had about 60. So 65 senders at 40 KB/s, or 70 stalled
+APPENDs, blocked all other mail above 64 KiB. The wrong guess was that a minimum rate makes permits short-lived.
+
+| Option | Outcome |
+|---|---|
+| Only count actual bytes | Rejected on paper: 1,000 half-filled chunks are 125 MiB, more than that node's body memory |
+| Close slow uploads | Rejected on paper: their senders are compliant, and would retry just as slowly |
+| Append short chunks | Rejected on paper: a new stored format, and a range read could no longer compute its chunk |
+| Under pressure, move the incomplete chunk to a local file without a sync | Chosen. Unlike a spool of whole bodies, it leaves one chunk to copy before the 250 |
+
+Three nodes with 768 MiB heaps shared 8 cores with their clients. Times are the slowest 250 for another sender's 200 KB.
+
+| Input | Permits, one run | Spool, two runs |
+|---|---|---|
+| 65 senders at 40 KB/s | No reply in 15 s | At most 0.04 s |
+| 1,000 such senders | Not run | 0.12 s; all 1,000 got 250 |
+| 70 stalled APPENDs | No reply until they resumed | At most 0.08 s |
+| 1,500 stalled APPENDs | Not run | At most 0.05 s |
+
+Eight fast senders spooled nothing. Their third round of 200 messages of 5 MB cost 36.5, 36.5 and 38.2 CPU s in the first
+release, and 34.9, 35.1 and 35.2 s afterwards, in alternating runs. The first round was up to 14% more expensive afterwards. The builds also
+differ in the MIME parser, so this shows no gain of the spool.
 
 ## Measured
 
