@@ -46,6 +46,13 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
     private static final int MAX_LEVEL_0_FILE_COUNT = 36;
     private static final String DAMAGED_INFIX = ".damaged-";
     private static final int BLOOM_BITS_PER_KEY = 10;
+
+    /**
+     * The filters also hold this many leading bytes of each key, which include the first 16 of a keyed stage's key. A
+     * scan within one such prefix skips the files and memtables that lack it.
+     */
+    static final int FILTERED_PREFIX_BYTES = 24;
+
     private static final int CACHE_SHARD_BITS = 1;
     private static final String DAMAGE_MARKER = "DAMAGED";
 
@@ -83,6 +90,7 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
                 .setMaxBytesForLevelMultiplier(4)
                 .setTargetFileSizeBase(memtableSizeBytes)
                 .setAllowConcurrentMemtableWrite(false)
+                .useFixedLengthPrefixExtractor(FILTERED_PREFIX_BYTES)
                 .setMemtablePrefixBloomSizeRatio(0.02)
                 .setMemtableWholeKeyFiltering(true)
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
@@ -342,13 +350,12 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
             if (Arrays.compareUnsigned(startKey, endKey) >= 0) {
                 return;
             }
-            try (Slice lowerBound = new Slice(startKey);
-                    Slice upperBound = new Slice(endKey);
+            try (Slice upperBound = new Slice(endKey);
                     ReadOptions rangeOptions = new ReadOptions(readOptions)
-                            .setIterateLowerBound(lowerBound)
+                            .setTotalOrderSeek(Arrays.mismatch(startKey, endKey) < FILTERED_PREFIX_BYTES)
                             .setIterateUpperBound(upperBound);
                     RocksIterator iterator = database.newIterator(rangeOptions)) {
-                iterator.seekToFirst();
+                iterator.seek(startKey);
                 while (iterator.isValid() && visitor.visitEntry(iterator.key(), iterator.value())) {
                     iterator.next();
                 }

@@ -247,10 +247,7 @@ public final class KeyedStateMachine<I> implements GroupStateMachine {
             return storedResult;
         }
         if (command.getLowestPendingId() > lowestPendingId) {
-            PartitionLayout.deleteRange(
-                    state,
-                    createCommandKey(stream, lowestPendingId),
-                    createCommandKey(stream, command.getLowestPendingId()));
+            PartitionLayout.deleteCommandResults(state, stream, lowestPendingId, command.getLowestPendingId());
             writeNumber(state, lowestPendingKey, command.getLowestPendingId());
         }
         byte[] result =

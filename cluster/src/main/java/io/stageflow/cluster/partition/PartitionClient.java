@@ -16,6 +16,8 @@ import io.stageflow.core.graph.StageFailureException;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.EventLoop;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -35,9 +37,14 @@ public final class PartitionClient implements KeyedClient {
     private final KeyWatchers watchers;
     private final KeyedStateMachine<?> stateMachine;
 
-    // Owned by the event loop.
-    private final TreeSet<Long> pendingCommandIds = new TreeSet<>();
-    private long lastCommandId;
+    /** Owned by the event loop. */
+    private final Map<Integer, CommandIds> commandIdsByPartition = new HashMap<>();
+
+    /** A partition gets consecutive ids, so it can delete the results of finished commands without a scan. */
+    private static final class CommandIds {
+        final TreeSet<Long> pendingIds = new TreeSet<>();
+        long lastId;
+    }
 
     public PartitionClient(
             EventLoop eventLoop,
@@ -69,12 +76,13 @@ public final class PartitionClient implements KeyedClient {
             if (streamId == null) {
                 throw new UnavailableException("this node has no open stream");
             }
-            long commandId = ++lastCommandId;
-            pendingCommandIds.add(commandId);
+            CommandIds commandIds = commandIdsByPartition.computeIfAbsent(partitionId, _ -> new CommandIds());
+            long commandId = ++commandIds.lastId;
+            commandIds.pendingIds.add(commandId);
             KeyedCommand.Builder keyedCommand = KeyedCommand.newBuilder()
                     .setStream(PartitionLayout.encodeStreamId(streamId))
                     .setCommandId(commandId)
-                    .setLowestPendingId(pendingCommandIds.first())
+                    .setLowestPendingId(commandIds.pendingIds.first())
                     .setKey(key)
                     .setCommand(ByteString.copyFrom(command));
             return groups.replicate(
@@ -84,7 +92,7 @@ public final class PartitionClient implements KeyedClient {
                                     .build()
                                     .toByteArray(),
                             TIMEOUT)
-                    .whenComplete((_, _) -> pendingCommandIds.remove(commandId))
+                    .whenComplete((_, _) -> commandIds.pendingIds.remove(commandId))
                     .thenApply(PartitionClient::decodeResult);
         });
     }

@@ -11,6 +11,7 @@ import io.stageflow.core.graph.KeyValueTransaction;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /** The entry keys and value encodings that {@code package-info.java} specifies. */
 public final class PartitionLayout {
@@ -30,6 +31,9 @@ public final class PartitionLayout {
     static final byte LOWEST_PENDING_COMMAND = 2;
 
     private static final byte COMMAND_RESULT = 3;
+
+    /** This many deletions cost less than one scan. */
+    private static final int MAX_BLIND_DELETION_COUNT = 16;
 
     private PartitionLayout() {}
 
@@ -114,6 +118,15 @@ public final class PartitionLayout {
 
     static void writeNumber(KeyValueTransaction state, byte[] entryKey, long number) {
         state.put(entryKey, ByteBuffer.allocate(8).putLong(number).array());
+    }
+
+    /** Deletes the results of the commands of {@code stream} whose ids are in {@code [startId, endId)}. */
+    static void deleteCommandResults(KeyValueTransaction state, StreamKey stream, long startId, long endId) {
+        if (endId - startId <= MAX_BLIND_DELETION_COUNT) {
+            LongStream.range(startId, endId).forEach(commandId -> state.delete(createCommandKey(stream, commandId)));
+        } else {
+            deleteRange(state, createCommandKey(stream, startId), createCommandKey(stream, endId));
+        }
     }
 
     static void deleteRange(KeyValueTransaction state, byte[] startKey, byte[] endKey) {

@@ -9,12 +9,16 @@ import io.stageflow.cluster.io.KeyValueStore.WriteStatus;
 import io.stageflow.core.graph.KeyValueReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.Random;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -39,6 +43,40 @@ class RocksDbStoreTest {
             store.scan(createKey(2), createKey(201), (key, value) -> visitedKeys.add(key[0] & 0xFF));
             assertThat(visitedKeys).containsExactly(2, 200);
         }
+    }
+
+    @Test
+    void scansWithinAndAcrossFilteredPrefixes() throws IOException {
+        Random random = new Random(1);
+        NavigableSet<byte[]> expectedKeys = new TreeSet<>(Arrays::compareUnsigned);
+        try (RocksDbStore store = RocksDbStore.open(directory, MEMORY_BYTES)) {
+            for (int step = 1; step <= 60_000; step++) {
+                byte[] key = createLongKey(random, random.nextInt(20_000));
+                boolean isDeletion = random.nextInt(4) == 0;
+                store.write(List.of(new KeyValueStore.Mutation(key, isDeletion ? null : key)));
+                var _ = isDeletion ? expectedKeys.remove(key) : expectedKeys.add(key);
+                if (step % 5000 == 0) {
+                    store.flush();
+                }
+                int prefixNumber = random.nextInt(20_000);
+                byte[] startKey = createLongKey(random, prefixNumber);
+                byte[] endKey = createLongKey(random, prefixNumber + random.nextInt(2));
+                if (step % 5 == 0 && Arrays.compareUnsigned(startKey, endKey) < 0) {
+                    List<byte[]> keys = new ArrayList<>();
+                    store.scan(startKey, endKey, (entryKey, _) -> keys.add(entryKey));
+                    assertThat(keys).containsExactlyElementsOf(expectedKeys.subSet(startKey, endKey));
+                }
+            }
+        }
+    }
+
+    /** Returns a key that ends just before, at or after the end of the filtered prefix. */
+    private static byte[] createLongKey(Random random, int prefixNumber) {
+        int prefixBytes = RocksDbStore.FILTERED_PREFIX_BYTES;
+        ByteBuffer key = ByteBuffer.allocate(prefixBytes + 2)
+                .putInt(prefixBytes - Integer.BYTES, prefixNumber)
+                .put(prefixBytes, (byte) random.nextInt(4));
+        return Arrays.copyOf(key.array(), prefixBytes + (random.nextInt(50) == 0 ? -1 : random.nextInt(3)));
     }
 
     @Test
