@@ -112,6 +112,8 @@ public final class SimulatedNetwork {
         void attachProcess(SimulatedProcess newProcess) {
             process = newProcess;
             peers = PeerDirectory.EMPTY;
+            // The last process may have been killed within a long task, whose sends lie in the future.
+            lastDepartureNanos = Math.min(lastDepartureNanos, simulation.getNanoTime());
             isMachineUp = true;
             // A rebooted machine resets the connections that its peers still hold.
             closeConnections();
