@@ -5,6 +5,8 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -23,18 +25,27 @@ final class ActiveLogin implements AutoCloseable {
     private final Consumer<String> sessionTerminator;
     private final long leaseNanos;
     private final Thread renewalThread;
+    private final Future<?> firstRenewal;
+    private volatile boolean isClosed;
     private volatile Account account;
 
     ActiveLogin(
             Account account,
             Duration leaseDuration,
+            ScheduledExecutorService scheduler,
             Function<Account, CompletableFuture<Optional<Account>>> confirmation,
             Consumer<String> sessionTerminator) {
         this.account = account;
         this.leaseNanos = leaseDuration.toNanos();
         this.confirmation = confirmation;
         this.sessionTerminator = sessionTerminator;
-        this.renewalThread = Thread.ofVirtual().name("imap-login").start(this::renewLease);
+        long expiryNanos = System.nanoTime() + leaseNanos;
+        this.renewalThread = Thread.ofVirtual().name("imap-login").unstarted(() -> renewLease(expiryNanos));
+        // Most sessions end earlier. Those that reconnected together must not query the directory together.
+        this.firstRenewal = scheduler.schedule(
+                renewalThread::start,
+                ThreadLocalRandom.current().nextLong(leaseNanos / 10, leaseNanos / 2),
+                TimeUnit.NANOSECONDS);
     }
 
     /** Returns the account with its latest quota. */
@@ -44,16 +55,15 @@ final class ActiveLogin implements AutoCloseable {
 
     @Override
     public void close() {
+        isClosed = true;
+        firstRenewal.cancel(false);
         renewalThread.interrupt();
     }
 
-    private void renewLease() {
-        long expiryNanos = System.nanoTime() + leaseNanos;
-        // Sessions that reconnected together must not query the directory together.
-        long delayNanos = ThreadLocalRandom.current().nextLong(leaseNanos / 10, leaseNanos / 2);
+    private void renewLease(long expiryNanos) {
         try {
-            do {
-                TimeUnit.NANOSECONDS.sleep(Math.min(delayNanos, expiryNanos - System.nanoTime()));
+            while (!isClosed) {
+                long delayNanos = leaseNanos / 2;
                 long startNanos = System.nanoTime();
                 try {
                     Optional<Account> confirmed = confirmation
@@ -66,12 +76,15 @@ final class ActiveLogin implements AutoCloseable {
                     }
                     account = confirmed.get();
                     expiryNanos = startNanos + leaseNanos;
-                    delayNanos = leaseNanos / 2;
                 } catch (ExecutionException | TimeoutException _) {
                     delayNanos = leaseNanos / 10;
                 }
-            } while (System.nanoTime() - expiryNanos < 0);
-            sessionTerminator.accept("[UNAVAILABLE] The user directory cannot confirm the login");
+                if (System.nanoTime() - expiryNanos >= 0) {
+                    sessionTerminator.accept("[UNAVAILABLE] The user directory cannot confirm the login");
+                    return;
+                }
+                TimeUnit.NANOSECONDS.sleep(Math.min(delayNanos, expiryNanos - System.nanoTime()));
+            }
         } catch (InterruptedException _) {
             // The session has ended.
         }

@@ -5,6 +5,7 @@ import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
 import io.stageflow.mail.mailbox.MailboxClient;
+import io.stageflow.mail.mailbox.MailboxException;
 import io.stageflow.mail.mailbox.MailboxStage;
 import io.stageflow.mail.mailbox.SystemFlag;
 import io.stageflow.mail.mime.MimeEntity;
@@ -21,6 +22,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
@@ -64,7 +66,8 @@ final class FetchCommand {
 
     /** Returns the response code, which may be empty. */
     String fetchMessages(CommandReader reader, boolean usesUids) throws IOException {
-        SequenceSet uids = folder.view.resolveSet(reader.readToken(""), usesUids, true);
+        String setText = reader.readToken("");
+        SequenceSet uids = folder.view.resolveSet(setText, usesUids, true);
         if (usesUids) {
             itemNames.add("UID");
         }
@@ -76,8 +79,23 @@ final class FetchCommand {
         long writtenCount = 0;
         // A slow download holds its batch for minutes, so the batch must not need command memory.
         int batchSize = sections.isEmpty() ? MailboxStage.BATCH_SIZE : SessionMemory.UNRESERVED_BYTES / RECORD_BYTES;
-        for (var batches = MailboxClient.splitBatches(uids, batchSize).iterator(); batches.hasNext(); ) {
-            writtenCount += fetchBatch(batches.next());
+        var batches = MailboxClient.splitBatches(uids, batchSize).iterator();
+        // UID FETCH includes every message that was delivered before it (I8). Its first read shows whether the view
+        // does.
+        if (usesUids) {
+            OptionalInt firstCount = batches.hasNext() && folder.unreportedExpunges.isEmpty()
+                    ? fetchBatchIfCurrent(batches.next())
+                    : OptionalInt.empty();
+            writtenCount = firstCount.orElse(0);
+            if (firstCount.isEmpty()) {
+                folder.synchronize(true);
+                uids = folder.view.resolveSet(setText, true, true);
+                batches = MailboxClient.splitBatches(uids, batchSize).iterator();
+            }
+        }
+        while (batches.hasNext()) {
+            List<Long> batch = batches.next();
+            writtenCount += writeBatch(batch, readBatch(batch));
         }
         if (lostCount > 0) {
             throw ImapException.createNo(
@@ -106,11 +124,24 @@ final class FetchCommand {
         return name;
     }
 
-    /** Returns the number of messages that still existed. */
-    private int fetchBatch(List<Long> batch) throws IOException {
+    /** Returns nothing, and writes no message, if the folder has changed since its last synchronization. */
+    private OptionalInt fetchBatchIfCurrent(List<Long> batch) throws IOException {
+        try {
+            MailboxReply reply = readBatch(batch);
+            return folder.isCurrent(reply) ? OptionalInt.of(writeBatch(batch, reply)) : OptionalInt.empty();
+        } catch (MailboxException rejection) {
+            throw SelectedFolder.createSelectionFailure(rejection);
+        }
+    }
+
+    private MailboxReply readBatch(List<Long> batch) throws IOException {
         recordsBytes = (long) batch.size() * RECORD_BYTES;
         reserveCommandMemory(0);
-        MailboxReply reply = folder.readMessages(batch);
+        return folder.readMessages(batch);
+    }
+
+    /** Returns the number of messages that still existed. */
+    private int writeBatch(List<Long> batch, MailboxReply reply) throws IOException {
         if (setsSeen && !reply.getMessagesList().stream().allMatch(SystemFlag.SEEN::isSetOn)) {
             reply = folder.changeFlags(
                     folder.createCommand(batch).setAddFlags(FlagSet.newBuilder().setFlagMask(SystemFlag.SEEN.mask)));

@@ -18,6 +18,8 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +56,9 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private long deadlineNanos;
     private long commandLength;
 
+    /** Owned by the event loop. */
+    private Future<?> deadlineTimer = CompletableFuture.completedFuture(null);
+
     ImapConnection(SocketChannel channel, InetAddress clientAddress, ImapResources resources, ConnectionLease lease) {
         this.clientAddress = clientAddress;
         this.channel = channel;
@@ -79,12 +84,17 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> {
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         isInputClosed = true;
+        deadlineTimer.cancel(false);
         events.release();
     }
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         channel.close();
+    }
+
+    ScheduledExecutorService getScheduler() {
+        return channel.eventLoop();
     }
 
     InetAddress getClientAddress() {
@@ -158,21 +168,16 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> {
                 input = ByteBuffer.wrap(chunk);
                 continue;
             }
-            flushOutput();
             if (wasClosed) {
+                flushOutput();
                 throw new EOFException("The connection was closed");
             }
             if (interruption.isDone()) {
+                flushOutput();
                 break;
             }
             input = ByteBuffer.allocate(0);
-            channel.eventLoop().execute(() -> {
-                // A read after the end of the input would close the channel before the last responses.
-                if (!isInputClosed) {
-                    channel.read();
-                }
-            });
-            awaitEvent();
+            flushAndAwaitEvent();
         }
         memory.resumeContent();
         return input.hasRemaining();
@@ -272,14 +277,32 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> {
         }
     }
 
-    private void awaitEvent() throws IOException {
-        memory.suspendContent();
-        if (!memory.awaitClient(
-                timeoutNanos -> events.tryAcquire(timeoutNanos, TimeUnit.NANOSECONDS),
-                deadlineNanos - System.nanoTime(),
-                () -> {})) {
+    /** One task of the event loop writes, reads and sets the timer, so a command parks this thread only once. */
+    private void flushAndAwaitEvent() throws IOException {
+        long remainingNanos = deadlineNanos - System.nanoTime();
+        if (remainingNanos <= 0) {
             throw new IOException("The idle timeout expired");
         }
+        memory.suspendContent();
+        var flush = writer.startFlush(isWritten -> {
+            // A read after the end of the input would close the channel before the last responses.
+            if (isWritten && !isInputClosed) {
+                deadlineTimer.cancel(false);
+                deadlineTimer =
+                        channel.eventLoop().schedule(() -> events.release(), remainingNanos, TimeUnit.NANOSECONDS);
+                channel.read();
+            } else {
+                events.release();
+            }
+        });
+        if (memory.hasCommandLease()) {
+            memory.awaitClient(
+                    timeoutNanos -> events.tryAcquire(timeoutNanos, TimeUnit.NANOSECONDS), remainingNanos, () -> {});
+        } else {
+            // A timed wait of a virtual thread would wake the scheduler's timer thread twice.
+            events.acquireUninterruptibly();
+        }
+        writer.finishFlush(flush);
         TimeSlice.startSlice();
     }
 }

@@ -198,20 +198,23 @@ final class ImapSession implements Runnable {
 
     private String runMessageCommand(String name, boolean usesUids, CommandReader reader) throws IOException {
         SelectedFolder folder = requireSelected();
-        // These reads include every message that was delivered before the command (I8).
-        if (name.equals("SEARCH") || (usesUids && name.equals("FETCH"))) {
-            synchronizeSelected(name.equals("FETCH"));
-        }
         switch (name) {
-            case "SEARCH" -> new SearchCommand(context.search(), connection, folder, reader).writeResult(usesUids);
+            case "SEARCH" -> {
+                // The result includes every message that was delivered before the command (I8).
+                synchronizeSelected(false);
+                new SearchCommand(context.search(), connection, folder, reader).writeResult(usesUids);
+            }
             case "FETCH" -> {
                 return new FetchCommand(context.runtime().getBodyReader(), connection, folder)
                         .fetchMessages(reader, usesUids);
             }
             default -> {
+                folder.wasCurrentAtFlagChange = false;
                 String responseCode =
                         new MessageCommands(connection, folder, requireAccount(), usesUids).runCommand(name, reader);
-                synchronizeAfterCommand(usesUids || !name.equals("STORE"));
+                if (!folder.wasCurrentAtFlagChange || !folder.unreportedExpunges.isEmpty()) {
+                    synchronizeAfterCommand(usesUids || !name.equals("STORE"));
+                }
                 return responseCode;
             }
         }
@@ -240,12 +243,8 @@ final class ImapSession implements Runnable {
     }
 
     private void synchronizeSelected(boolean mayExpunge) throws IOException {
-        try {
-            if (selected != null) {
-                selected.synchronize(mayExpunge);
-            }
-        } catch (MailboxException rejection) {
-            throw new IOException("The selected folder was deleted, or its UIDVALIDITY has changed", rejection);
+        if (selected != null) {
+            selected.synchronize(mayExpunge);
         }
     }
 

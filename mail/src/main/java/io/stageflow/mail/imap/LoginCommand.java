@@ -37,6 +37,7 @@ record LoginCommand(ImapContext context, ImapConnection connection) {
         return new ActiveLogin(
                 account,
                 ActiveLogin.LEASE_DURATION,
+                connection.getScheduler(),
                 previous -> directory.confirmLogin(userName, password, previous),
                 connection::terminateSession);
     }

@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /**
  * The blocking output of one session. The channel gets the next slice only after the socket has taken the previous one,
@@ -76,6 +77,29 @@ final class ResponseWriter {
     void flushOutput() throws IOException {
         if (output.isReadable()) {
             awaitWrite(sendSlices(NO_BYTES), memory::suspendContent);
+        }
+    }
+
+    /**
+     * Hands the output to the event loop without waiting. There, {@code onAttempt} learns whether the socket has taken
+     * all of it. The result goes to {@link #finishFlush} before the next write.
+     */
+    CompletableFuture<ChannelFuture> startFlush(Consumer<Boolean> onAttempt) {
+        ByteBuf bytes = takeOutput();
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    ChannelFuture written =
+                            bytes.isReadable() ? channel.writeAndFlush(bytes) : channel.newSucceededFuture();
+                    onAttempt.accept(written.isSuccess());
+                    return written;
+                },
+                channel.eventLoop());
+    }
+
+    void finishFlush(CompletableFuture<ChannelFuture> flush) throws IOException {
+        ChannelFuture written = flush.join();
+        if (!written.isSuccess()) {
+            awaitWrite(written, memory::suspendContent);
         }
     }
 

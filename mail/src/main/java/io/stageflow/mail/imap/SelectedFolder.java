@@ -6,12 +6,14 @@ import io.stageflow.core.util.SequenceSets;
 import io.stageflow.mail.mailbox.FlagIndex;
 import io.stageflow.mail.mailbox.Keywords;
 import io.stageflow.mail.mailbox.MailboxClient;
+import io.stageflow.mail.mailbox.MailboxException;
 import io.stageflow.mail.mailbox.SystemFlag;
 import io.stageflow.mail.proto.FolderState;
 import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.mail.proto.MailboxReply;
 import io.stageflow.mail.proto.StateQuery;
 import io.stageflow.mail.proto.StoredMessage;
+import io.stageflow.mail.proto.UidBitmap;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,6 +39,9 @@ final class SelectedFolder {
     /** Read at the first text search; one to three bytes per message. */
     private final List<ByteString> sequenceBlocks = new ArrayList<>();
 
+    /** Whether the last {@link #changeFlags} found no change or message that is still to be reported. */
+    boolean wasCurrentAtFlagChange;
+
     private long lastUidWithSequence;
     private @Nullable List<String> announcedKeywords;
 
@@ -47,12 +52,12 @@ final class SelectedFolder {
 
         this.folderId = folderId;
         this.isReadOnly = isReadOnly;
-        MailboxReply snapshot = client.runQuery(createQuery().setSnapshot(true));
+        MailboxReply snapshot = client.runQuery(createQuery().setSelection(true));
         this.client = new MailboxClient(client.keyedClient(), client.mailbox(), snapshot.getUidValidity());
         announceKeywords(snapshot.getState());
         addMessages(snapshot.getState(), MailboxClient.collectExpungedUids(snapshot));
         state = snapshot.getState();
-        announceFirstUnseen();
+        announceFirstUnseen(snapshot.getFlagBitmapsList());
         connection.writeLine("* OK [UIDVALIDITY " + snapshot.getUidValidity() + "] UIDs are valid");
         connection.writeLine("* OK [UIDNEXT " + (state.getLastUid() + 1) + "] Next UID");
     }
@@ -86,11 +91,22 @@ final class SelectedFolder {
         reply.getMessagesList().stream()
                 .filter(this::hasForeignChange)
                 .forEach(message -> contestedUids.add(message.getUid()));
-        if (reply.getUidsCount() > 0) {
+        wasCurrentAtFlagChange = isCurrent(reply);
+        if (reply.getUidsCount() > 0 && wasCurrentAtFlagChange) {
+            state = state.toBuilder()
+                    .setChangeNumber(state.getChangeNumber() + 1)
+                    .build();
+        } else if (reply.getUidsCount() > 0) {
             ownChangeNumbers.add(reply.getState().getChangeNumber() + 1);
         }
         announceKeywords(reply.getState());
         return reply;
+    }
+
+    /** Whether {@link #synchronize} would have learned nothing at the time of {@code reply}. */
+    boolean isCurrent(MailboxReply reply) {
+        return reply.getState().getChangeNumber() == state.getChangeNumber()
+                && reply.getState().getLastUid() == state.getLastUid();
     }
 
     MailboxReply readMessages(List<Long> batch) throws IOException {
@@ -114,6 +130,19 @@ final class SelectedFolder {
 
     /** Reports new messages, changed flags and, if {@code mayExpunge} is set, expunged messages. */
     void synchronize(boolean mayExpunge) throws IOException {
+        try {
+            reportChanges(mayExpunge);
+        } catch (MailboxException rejection) {
+            throw createSelectionFailure(rejection);
+        }
+    }
+
+    /** Returns the exception that ends a session whose folder has rejected a query. */
+    static IOException createSelectionFailure(MailboxException rejection) {
+        return new IOException("The selected folder was deleted, or its UIDVALIDITY has changed", rejection);
+    }
+
+    private void reportChanges(boolean mayExpunge) throws IOException {
         MailboxReply reply = client.runQuery(createQuery().setChangesAfter(state.getChangeNumber()));
         announceKeywords(reply.getState());
         SequenceSet expungedUids = MailboxClient.collectExpungedUids(reply);
@@ -219,13 +248,11 @@ final class SelectedFolder {
         connection.writeLine("* " + SequenceSets.countSequences(recentUids) + " RECENT");
     }
 
-    private void announceFirstUnseen() throws IOException {
+    private void announceFirstUnseen(List<UidBitmap> seenBitmaps) throws IOException {
         if (state.getSeenCount() == state.getMessageCount()) {
             return;
         }
-        SequenceSet seenUids = state.getSeenCount() == 0
-                ? new SequenceSet()
-                : FlagIndex.readFlaggedUids(client, folderId, SystemFlag.SEEN);
+        SequenceSet seenUids = FlagIndex.readFlaggedUids(client, folderId, SystemFlag.SEEN, seenBitmaps);
         for (SequenceSet.Range range : view.copyUids().listRanges()) {
             long uid = seenUids.findNextAbsent(range.start());
             if (uid < range.end()) {

@@ -90,6 +90,10 @@ final class SessionMemory {
         }
     }
 
+    boolean hasCommandLease() {
+        return commandLease != null;
+    }
+
     /** Whether this session holds content memory while another one waits for some. */
     boolean isContentContended() {
         return contentLease != null && resources.contentMemory.getWaitingCount() > 0;

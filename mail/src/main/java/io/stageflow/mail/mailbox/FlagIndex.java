@@ -36,8 +36,18 @@ public final class FlagIndex {
 
     /** Returns the UIDs that have {@code flag}. */
     public static SequenceSet readFlaggedUids(MailboxClient client, int folderId, SystemFlag flag) {
-        int flagNumber = Keywords.MAX_COUNT + Integer.numberOfTrailingZeros(flag.mask);
-        return readUids(client, folderId, StateQuery.FlagRange.newBuilder().setFlagNumber(flagNumber));
+        return readUids(client, folderId, StateQuery.FlagRange.newBuilder().setFlagNumber(getFlagNumber(flag)));
+    }
+
+    /** Returns the UIDs that have {@code flag}. It sends no query unless {@code firstBitmaps} fill a reply. */
+    public static SequenceSet readFlaggedUids(
+            MailboxClient client, int folderId, SystemFlag flag, List<UidBitmap> firstBitmaps) {
+        return readUids(
+                client, folderId, StateQuery.FlagRange.newBuilder().setFlagNumber(getFlagNumber(flag)), firstBitmaps);
+    }
+
+    static int getFlagNumber(SystemFlag flag) {
+        return Keywords.MAX_COUNT + Integer.numberOfTrailingZeros(flag.mask);
     }
 
     static SequenceSet readKeywordUids(MailboxClient client, int folderId, String keyword) {
@@ -45,17 +55,25 @@ public final class FlagIndex {
     }
 
     private static SequenceSet readUids(MailboxClient client, int folderId, StateQuery.FlagRange.Builder range) {
+        return readUids(client, folderId, range, queryBitmaps(client, folderId, range));
+    }
+
+    private static SequenceSet readUids(
+            MailboxClient client, int folderId, StateQuery.FlagRange.Builder range, List<UidBitmap> firstBitmaps) {
         SequenceSet uids = new SequenceSet();
-        StateQuery.Builder query = StateQuery.newBuilder().setFolderId(folderId);
-        List<UidBitmap> bitmaps;
-        do {
-            bitmaps = client.runQuery(query.setFlagBitmaps(range)).getFlagBitmapsList();
-            for (UidBitmap bitmap : bitmaps) {
-                addUids(bitmap, uids);
-                range.setFirstUid(bitmap.getFirstUid() + BITMAP_UID_COUNT);
+        for (List<UidBitmap> bitmaps = firstBitmaps; ; bitmaps = queryBitmaps(client, folderId, range)) {
+            bitmaps.forEach(bitmap -> addUids(bitmap, uids));
+            if (bitmaps.size() < MAX_BITMAPS_PER_REPLY) {
+                return uids;
             }
-        } while (bitmaps.size() == MAX_BITMAPS_PER_REPLY);
-        return uids;
+            range.setFirstUid(bitmaps.getLast().getFirstUid() + BITMAP_UID_COUNT);
+        }
+    }
+
+    private static List<UidBitmap> queryBitmaps(
+            MailboxClient client, int folderId, StateQuery.FlagRange.Builder range) {
+        return client.runQuery(StateQuery.newBuilder().setFolderId(folderId).setFlagBitmaps(range))
+                .getFlagBitmapsList();
     }
 
     static void readBitmaps(KeyedView state, int folderId, int flagNumber, long firstUid, MailboxReply.Builder reply) {

@@ -102,7 +102,17 @@ class FolderReader {
     }
 
     final void readSnapshot(MailboxReply.Builder reply) {
-        readChangeEntries(MailboxLayout.EXPUNGED, 0, reply.setIsSnapshot(true));
+        reply.setIsSnapshot(true);
+        if (folder.getMessageCount() < folder.getLastUid()) {
+            readChangeEntries(MailboxLayout.EXPUNGED, 0, reply);
+        }
+    }
+
+    final void readSelection(MailboxReply.Builder reply) {
+        readSnapshot(reply);
+        if (folder.getSeenCount() > 0 && folder.getSeenCount() < folder.getMessageCount()) {
+            FlagIndex.readBitmaps(reader, folderId, FlagIndex.getFlagNumber(SystemFlag.SEEN), 0, reply);
+        }
     }
 
     final void readChanges(long changeNumber, MailboxReply.Builder reply) {

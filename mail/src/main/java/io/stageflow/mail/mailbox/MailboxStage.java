@@ -135,6 +135,7 @@ public final class MailboxStage implements KeyedStage<Delivery> {
             case STATE -> {}
             case WATCHED_STATE -> reply.clearReplayCount();
             case SNAPSHOT -> reader.readSnapshot(reply);
+            case SELECTION -> reader.readSelection(reply);
             case CHANGES_AFTER -> reader.readChanges(query.getChangesAfter(), reply);
             case MESSAGES ->
                 reply.addAllMessages(reader.readMessages(

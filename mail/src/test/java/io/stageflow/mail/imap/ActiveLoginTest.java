@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ForkJoinPool;
 import org.junit.jupiter.api.Test;
 
 class ActiveLoginTest {
@@ -28,6 +29,7 @@ class ActiveLoginTest {
                 .map(answer -> new ActiveLogin(
                         initial,
                         Duration.ofSeconds(1),
+                        ForkJoinPool.commonPool(),
                         account -> account.equals(initial) ? completedFuture(Optional.of(renewed)) : answer,
                         reasons::add))
                 .toList();

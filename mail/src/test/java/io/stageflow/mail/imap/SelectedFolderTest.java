@@ -59,6 +59,20 @@ class SelectedFolderTest {
         assertThat(client.runCommand("NOOP")).contains("* 2 EXPUNGE");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"UID FETCH 1 RFC822.SIZE", "UID STORE 1 +FLAGS.SILENT (\\Draft)"})
+    void commandReportsEachKindOfForeignChange(String command) throws IOException {
+        client.runCommand("STORE 1 +FLAGS (\\Answered)");
+        otherClient.runCommand("STORE 2 +FLAGS (\\Deleted)");
+        assertThat(client.runCommand(command)).contains("* 2 FETCH (UID 2 FLAGS (\\Deleted");
+        otherClient.runCommand("EXPUNGE");
+        client.runCommand("STORE 1 -FLAGS (\\Answered)");
+        assertThat(client.runCommand(command)).contains("* 2 EXPUNGE");
+        fixture.deliverMessage("\nplum");
+        assertThat(client.runCommand(command)).contains("* 2 EXISTS");
+        assertThat(client.runCommand("NOOP")).isEmpty();
+    }
+
     @Test
     void reusesTheBitOfAKeywordThatNoMessageHas() throws IOException {
         client.runCommand("STORE 1 FLAGS (" + ALL_KEYWORDS + ")");
