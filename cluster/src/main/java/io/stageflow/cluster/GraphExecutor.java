@@ -22,7 +22,6 @@ import io.stageflow.control.batch.BatchController;
 import io.stageflow.core.graph.Graph;
 import io.stageflow.core.graph.OverloadReason;
 import io.stageflow.core.graph.Source;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
@@ -33,6 +32,8 @@ public final class GraphExecutor<I> {
     private static final int MAX_REPORTED_PARTITION_COUNT = 16;
 
     private final ExecutionContext<I> context;
+    private final RaftGroups groups;
+    private final DeliveryForwarder forwarder;
     private final DurableSource<I> source;
     private final TakeoverCoordinator<I> takeovers;
 
@@ -45,6 +46,8 @@ public final class GraphExecutor<I> {
             MessageLog log,
             StreamRecovery recovery,
             Graph<I> graph) {
+        this.groups = groups;
+        this.forwarder = forwarder;
         StatelessPipeline<I> pipeline = new StatelessPipeline<>(environment, rpc, membership, log, graph);
         DeliveryRouter router = new DeliveryRouter(environment, membership, forwarder);
         context = new ExecutionContext<>(environment, graph.source().codec(), log, pipeline, router);
@@ -74,12 +77,11 @@ public final class GraphExecutor<I> {
     public void start(DeferredRunner deferredRunner, Membership membership) {
         source.start(deferredRunner, membership);
         takeovers.start();
-        context.environment().getEventLoop().scheduleRepeatedly(Duration.ofMillis(50), () -> {
+        context.environment().getEventLoop().scheduleRepeatedly(Membership.HEARTBEAT_INTERVAL, () -> {
             double load = BatchController.computeLoad(source.getOfferedLoad(), deferredRunner.getBacklogAgeNanos());
             context.log().setSourceLoad(load);
-            context.router().setSourceLoad(load);
-            context.router()
-                    .setDeferredBacklog(deferredRunner.getBacklogAgeNanos(), deferredRunner.getNewOutputWaitNanos());
+            groups.setSourceLoad(load);
+            forwarder.setDeferredBacklogAgeNanos(deferredRunner.getBacklogAgeNanos());
         });
     }
 

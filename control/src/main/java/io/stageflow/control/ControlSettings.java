@@ -33,5 +33,20 @@ public final class ControlSettings {
 
     // Linger and batches.
 
+    /** The interval between a busy writer's appends, out of 100 ms for an acknowledgment. journal/linger.md. */
+    public static final Duration APPEND_INTERVAL = Duration.ofMillis(40);
+
+    /** A node's delivery and Raft requests cost about 1% of a core at this rate. journal/linger.md. */
+    public static final int ROUND_REQUESTS_PER_SECOND = 50;
+
+    /** A delivery round is a multiple of this, so that it shares socket writes with heartbeats. journal/linger.md. */
+    public static final Duration ROUND_STEP = Duration.ofMillis(200);
+
+    /** The longest delivery round. All hops together linger for at most twice this, out of 2 s. journal/linger.md. */
+    public static final Duration MAX_ROUND = Duration.ofMillis(600);
+
+    /** The batches that an idle hop sends at once before it starts to linger. journal/linger.md. */
+    public static final int IDLE_FLUSH_COUNT = 8;
+
     private ControlSettings() {}
 }

@@ -6,6 +6,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** One admitted request whose body is being received. Futures complete on the node's event loop. */
 public interface Upload<I> {
+    /** The {@code onApplied} of a request for whose application no client waits. Only such a request lingers. */
+    Runnable NOT_AWAITED = () -> {};
+
     /**
      * Copies the remaining bytes of {@code bytes} to the body. The returned future is usually complete already;
      * otherwise the caller stops reading from its client until it is. If it fails, the caller aborts and may refuse the
@@ -19,7 +22,7 @@ public interface Upload<I> {
      * not report a refusal, and closes the connection instead (I3).
      */
     default CompletableFuture<String> commit(List<String> keys, I input) {
-        return commit(keys, input, () -> {});
+        return commit(keys, input, NOT_AWAITED);
     }
 
     /**

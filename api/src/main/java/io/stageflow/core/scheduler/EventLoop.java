@@ -20,9 +20,6 @@ public interface EventLoop extends Executor, Clock {
         });
     }
 
-    /** Lets socket events and timers wait for up to {@code intervalNanos}. Tasks do not wait. Called on the loop. */
-    default void setPollIntervalNanos(long intervalNanos) {}
-
     /** A scheduled task. */
     interface Timer {
         void cancel();

@@ -1,45 +1,50 @@
 package io.stageflow.cluster.delivery;
 
+import io.stageflow.control.batch.LingerPolicy;
 import io.stageflow.core.scheduler.EventLoop;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
-import java.util.function.LongUnaryOperator;
 
-/** Collects batches by destination and flushes all destinations together. Owned by the event loop. */
+/**
+ * Collects the batches of one hop by destination, and flushes all destinations together. Urgent batches travel in
+ * requests of their own. Owned by the event loop.
+ */
 final class BatchOutbox {
     /** A larger batch is sent alone. Requests stay on the transport's connection for small frames. */
     private static final int MAX_REQUEST_SIZE_BYTES = 192 * 1024;
 
+    final LingerPolicy linger = new LingerPolicy(0);
     private final EventLoop eventLoop;
-    private final LongUnaryOperator delayNanos;
     private final BiConsumer<Integer, List<PendingBatch>> sender;
-    private Map<Integer, List<PendingBatch>> batchesByDestination = new LinkedHashMap<>();
-    private long lastFlushNanos;
+    private final Map<Integer, List<PendingBatch>> lingeringBatches = new LinkedHashMap<>();
+    private final Map<Integer, List<PendingBatch>> urgentBatches = new LinkedHashMap<>();
 
-    /** {@code delayNanos} maps the time since the last flush to the time until the next. */
-    BatchOutbox(EventLoop eventLoop, LongUnaryOperator delayNanos, BiConsumer<Integer, List<PendingBatch>> sender) {
+    BatchOutbox(EventLoop eventLoop, BiConsumer<Integer, List<PendingBatch>> sender) {
         this.eventLoop = eventLoop;
-        this.delayNanos = delayNanos;
         this.sender = sender;
-        this.lastFlushNanos = eventLoop.getNanoTime();
     }
 
     void addBatch(int destinationId, PendingBatch batch) {
-        if (batchesByDestination.isEmpty()) {
-            eventLoop.schedule(delayNanos.applyAsLong(eventLoop.getNanoTime() - lastFlushNanos), this::flushBatches);
+        boolean isUrgent = batch.batch().getIsUrgent();
+        if (isUrgent && urgentBatches.isEmpty()) {
+            eventLoop.execute(() -> flushBatches(urgentBatches));
+        } else if (!isUrgent && lingeringBatches.isEmpty()) {
+            eventLoop.schedule(linger.getDelayNanos(eventLoop.getNanoTime(), eventLoop.getEpochMillis()), () -> {
+                linger.recordFlush(eventLoop.getNanoTime());
+                flushBatches(lingeringBatches);
+            });
         }
-        batchesByDestination
+        (isUrgent ? urgentBatches : lingeringBatches)
                 .computeIfAbsent(destinationId, _ -> new ArrayList<>())
                 .add(batch);
     }
 
-    private void flushBatches() {
-        lastFlushNanos = eventLoop.getNanoTime();
-        Map<Integer, List<PendingBatch>> flushedBatches = batchesByDestination;
-        batchesByDestination = new LinkedHashMap<>();
+    private void flushBatches(Map<Integer, List<PendingBatch>> batchesByDestination) {
+        Map<Integer, List<PendingBatch>> flushedBatches = new LinkedHashMap<>(batchesByDestination);
+        batchesByDestination.clear();
         flushedBatches.forEach(this::sendBatches);
     }
 

@@ -8,13 +8,16 @@ import io.stageflow.cluster.keyed.proto.BatchOutcome;
 import io.stageflow.cluster.keyed.proto.BatchOutcomes;
 import io.stageflow.cluster.keyed.proto.MergedBatches;
 import io.stageflow.cluster.keyed.proto.PartitionOperation;
-import io.stageflow.cluster.keyed.proto.RoutedBatch;
+import io.stageflow.cluster.keyed.proto.PushedRecord;
 import io.stageflow.cluster.log.read.RecordPush;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.membership.NodeInfo;
 import io.stageflow.cluster.raft.RaftGroups;
 import io.stageflow.cluster.rpc.Rpc;
+import io.stageflow.control.ControlSettings;
+import io.stageflow.control.batch.LingerPolicy;
+import io.stageflow.control.retry.RetryBudget;
 import io.stageflow.core.graph.Codec;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.scheduler.EventLoop;
@@ -24,37 +27,37 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
  * Carries batches from writers to partitions, so that the requests and Raft operations of a node do not grow with the
  * cluster. Owned by the event loop.
  *
- * <p>A batch takes up to three steps, and shares each with other batches: to a relay ({@link RelayGrid}, in large
- * clusters only), to the node that leads its partition, and into one Raft operation per partition. Any node can take
- * the last step, through {@link RaftGroups#replicate}, and does so when an earlier one fails. Batches are idempotent
- * and a writer has one outstanding per partition, so no step needs to keep order or durable state.
+ * <p>A batch takes three hops, and shares each with other batches: to a relay ({@link RelayGrid}), to the node that
+ * leads its partition, and into one Raft operation per partition. A hop within one node costs nothing. Batches are
+ * idempotent and a writer has one outstanding per partition, so no hop needs to keep order or durable state.
+ *
+ * <p>Only the writer's {@link DeliveryRouter} repeats a batch. A hop that fails reports that, and takes another path
+ * the next time: another relay, or {@link RaftGroups#replicate}, which finds the leader.
  */
 public final class DeliveryForwarder {
-    /** Below this size a relay saves no requests at equal latency; see {@code journal/delivery-relay.md}. */
-    public static final int DEFAULT_MIN_RELAY_NODE_COUNT = 40;
+    /** The default node count per row of the grid. Below it, a relay costs more than the requests that it saves. */
+    public static final int DEFAULT_MIN_RELAY_NODE_COUNT = 25;
 
-    private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(3);
-    /**
-     * A partition that commits more slowly than the timeout gets only duplicates, so each failure doubles the timeout.
-     */
-    private static final int MAX_TIMEOUT_FACTOR = 8;
+    /** A leader of four partitions sends an entry and its commit to two followers each. */
+    private static final int RAFT_REQUEST_COUNT_PER_ROUND = 16;
 
     private static final Duration RELAY_PROBE_INTERVAL = Duration.ofSeconds(10);
-    /** A writer never contacts a partition itself, because a slow one would then get requests from every node. */
-    private static final int RELAY_COLUMN_COUNT = 2;
-
     private static final int MAX_PUSHED_BYTES_PER_BATCH = 96 << 10;
 
     private final NodeEnvironment environment;
     private final Membership membership;
     private final RaftGroups groups;
-    final RecordPush recordPush;
+    private final RecordPush recordPush;
+    final RetryBudget retryBudget;
+    final LingerPolicy writerLinger = new LingerPolicy(0);
     private final HopChannel channel;
     private final BatchOutbox relayOutbox;
     private final BatchOutbox leaderOutbox;
@@ -66,8 +69,14 @@ public final class DeliveryForwarder {
     /** The batches behind this node's one outstanding operation for a partition that it does not lead. */
     private final Map<Integer, List<PendingBatch>> waitingBatchesByPartitionId = new HashMap<>();
 
-    private final Map<Integer, Integer> timeoutFactorsByPartitionId = new HashMap<>();
-    private final DeliverySchedule schedule;
+    /** A partition that commits more slowly than the timeout gets only duplicates, so each failure doubles that. */
+    private final Map<Integer, Integer> failureCountsByPartitionId = new HashMap<>();
+
+    /** The relays whose last request failed, or that reported that they are slow. */
+    private final Set<Integer> failedRelayIds = new TreeSet<>();
+
+    private int minRelayNodeCount = DEFAULT_MIN_RELAY_NODE_COUNT;
+    private Duration maxRound;
     private RelayGrid grid;
     private long operationCount;
     private long retryCount;
@@ -79,17 +88,17 @@ public final class DeliveryForwarder {
         this.membership = membership;
         this.groups = groups;
         EventLoop eventLoop = environment.getEventLoop();
-        grid = new RelayGrid(listGridNodes(membership.getMap()), environment.getNodeId(), environment.getRandom());
-        schedule = new DeliverySchedule(eventLoop, environment.isEnabled(Mechanism.DELIVERY_BATCHING));
-        schedule.setNodeCount(grid.getNodeCount());
-        channel = new HopChannel(environment, rpc, groups);
-        // The first step of a batch does not linger, because the router already has.
-        relayOutbox = new BatchOutbox(eventLoop, _ -> 0, this::sendToRelay);
-        leaderOutbox = new BatchOutbox(eventLoop, _ -> schedule.getRelayDelayNanos(), this::sendToLeader);
-        partitionOutbox = new BatchOutbox(eventLoop, schedule::getLeaderDelayNanos, this::replicateBatches);
-        channel.registerReceiver(HopChannel.TO_RELAY, schedule::getMaxRelayNanos, this::forwardToLeader);
-        channel.registerReceiver(HopChannel.TO_LEADER, schedule::getMaxLeaderNanos, this::mergeIfLeader);
-        membership.addMapListener(this::updateGrid);
+        retryBudget = rpc.getRetryBudget();
+        maxRound = environment.isEnabled(Mechanism.DELIVERY_BATCHING) ? ControlSettings.MAX_ROUND : Duration.ZERO;
+        channel = new HopChannel(environment, rpc, membership, groups);
+        // The relay outbox does not linger, because the router already has.
+        relayOutbox = new BatchOutbox(eventLoop, this::sendToRelay);
+        leaderOutbox = new BatchOutbox(eventLoop, this::sendToLeader);
+        partitionOutbox = new BatchOutbox(eventLoop, this::replicateBatches);
+        updateGrid();
+        channel.registerReceiver(HopChannel.TO_RELAY, this::getMaxRelayNanos, this::forwardToLeader);
+        channel.registerReceiver(HopChannel.TO_LEADER, partitionOutbox.linger::getMaxDelayNanos, this::mergeIfLeader);
+        membership.addMapListener(_ -> updateGrid());
         eventLoop.scheduleRepeatedly(RELAY_PROBE_INTERVAL, this::probeAvoidedRelays);
         Metrics metrics = environment.getMetrics();
         metrics.registerCounter("delivery_requests", "Raft operations with deliveries that this node submitted", () ->
@@ -99,65 +108,58 @@ public final class DeliveryForwarder {
                         (double) retryCount);
     }
 
-    /** Sets the number of active nodes from which this node sends through relays. */
+    /** Sets the number of active nodes for which this node's grid gains a row. */
     public void setMinRelayNodeCount(int minRelayNodeCount) {
-        schedule.setMinRelayNodeCount(minRelayNodeCount);
+        this.minRelayNodeCount = minRelayNodeCount;
+        updateGrid();
     }
 
-    void setSourceLoad(double sourceLoad) {
-        schedule.setSourceLoad(sourceLoad);
-        groups.setSourceLoad(environment.isEnabled(Mechanism.DELIVERY_BATCHING) ? sourceLoad : 0);
+    /** Shortens the round, so that a test can tell the delay of a fault from linger. */
+    public void setMaxRound(Duration maxRound) {
+        this.maxRound = maxRound;
+        updateGrid();
     }
 
-    DeliverySchedule getSchedule() {
-        return schedule;
+    public void setDeferredBacklogAgeNanos(long ageNanos) {
+        recordPush.setBacklogAgeNanos(ageNanos);
     }
 
-    /** Adds to {@code batch} those records of {@code bodyReferences} that are still in memory. */
-    void attachRecords(RoutedBatch.Builder batch, List<ByteString> bodyReferences) {
-        int sizeBytes = 0;
-        for (ByteString reference : bodyReferences) {
-            byte[] record = recordPush.findAppendedRecord(reference);
-            if (record != null && sizeBytes + record.length <= MAX_PUSHED_BYTES_PER_BATCH) {
-                sizeBytes += record.length;
-                batch.addPushedRecords(RecordPush.wrapRecord(reference, record));
-            }
-        }
+    /** Returns the records of {@code bodyReferences} that should travel to the partition's leader. */
+    List<PushedRecord> listPushedRecords(int partitionId, List<ByteString> bodyReferences) {
+        return recordPush.takeAppendedRecords(
+                bodyReferences, channel.getLeaderId(partitionId), MAX_PUSHED_BYTES_PER_BATCH);
     }
 
-    void submitBatch(PendingBatch batch) {
-        if (schedule.usesRelays()) {
-            forwardToRelay(batch, 0);
-        } else {
+    /**
+     * Sends a batch whose last {@code failureCount} attempts failed. A relay gets two attempts, because it looks up the
+     * leader after the first. It may then be cut off from the partition, so the next column gets two.
+     */
+    void submitBatch(PendingBatch batch, int failureCount) {
+        int relayId =
+                grid.selectRelayId(channel.getLeaderId(batch.getPartitionId()), failureCount / 2 % 2, this::isAvoided);
+        if (relayId == environment.getNodeId()) {
             forwardToLeader(batch);
+        } else {
+            relayOutbox.addBatch(relayId, batch);
         }
     }
 
-    private void forwardToRelay(PendingBatch batch, int columnOffset) {
-        int relayId = grid.getRelayId(groups.getPreferredLeaderId(batch.getPartitionId()), columnOffset);
-        relayOutbox.addBatch(relayId, batch.withRetry(() -> {
-            retryCount++;
-            // A silent relay has been replaced. One that answered may be cut off from the partition.
-            if (columnOffset + 1 < RELAY_COLUMN_COUNT && grid.getRelayId(relayId, 0) == relayId) {
-                forwardToRelay(batch, columnOffset + 1);
-            } else {
-                batch.onOutcome().accept(BatchOutcome.BATCH_FAILED);
-            }
-        }));
+    private boolean isAvoided(int relayId) {
+        return failedRelayIds.contains(relayId) || membership.isAvoided(relayId);
+    }
+
+    /** Returns how long a batch may linger at a relay and its leader together. */
+    private long getMaxRelayNanos() {
+        return leaderOutbox.linger.getMaxDelayNanos() + partitionOutbox.linger.getMaxDelayNanos();
     }
 
     private void forwardToLeader(PendingBatch batch) {
         int partitionId = batch.getPartitionId();
-        if (partitionId < 0 || partitionId >= membership.getMap().getPartitionCount()) {
-            batch.onOutcome().accept(BatchOutcome.BATCH_FAILED);
-        } else if (leaderlessPartitionIds.get(partitionId) || groups.isLocalLeader(partitionId)) {
+        int leaderId = channel.getLeaderId(partitionId);
+        if (groups.isLocalLeader(partitionId) || leaderlessPartitionIds.get(partitionId) || isAvoided(leaderId)) {
             partitionOutbox.addBatch(partitionId, batch);
         } else {
-            leaderOutbox.addBatch(groups.getLeaderHint(partitionId), batch.withRetry(() -> {
-                retryCount++;
-                leaderlessPartitionIds.set(partitionId);
-                partitionOutbox.addBatch(partitionId, batch);
-            }));
+            leaderOutbox.addBatch(leaderId, batch.withFailureListener(() -> leaderlessPartitionIds.set(partitionId)));
         }
     }
 
@@ -171,15 +173,19 @@ public final class DeliveryForwarder {
     }
 
     private void sendToRelay(int relayId, List<PendingBatch> batches) {
-        channel.sendBatches(relayId, HopChannel.TO_RELAY, batches, schedule.getMaxRelayNanos(), isHealthy -> {
+        channel.sendBatches(relayId, HopChannel.TO_RELAY, batches, getMaxRelayNanos(), isHealthy -> {
             if (!isHealthy) {
-                grid.avoidRelay(relayId);
+                failedRelayIds.add(relayId);
+            } else if (failedRelayIds.remove(relayId)) {
+                // Its substitutes get no probes, so they are restored with it.
+                failedRelayIds.removeIf(nodeId -> grid.getPrimaryRelayId(nodeId) == relayId);
             }
         });
     }
 
     private void sendToLeader(int leaderId, List<PendingBatch> batches) {
-        channel.sendBatches(leaderId, HopChannel.TO_LEADER, batches, schedule.getMaxLeaderNanos(), _ -> {});
+        channel.sendBatches(
+                leaderId, HopChannel.TO_LEADER, batches, partitionOutbox.linger.getMaxDelayNanos(), _ -> {});
     }
 
     private void replicateBatches(int partitionId, List<PendingBatch> batches) {
@@ -200,7 +206,8 @@ public final class DeliveryForwarder {
         }
         operationCount++;
         // A leader that cannot commit steps down by itself within twice the timeout.
-        int timeoutFactor = Math.max(isLeader ? 2 : 1, timeoutFactorsByPartitionId.getOrDefault(partitionId, 1));
+        int failureCount = Math.max(isLeader ? 1 : 0, failureCountsByPartitionId.getOrDefault(partitionId, 0));
+        Duration timeout = Duration.ofNanos(ControlSettings.BACKGROUND_RETRY.getTimeoutNanos(0, failureCount));
         Futures.handleResult(
                 environment,
                 groups.replicate(
@@ -209,14 +216,15 @@ public final class DeliveryForwarder {
                                         .setDeliveries(merged)
                                         .build()
                                         .toByteArray(),
-                                COMMIT_TIMEOUT.multipliedBy(timeoutFactor))
+                                timeout)
                         .whenComplete((_, _) -> {
                             if (!isLeader) {
                                 waitingBatchesByPartitionId.remove(partitionId);
                             }
                         }),
                 result -> {
-                    timeoutFactorsByPartitionId.put(partitionId, Math.max(1, timeoutFactor / 2));
+                    failureCountsByPartitionId.put(partitionId, failureCount / 2);
+                    channel.forgetLeader(partitionId);
                     leaderlessPartitionIds.clear(partitionId);
                     waitingBatches.forEach(this::forwardToLeader);
                     BatchOutcomes outcomes = Codec.decodeTrusted(BatchOutcomes::parseFrom, result);
@@ -225,7 +233,7 @@ public final class DeliveryForwarder {
                     }
                 },
                 _ -> {
-                    timeoutFactorsByPartitionId.put(partitionId, Math.min(MAX_TIMEOUT_FACTOR, 2 * timeoutFactor));
+                    failureCountsByPartitionId.put(partitionId, failureCount + 1);
                     Stream.concat(batches.stream(), waitingBatches.stream())
                             .forEach(batch -> batch.onOutcome().accept(BatchOutcome.BATCH_FAILED));
                 });
@@ -233,21 +241,20 @@ public final class DeliveryForwarder {
 
     /** The probe is empty, so a relay that is still down delays no delivery. */
     private void probeAvoidedRelays() {
-        for (int relayId : grid.listAvoidedHomeRelays()) {
-            channel.sendBatches(relayId, HopChannel.TO_RELAY, List.of(), 0, isHealthy -> {
-                if (isHealthy) {
-                    grid.restoreRelay(relayId);
-                }
-            });
-        }
+        failedRelayIds.stream()
+                .filter(relayId -> grid.getPrimaryRelayId(relayId) == relayId)
+                .toList()
+                .forEach(relayId -> sendToRelay(relayId, List.of()));
     }
 
-    private void updateGrid(ClusterMap map) {
-        int[] nodeIds = listGridNodes(map);
-        if (!grid.hasNodes(nodeIds)) {
-            schedule.setNodeCount(nodeIds.length);
-            grid = new RelayGrid(nodeIds, environment.getNodeId(), environment.getRandom());
-        }
+    private void updateGrid() {
+        grid = new RelayGrid(listGridNodes(membership.getMap()), environment.getNodeId(), minRelayNodeCount);
+        int peerCount = grid.columnCount - 1 + grid.rowCount - 1;
+        long roundMillis = Math.min(
+                maxRound.toMillis(), LingerPolicy.computeRoundMillis(peerCount + RAFT_REQUEST_COUNT_PER_ROUND));
+        writerLinger.setInterval(roundMillis, 0);
+        leaderOutbox.linger.setInterval(roundMillis, 1);
+        partitionOutbox.linger.setInterval(roundMillis, Math.min(2, grid.rowCount));
     }
 
     private int[] listGridNodes(ClusterMap map) {

@@ -9,15 +9,14 @@ import io.stageflow.cluster.keyed.proto.RoutedBatch;
 import io.stageflow.cluster.keyed.proto.StreamKey;
 import io.stageflow.cluster.log.MessageId;
 import io.stageflow.cluster.log.StreamId;
-import io.stageflow.cluster.log.read.RecordPush;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.partition.PartitionLayout;
+import io.stageflow.control.ControlSettings;
 import io.stageflow.core.graph.BodyReference;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.scheduler.EventLoop;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -26,13 +25,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
  * Sends delivery records to partitions until they are applied. Owned by the event loop.
  *
- * <p>A request costs many times more than a record in it. All queues therefore flush together, at most once per
- * interval of the {@link DeliverySchedule}.
+ * <p>A request costs many times more than a record in it. All queues therefore flush together, once per round. This is
+ * the only layer that repeats a delivery, and a retry that waits for the next round adds no request.
  */
 public final class DeliveryRouter {
     /** The largest encoded item, and the largest total size of the keys of one request. Both fit in one operation. */
@@ -44,18 +44,23 @@ public final class DeliveryRouter {
     private static final long STALLED_PARTITION_AGE_NANOS =
             Duration.ofMillis(2500).toNanos();
 
-    private static final Duration REJECTION_RETRY_DELAY = Duration.ofMillis(500);
-
     /** The partitions of one message. */
     public static final class Route {
         final MessageId messageId;
         private final Map<Integer, PartitionQueue.Entry> entries = new TreeMap<>();
+        boolean isOwn;
+        boolean isAwaited;
         private int unappliedCount;
         private boolean mayBeDuplicate;
         private Runnable onApplied = () -> {};
 
         private Route(MessageId messageId) {
             this.messageId = messageId;
+        }
+
+        /** Marks, before its delivery, a message for whose application a client waits. No hop lets it linger. */
+        public void markAwaited() {
+            isAwaited = true;
         }
 
         /** Whether a partition may have applied another delivery of the message, which may refer to another copy. */
@@ -76,20 +81,19 @@ public final class DeliveryRouter {
     private final DeliveryForwarder forwarder;
     private final Map<Integer, PartitionQueue> queues = new HashMap<>();
     private final Set<PartitionQueue> nonEmptyQueues = new LinkedHashSet<>();
-    private final ArrayDeque<PartitionQueue> flushableQueues = new ArrayDeque<>();
+    private final Set<PartitionQueue> lingeringQueues = new LinkedHashSet<>();
+    private final Set<PartitionQueue> urgentQueues = new LinkedHashSet<>();
 
     /** The newest floor of each node, by the count of floors that had been announced when it was. */
     private final TreeMap<Integer, StreamKey> floors = new TreeMap<>();
 
     private volatile Set<Integer> behindPartitionIds = Set.of();
-    private long lastFlushNanos;
-    private boolean pushesRecords = true;
+    private boolean isRoundScheduled;
 
     public DeliveryRouter(NodeEnvironment environment, Membership membership, DeliveryForwarder forwarder) {
         this.eventLoop = environment.getEventLoop();
         this.membership = membership;
         this.forwarder = forwarder;
-        this.lastFlushNanos = eventLoop.getNanoTime();
         Metrics metrics = environment.getMetrics();
         metrics.registerGauge(
                 "delivery_queued_items",
@@ -106,6 +110,7 @@ public final class DeliveryRouter {
     /** Returns the route of a record that this node has just appended. The watermarks of its partitions wait for it. */
     public Route createOwnRoute(MessageId messageId, List<String> keys) {
         Route route = createRoute(messageId, keys);
+        route.isOwn = true;
         route.entries.values().forEach(entry -> entry.queue.addOwnEntry(entry));
         return route;
     }
@@ -189,25 +194,9 @@ public final class DeliveryRouter {
         behindPartitionIds = partitionIds;
     }
 
-    /** Sets the admission load, with which deliveries linger longer. */
-    public void setSourceLoad(double sourceLoad) {
-        forwarder.setSourceLoad(sourceLoad);
-    }
-
-    /** Returns how much longer than in the smallest cluster a delivery may wait to share requests. */
+    /** Returns how long a delivery normally lingers at all hops together. */
     public long getExtraLingerNanos() {
-        return forwarder.getSchedule().getExtraLingerNanos();
-    }
-
-    /**
-     * While deferred stages wait, a push spends the CPU of an overload to save a read after it. Only a cluster with
-     * relays, where such reads do not batch, gains from that.
-     */
-    public void setDeferredBacklog(long ageNanos, long newOutputWaitNanos) {
-        boolean usesSpool = forwarder.getSchedule().usesRelays();
-        pushesRecords = usesSpool || newOutputWaitNanos < RecordPush.MEMORY_RETENTION_NANOS;
-        forwarder.recordPush.setSpoolEnabled(usesSpool);
-        forwarder.recordPush.setBacklogAgeNanos(ageNanos);
+        return forwarder.writerLinger.getMaxDelayNanos() * 3 / 2;
     }
 
     private PartitionQueue getQueue(int partitionId) {
@@ -215,53 +204,73 @@ public final class DeliveryRouter {
     }
 
     private void scheduleFlush(PartitionQueue queue) {
-        queue.isBusy = queue.getReadyCount() > 0;
-        if (!queue.isBusy) {
+        queue.isBusy = false;
+        if (queue.getReadyCount() == 0) {
             nonEmptyQueues.remove(queue);
             return;
         }
         nonEmptyQueues.add(queue);
-        if (flushableQueues.isEmpty()) {
+        if (skipsLinger(queue)) {
+            queue.isBusy = true;
+            lingeringQueues.remove(queue);
+            if (urgentQueues.isEmpty()) {
+                eventLoop.schedule(0, () -> flushQueues(urgentQueues, true));
+            }
+            urgentQueues.add(queue);
+        } else if (lingeringQueues.add(queue) && !isRoundScheduled) {
+            isRoundScheduled = true;
             eventLoop.schedule(
-                    forwarder.getSchedule().getWriterDelayNanos(eventLoop.getNanoTime() - lastFlushNanos),
-                    this::flushQueues);
+                    forwarder.writerLinger.getDelayNanos(eventLoop.getNanoTime(), eventLoop.getEpochMillis()), () -> {
+                        isRoundScheduled = false;
+                        forwarder.writerLinger.recordFlush(eventLoop.getNanoTime());
+                        flushQueues(lingeringQueues, false);
+                    });
         }
-        flushableQueues.add(queue);
     }
 
-    private void flushQueues() {
-        lastFlushNanos = eventLoop.getNanoTime();
-        List<PartitionQueue> flushedQueues = List.copyOf(flushableQueues);
-        flushableQueues.clear();
-        flushedQueues.forEach(this::sendBatch);
+    /** A takeover repeats another node's deliveries, so it needs the retry budget as a repeated request does. */
+    private boolean skipsLinger(PartitionQueue queue) {
+        if (queue.isUrgent() && queue.failureCount == 0) {
+            return true;
+        }
+        return (queue.isUrgent() || queue.hasTakenOverEntries()) && forwarder.retryBudget.tryAcquire(1);
     }
 
-    private void sendBatch(PartitionQueue queue) {
+    private void flushQueues(Set<PartitionQueue> dueQueues, boolean isUrgent) {
+        List<PartitionQueue> flushedQueues = List.copyOf(dueQueues);
+        dueQueues.clear();
+        flushedQueues.forEach(queue -> sendBatch(queue, isUrgent));
+    }
+
+    private void sendBatch(PartitionQueue queue, boolean isUrgent) {
+        queue.isBusy = true;
         DeliveryBatch.Builder batch = DeliveryBatch.newBuilder()
                 .addAllFloors(floors.tailMap(queue.appliedFloorCount, false).values());
         int floorCount = floors.isEmpty() ? 0 : floors.lastKey();
         List<ByteString> bodyReferences = new ArrayList<>();
         int entryCount = queue.fillBatch(batch, bodyReferences);
-        RoutedBatch.Builder routedBatch = RoutedBatch.newBuilder()
+        RoutedBatch routedBatch = RoutedBatch.newBuilder()
                 .setPartitionId(queue.partitionId)
-                .setBatch(batch.build().toByteString());
-
-        if (pushesRecords) {
-            forwarder.attachRecords(routedBatch, bodyReferences);
-        }
-
-        forwarder.submitBatch(new PendingBatch(routedBatch.build(), outcome -> {
+                .setBatch(batch.build().toByteString())
+                .setIsUrgent(isUrgent)
+                .addAllPushedRecords(forwarder.listPushedRecords(queue.partitionId, bodyReferences))
+                .build();
+        Consumer<BatchOutcome> onOutcome = outcome -> {
             switch (outcome) {
                 case BATCH_APPLIED, BATCH_APPLIED_WITH_DUPLICATES -> {
+                    queue.failureCount = 0;
                     queue.appliedFloorCount = floorCount;
                     queue.completeEntries(
                             entryCount, outcome == BatchOutcome.BATCH_APPLIED_WITH_DUPLICATES, eventLoop.getNanoTime());
                     scheduleFlush(queue);
                 }
-                case BATCH_REJECTED -> eventLoop.schedule(REJECTION_RETRY_DELAY.toNanos(), () -> scheduleFlush(queue));
-                default -> scheduleFlush(queue);
+                default ->
+                    eventLoop.schedule(
+                            ControlSettings.FOREGROUND_RETRY.getBackoffNanos(++queue.failureCount),
+                            () -> scheduleFlush(queue));
             }
-        }));
+        };
+        forwarder.submitBatch(new PendingBatch(routedBatch, onOutcome), queue.failureCount);
     }
 
     /** Names the partitions of {@code keys} that are behind, or else all of them, with their nodes. */

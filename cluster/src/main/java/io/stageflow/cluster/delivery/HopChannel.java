@@ -6,7 +6,9 @@ import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.keyed.proto.BatchOutcome;
 import io.stageflow.cluster.keyed.proto.HopProgress;
 import io.stageflow.cluster.keyed.proto.HopRequest;
+import io.stageflow.cluster.keyed.proto.HopRequestOrBuilder;
 import io.stageflow.cluster.keyed.proto.RoutedBatch;
+import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.raft.RaftGroups;
 import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.cluster.rpc.Rpc;
@@ -48,15 +50,18 @@ final class HopChannel {
     private final NodeEnvironment environment;
     private final EventLoop eventLoop;
     private final Rpc rpc;
+    private final Membership membership;
     private final RaftGroups groups;
     private final Map<Long, SentRequest> incompleteRequests = new HashMap<>();
     private final Map<Integer, Integer> heldBytesByPartitionId = new HashMap<>();
+    private final Map<Integer, Integer> reportedLeaderIds = new HashMap<>();
     private final SilenceTimeouts timeouts = new SilenceTimeouts();
     private long heldBytes;
     private long nextRequestId;
     private long sentRequestCount;
 
-    HopChannel(NodeEnvironment environment, Rpc rpc, RaftGroups groups) {
+    HopChannel(NodeEnvironment environment, Rpc rpc, Membership membership, RaftGroups groups) {
+        this.membership = membership;
         this.environment = environment;
         this.eventLoop = environment.getEventLoop();
         this.rpc = rpc;
@@ -78,6 +83,21 @@ final class HopChannel {
                         (double) heldBytes);
     }
 
+    /** Returns the leader that the last successful delivery to the partition reported, or else this node's guess. */
+    int getLeaderId(int partitionId) {
+        Integer leaderId = reportedLeaderIds.get(partitionId);
+        return leaderId == null || groups.isLocalLeader(partitionId) ? groups.getLeaderHint(partitionId) : leaderId;
+    }
+
+    void forgetLeader(int partitionId) {
+        reportedLeaderIds.remove(partitionId);
+    }
+
+    /** The batches of one request are all urgent, or none is. */
+    private static boolean isUrgent(HopRequestOrBuilder request) {
+        return request.getBatchesCount() == 0 || request.getBatches(0).getIsUrgent();
+    }
+
     /**
      * Passes each batch that arrives through {@code method} to {@code receiver}, which normally takes up to
      * {@code lingerNanos} and a commit.
@@ -85,7 +105,8 @@ final class HopChannel {
     void registerReceiver(
             RpcMethod<HopRequest, HopProgress> method, LongSupplier lingerNanos, Consumer<PendingBatch> receiver) {
         rpc.registerHandler(method, (senderId, packet) -> {
-            ReceivedRequest request = new ReceivedRequest(senderId, packet.message(), lingerNanos.getAsLong());
+            ReceivedRequest request = new ReceivedRequest(
+                    senderId, packet.message(), isUrgent(packet.message()) ? 0 : lingerNanos.getAsLong());
             for (int index = 0; index < packet.message().getBatchesCount(); index++) {
                 receiveBatch(request, index, packet.message().getBatches(index), receiver);
             }
@@ -94,20 +115,21 @@ final class HopChannel {
     }
 
     /**
-     * Sends {@code batches} to a receiver that may linger for {@code lingerNanos}. {@code onResponse} gets whether that
-     * node answered and is not slow.
+     * Sends {@code batches} to a receiver that may linger for {@code maxLingerNanos}. {@code onResponse} gets whether
+     * that node answered and is not slow.
      */
     void sendBatches(
             int nodeId,
             RpcMethod<HopRequest, HopProgress> method,
             List<PendingBatch> batches,
-            long lingerNanos,
+            long maxLingerNanos,
             Consumer<Boolean> onResponse) {
         long timeoutNanos = timeouts.getTimeoutNanos(nodeId);
-        long dueNanos = eventLoop.getNanoTime() + lingerNanos + PROGRESS_INTERVAL_NANOS;
         SentRequest request = new SentRequest(batches, timeoutNanos);
         HopRequest.Builder message = HopRequest.newBuilder().setRequestId(request.requestId);
         batches.forEach(batch -> message.addBatches(batch.batch()));
+        long lingerNanos = isUrgent(message) ? 0 : maxLingerNanos;
+        long dueNanos = eventLoop.getNanoTime() + lingerNanos + PROGRESS_INTERVAL_NANOS;
         incompleteRequests.put(request.requestId, request);
         sentRequestCount++;
         Futures.handleResult(
@@ -132,7 +154,11 @@ final class HopChannel {
                 heldBytes,
                 (long) PARTITION_BUDGET_DIVISOR
                         * heldBytesByPartitionId.getOrDefault(receivedBatch.getPartitionId(), 0));
-        if (usedBytes > maxBytes) {
+        if (usedBytes > maxBytes
+                || Integer.compareUnsigned(
+                                receivedBatch.getPartitionId(),
+                                membership.getMap().getPartitionCount())
+                        >= 0) {
             request.setOutcome(index, BatchOutcome.BATCH_FAILED);
             return;
         }
@@ -143,6 +169,7 @@ final class HopChannel {
         addHeldBytes(batch.getPartitionId(), batch.getSerializedSize());
         receiver.accept(new PendingBatch(batch, outcome -> {
             addHeldBytes(batch.getPartitionId(), -batch.getSerializedSize());
+            request.progress.setLeaderIds(index, getLeaderId(batch.getPartitionId()));
             request.setOutcome(index, outcome);
         }));
     }
@@ -167,7 +194,7 @@ final class HopChannel {
         void applyProgress(HopProgress progress) {
             silenceTimer.cancel();
             for (int index = 0; index < Math.min(batches.size(), progress.getOutcomesCount()); index++) {
-                completeBatch(index, progress.getOutcomes(index));
+                completeBatch(index, progress.getOutcomes(index), progress.getLeaderIds(index));
             }
             if (completedIndexes.cardinality() == batches.size()) {
                 incompleteRequests.remove(requestId);
@@ -181,13 +208,16 @@ final class HopChannel {
         void failPendingBatches() {
             incompleteRequests.remove(requestId);
             for (int index = 0; index < batches.size(); index++) {
-                completeBatch(index, BatchOutcome.BATCH_FAILED);
+                completeBatch(index, BatchOutcome.BATCH_FAILED, 0);
             }
         }
 
-        private void completeBatch(int index, BatchOutcome outcome) {
+        private void completeBatch(int index, BatchOutcome outcome, int leaderId) {
             if (outcome != BatchOutcome.BATCH_PENDING && !completedIndexes.get(index)) {
                 completedIndexes.set(index);
+                reportedLeaderIds.compute(
+                        batches.get(index).getPartitionId(),
+                        (_, _) -> outcome == BatchOutcome.BATCH_FAILED ? null : leaderId);
                 batches.get(index).onOutcome().accept(outcome);
             }
         }
@@ -208,6 +238,7 @@ final class HopChannel {
             this.pendingCount = request.getBatchesCount();
             this.progress = HopProgress.newBuilder()
                     .setRequestId(request.getRequestId())
+                    .addAllLeaderIds(Collections.nCopies(pendingCount, 0))
                     .addAllOutcomes(Collections.nCopies(pendingCount, BatchOutcome.BATCH_PENDING));
             this.outcomeDelayNanos = Math.max(PROGRESS_INTERVAL_NANOS, lingerNanos / 2);
             this.reportIntervalNanos = outcomeDelayNanos;

@@ -25,8 +25,9 @@ final class PartitionQueue {
         final PartitionQueue queue;
         final DeliveryRouter.Route route;
         final DeliveryRecord.Builder record = DeliveryRecord.newBuilder();
+        private int sizeBytes;
         private boolean isSent;
-        /** The start of the entry's age, which excludes the time that it may linger in a large cluster. */
+        /** The start of the entry's age, which excludes the time that it may linger. */
         private long dueNanos;
 
         Entry(PartitionQueue queue, DeliveryRouter.Route route) {
@@ -37,8 +38,11 @@ final class PartitionQueue {
 
     final int partitionId;
 
-    /** Whether the queue waits for a flush or for a response. */
+    /** Whether the queue waits for a response or a backoff. */
     boolean isBusy;
+
+    /** The consecutive requests that were not applied. */
+    int failureCount;
 
     /** The number of the router's floors that the partition has applied. */
     int appliedFloorCount;
@@ -50,6 +54,9 @@ final class PartitionQueue {
 
     private @Nullable MessageId lastOwnMessageId;
     private int lateRequestCount;
+    private long readyBytes;
+    private int awaitedCount;
+    private int takenOverCount;
 
     PartitionQueue(int partitionId) {
         this.partitionId = partitionId;
@@ -66,7 +73,24 @@ final class PartitionQueue {
 
     void addReadyEntry(Entry entry, long dueNanos) {
         entry.dueNanos = dueNanos;
+        entry.sizeBytes = entry.record.build().getSerializedSize();
         readyEntries.add(entry);
+        countEntry(entry, 1);
+    }
+
+    private void countEntry(Entry entry, int delta) {
+        readyBytes += (long) delta * entry.sizeBytes;
+        awaitedCount += entry.route.isAwaited ? delta : 0;
+        takenOverCount += entry.route.isOwn ? 0 : delta;
+    }
+
+    /** Whether linger would delay a client, or could add nothing to the next request. */
+    boolean isUrgent() {
+        return awaitedCount > 0 || readyBytes >= MAX_REQUEST_SIZE_BYTES;
+    }
+
+    boolean hasTakenOverEntries() {
+        return takenOverCount > 0;
     }
 
     int getReadyCount() {
@@ -126,7 +150,9 @@ final class PartitionQueue {
         lateRequestCount =
                 getOldestAgeNanos(nowNanos) > DeliveryRouter.SLOW_PARTITION_AGE_NANOS / 2 ? lateRequestCount + 1 : 0;
         for (int index = 0; index < entryCount; index++) {
-            readyEntries.remove().route.completeEntry(hasDuplicates);
+            Entry entry = readyEntries.remove();
+            countEntry(entry, -1);
+            entry.route.completeEntry(hasDuplicates);
         }
     }
 }

@@ -10,14 +10,13 @@ record PendingBatch(RoutedBatch batch, Consumer<BatchOutcome> onOutcome) {
         return batch.getPartitionId();
     }
 
-    /** Returns a copy that runs {@code retry} instead of reporting a failure. */
-    PendingBatch withRetry(Runnable retry) {
+    /** Returns a copy that runs {@code listener} before it reports a failure. */
+    PendingBatch withFailureListener(Runnable listener) {
         return new PendingBatch(batch, outcome -> {
             if (outcome == BatchOutcome.BATCH_FAILED) {
-                retry.run();
-            } else {
-                onOutcome.accept(outcome);
+                listener.run();
             }
+            onOutcome.accept(outcome);
         });
     }
 }

@@ -1,97 +1,68 @@
 package io.stageflow.cluster.delivery;
 
 import java.util.Arrays;
-import java.util.Comparator;
-import java.util.List;
-import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
+import java.util.function.IntPredicate;
 
 /**
- * Selects the relays of one writer. Owned by the event loop.
+ * Selects the relays of one writer. Immutable.
  *
- * <p>The nodes form a square grid in the order of their ids. The home relay for a leader is the node in the writer's
- * row and the leader's column, so a writer sends to one row and a relay to one column. Any other node of the column can
- * replace it. Nodes need not agree on the grid: every node forwards whatever it gets.
+ * <p>The nodes form a grid in the order of their ids. The primary relay for a leader is the node in the writer's row
+ * and the leader's column, so a writer sends to one row and a relay to one column. In a grid with one row, each leader
+ * is its own relay. Nodes need not agree on the grid: every node forwards whatever it gets.
  */
 final class RelayGrid {
+    /** A writer that tried every column would add requests and connections when all nodes are late. */
+    private static final int CANDIDATE_COLUMN_COUNT = 2;
+
+    final int rowCount;
+    final int columnCount;
     private final int[] nodeIds;
-    private final int[] homeRelayIds;
-    private final int[] relayIds;
-    private final int[] failureCounts;
-    private final RandomGenerator random;
+    private final int writerIndex;
 
-    /** {@code nodeIds} is ascending and not empty. */
-    RelayGrid(int[] nodeIds, int writerId, RandomGenerator random) {
+    /**
+     * {@code nodeIds} is ascending and not empty. The grid gains a row per {@code nodeCountPerRow} until it is square.
+     */
+    RelayGrid(int[] nodeIds, int writerId, int nodeCountPerRow) {
         this.nodeIds = nodeIds;
-        this.random = random;
-        failureCounts = new int[nodeIds.length];
-        int columnCount = (int) Math.round(Math.sqrt(nodeIds.length));
-        homeRelayIds = new int[columnCount];
-        int writerIndex = findIndex(writerId);
-        for (int column = 0; column < columnCount; column++) {
-            int row = writerIndex / columnCount;
-            // The writers of an incomplete last row spread over the other rows.
-            homeRelayIds[column] = getNodeId(row < countRows(column) ? row : writerIndex % countRows(column), column);
-        }
-        relayIds = homeRelayIds.clone();
-    }
-
-    boolean hasNodes(int[] otherNodeIds) {
-        return Arrays.equals(nodeIds, otherNodeIds);
-    }
-
-    int getNodeCount() {
-        return nodeIds.length;
-    }
-
-    int getColumnCount() {
-        return homeRelayIds.length;
-    }
-
-    /** Returns the relay of the column that is {@code columnOffset} after the leader's. */
-    int getRelayId(int leaderId, int columnOffset) {
-        return relayIds[(findColumn(leaderId) + columnOffset) % getColumnCount()];
+        int targetRowCount = (int)
+                Math.min(Math.round(Math.sqrt(nodeIds.length)), 1L + nodeIds.length / Math.max(1, nodeCountPerRow));
+        columnCount = Math.ceilDiv(nodeIds.length, targetRowCount);
+        rowCount = countRows(0);
+        writerIndex = findIndex(writerId);
     }
 
     /**
-     * If {@code relayId} is in use, replaces it with a random node of its column among those that have failed least
-     * often.
+     * Returns the first node that fails {@code isAvoided}, in the column {@code columnOffset} after the leader's or
+     * else in the next one. If there is none, returns the primary relay.
      */
-    void avoidRelay(int relayId) {
-        int column = findColumn(relayId);
-        if (relayIds[column] != relayId) {
-            return;
+    int selectRelayId(int leaderId, int columnOffset, IntPredicate isAvoided) {
+        int firstColumn = (findIndex(leaderId) + columnOffset) % columnCount;
+        for (int offset = 0; offset < CANDIDATE_COLUMN_COUNT; offset++) {
+            int column = (firstColumn + offset) % columnCount;
+            for (int rank = 0; rank <= countRows(column); rank++) {
+                int relayId = getCandidateId(column, rank);
+                if (!isAvoided.test(relayId)) {
+                    return relayId;
+                }
+            }
         }
-        failureCounts[findIndex(relayId)]++;
-        int rowCount = countRows(column);
-        int firstRow = random.nextInt(rowCount);
-        relayIds[column] = IntStream.range(firstRow, firstRow + rowCount)
-                .mapToObj(row -> getNodeId(row % rowCount, column))
-                .min(Comparator.comparingInt(nodeId -> failureCounts[findIndex(nodeId)]))
-                .orElseThrow();
+        return getCandidateId(firstColumn, 0);
     }
 
-    void restoreRelay(int relayId) {
-        relayIds[findColumn(relayId)] = relayId;
+    /** Returns the primary relay in the column of {@code nodeId}. */
+    int getPrimaryRelayId(int nodeId) {
+        return getCandidateId(findIndex(nodeId) % columnCount, 0);
     }
 
-    List<Integer> listAvoidedHomeRelays() {
-        return Arrays.stream(homeRelayIds)
-                .filter(relayId -> getRelayId(relayId, 0) != relayId)
-                .boxed()
-                .toList();
-    }
-
-    private int getNodeId(int row, int column) {
-        return nodeIds[row * getColumnCount() + column];
+    /** The writers that lack a primary relay, as in an incomplete last row, spread over the other rows. */
+    private int getCandidateId(int column, int rank) {
+        int ownRow = writerIndex / columnCount;
+        int row = rank == 0 && ownRow < countRows(column) ? ownRow : (writerIndex + rank) % countRows(column);
+        return nodeIds[row * columnCount + column];
     }
 
     private int countRows(int column) {
-        return Math.ceilDiv(nodeIds.length - column, getColumnCount());
-    }
-
-    private int findColumn(int nodeId) {
-        return findIndex(nodeId) % getColumnCount();
+        return Math.ceilDiv(nodeIds.length - column, columnCount);
     }
 
     /** A node outside the grid, such as a draining one, shares the index of its successor. */

@@ -1,6 +1,6 @@
 package io.stageflow.cluster.delivery;
 
-import java.time.Duration;
+import io.stageflow.control.ControlSettings;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -13,8 +13,6 @@ import java.util.Map;
  * and another path would only add work.
  */
 final class SilenceTimeouts {
-    private static final long MIN_TIMEOUT_NANOS = Duration.ofMillis(500).toNanos();
-    private static final long MAX_TIMEOUT_NANOS = Duration.ofSeconds(8).toNanos();
     private static final int SAMPLE_COUNT = 31;
 
     private final long[] recentLatenessNanos = new long[SAMPLE_COUNT];
@@ -34,6 +32,6 @@ final class SilenceTimeouts {
         Arrays.sort(sortedNanos);
         long latenessNanos =
                 Math.max(sortedNanos[SAMPLE_COUNT / 2], peakLatenessNanosByNodeId.getOrDefault(nodeId, 0L));
-        return Math.min(MAX_TIMEOUT_NANOS, MIN_TIMEOUT_NANOS + 3 * latenessNanos);
+        return ControlSettings.DELIVERY_RETRY.getTimeoutNanos((double) latenessNanos, 0);
     }
 }

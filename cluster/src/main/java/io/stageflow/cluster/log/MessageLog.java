@@ -34,7 +34,10 @@ public interface MessageLog extends BodyReader {
     /** Appends a record to the current stream, which must exist. Appends are batched. */
     Append append(RecordContent content);
 
-    /** Sets the admission load, with which appends linger longer to share an fsync. */
+    /** Sends the appended records without waiting for more. */
+    void endLinger();
+
+    /** Sets the admission load, with which repair slows down. */
     void setSourceLoad(double sourceLoad);
 
     /** Stores one full chunk of a large body on a pair. Fails while no stream is open. */

@@ -13,6 +13,7 @@ import io.stageflow.cluster.queue.ExecutionContext;
 import io.stageflow.cluster.source.BodyBuffer.CompleteBody;
 import io.stageflow.core.graph.BodyReference;
 import io.stageflow.core.graph.UnavailableException;
+import io.stageflow.core.graph.Upload;
 import io.stageflow.core.metrics.Metrics;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -156,6 +157,10 @@ final class RequestWriter<I> {
                     predecessorSequence, commit.keys(), commit.encodedInput(), body.chunks(), body.tail());
             MessageLog.Append append = log.append(content);
             DeliveryRouter.Route route = context.router().createOwnRoute(append.messageId(), commit.keys());
+            if (!commit.onApplied().equals(Upload.NOT_AWAITED)) {
+                log.endLinger();
+                route.markAwaited();
+            }
             OwnRequest request =
                     new OwnRequest(append.messageId(), commit.keys(), body.tail().length, commit.onApplied());
             resequencer.addRequest(request);

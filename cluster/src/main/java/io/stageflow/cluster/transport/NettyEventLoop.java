@@ -1,10 +1,8 @@
 package io.stageflow.cluster.transport;
 
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.SelectStrategy;
 import io.netty.channel.SingleThreadEventLoop;
 import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.util.IntSupplier;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.ScheduledFuture;
 import io.stageflow.core.scheduler.EventLoop;
@@ -12,24 +10,18 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** A node's {@link EventLoop} on one Netty epoll thread, so that frames reach the runtime without a thread switch. */
 public final class NettyEventLoop implements EventLoop, AutoCloseable {
     private final SingleThreadEventLoop nettyLoop;
     private final Consumer<Throwable> defectHandler;
-    private long pollIntervalNanos;
-    private long lastPollNanos = System.nanoTime();
-    private boolean hasPolled;
-    private volatile @Nullable Thread sleepingThread;
 
     /** {@code defectHandler} receives every exception that a task throws, and must stop the node. */
     public NettyEventLoop(String threadName, Consumer<Throwable> defectHandler) {
-        this.nettyLoop = (SingleThreadEventLoop) new MultiThreadIoEventLoopGroup(
-                        1, new DefaultThreadFactory(threadName), EpollIoHandler.newFactory(0, () -> this::selectEvents))
-                .next();
+        this.nettyLoop = (SingleThreadEventLoop)
+                new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(threadName), EpollIoHandler.newFactory())
+                        .next();
         this.defectHandler = defectHandler;
     }
 
@@ -41,7 +33,6 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     @Override
     public void execute(Runnable task) {
         nettyLoop.execute(() -> runTask(task));
-        LockSupport.unpark(sleepingThread);
     }
 
     @Override
@@ -60,30 +51,6 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
             task.run();
             scheduleRepeatedly(interval, task);
         });
-    }
-
-    @Override
-    public void setPollIntervalNanos(long intervalNanos) {
-        pollIntervalNanos = intervalNanos;
-    }
-
-    /** A {@link SelectStrategy} that polls the sockets at most once per poll interval. The result 0 runs only tasks. */
-    private int selectEvents(IntSupplier pollEvents, boolean hasTasks) throws Exception {
-        long nowNanos = System.nanoTime();
-        if (hasPolled) {
-            lastPollNanos = nowNanos;
-        }
-        long remainingNanos = lastPollNanos + pollIntervalNanos - nowNanos;
-        hasPolled = remainingNanos <= 0;
-        if (hasPolled) {
-            return hasTasks ? pollEvents.get() : SelectStrategy.SELECT;
-        }
-        sleepingThread = Thread.currentThread();
-        if (!hasTasks && nettyLoop.pendingTasks() == 0) {
-            LockSupport.parkNanos(remainingNanos);
-        }
-        sleepingThread = null;
-        return 0;
     }
 
     @Override

@@ -22,10 +22,6 @@ class RecordPushTest {
     private final SimulatedMachine<ClusterNode<Integer>> machine = fixture.cluster.getMachine(0);
     private final RecordPush recordPush = machine.getNode().getLog().getRecordPush();
 
-    RecordPushTest() {
-        setMinRelayNodeCount(3);
-    }
-
     @Test
     void backlogBeyondTheMemoryIsSpooledUntilItIsProcessed() {
         addRecords(Duration.ofSeconds(10));
@@ -41,16 +37,6 @@ class RecordPushTest {
     }
 
     @Test
-    void clusterWithoutRelaysKeepsTheOldestRecordsAndSpoolsNothing() {
-        setMinRelayNodeCount(4);
-        addRecords(Duration.ofSeconds(10));
-
-        assertThat(machine.getDisk().listFiles("spool")).isEmpty();
-        assertThat(takeRecord(0)).containsExactly(createRecord(0));
-        assertThat(takeRecord(OVERFLOWING_RECORD_COUNT - 1)).isEmpty();
-    }
-
-    @Test
     void nothingIsSpooledWithoutBacklog() {
         addRecords(Duration.ZERO);
         assertThat(machine.getDisk().listFiles("spool")).isEmpty();
@@ -62,11 +48,6 @@ class RecordPushTest {
         machine.kill();
         machine.start();
         assertThat(machine.getDisk().listFiles("spool")).isEmpty();
-    }
-
-    private void setMinRelayNodeCount(int nodeCount) {
-        machine.getNode().getDeliveryForwarder().setMinRelayNodeCount(nodeCount);
-        fixture.simulation.advanceTime(Duration.ofSeconds(1));
     }
 
     private void addRecords(Duration backlogAge) {

@@ -18,9 +18,10 @@ class RelayTest {
 
     /** The faulty node takes no request and holds no partition of any key, so it matters only as a relay. */
     RelayTest() {
-        fixture.cluster
-                .listRunningNodes()
-                .forEach(node -> node.getDeliveryForwarder().setMinRelayNodeCount(0));
+        fixture.cluster.listRunningNodes().forEach(node -> {
+            node.getDeliveryForwarder().setMinRelayNodeCount(0);
+            node.getDeliveryForwarder().setMaxRound(Duration.ofMillis(128));
+        });
         fixture.entryNodeCount = FAULTY_NODE_ID;
         Supplier<String> allKeys = fixture.keys;
         fixture.keys = () -> Stream.generate(allKeys)

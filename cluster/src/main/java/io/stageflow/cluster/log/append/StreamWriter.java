@@ -10,12 +10,12 @@ import io.stageflow.cluster.log.StreamId;
 import io.stageflow.cluster.log.read.RecordPush;
 import io.stageflow.cluster.log.store.LogContext;
 import io.stageflow.cluster.log.store.StreamTable.KnownStream;
-import io.stageflow.control.batch.BatchController;
+import io.stageflow.control.ControlSettings;
+import io.stageflow.control.batch.LingerPolicy;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.scheduler.EventLoop;
 import io.stageflow.core.scheduler.Priority;
 import io.stageflow.core.scheduler.TaskExecutor;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -24,12 +24,9 @@ import java.util.function.Supplier;
 /**
  * Assigns the sequences of one stream and collects its records into batches. Owned by the event loop.
  *
- * <p>A batch costs two fsyncs and a round trip whatever its size, so batches start at most once per
- * {@link #BATCH_INTERVAL_NANOS}. A record that arrives after a quiet interval is sent at once.
+ * <p>A batch costs two fsyncs and a round trip whatever its size, so batches linger as the {@link LingerPolicy} says.
  */
 public final class StreamWriter {
-    private static final long BATCH_INTERVAL_NANOS = Duration.ofMillis(2).toNanos();
-    private static final long MAX_BATCH_INTERVAL_NANOS = Duration.ofMillis(32).toNanos();
     /** Before compression. */
     private static final int MAX_BATCH_SIZE_BYTES = 2 * Body.CHUNK_SIZE_BYTES;
     /** Compressing a smaller batch costs less than passing it to a worker. */
@@ -42,18 +39,22 @@ public final class StreamWriter {
     private final List<RecordContent> contents = new ArrayList<>();
     private final List<Long> predecessorDistances = new ArrayList<>();
     private final List<MessageLog.Append> appends = new ArrayList<>();
+    private final LingerPolicy linger = new LingerPolicy(ControlSettings.APPEND_INTERVAL.toMillis());
     private EventLoop.Timer flushTimer = () -> {};
     private CompletableFuture<Void> flushedBatches = CompletableFuture.completedFuture(null);
     private int batchSizeBytes;
     private long lastSequence;
-    private long lastFlushNanos;
+    private long previousBatchStartSequence;
+    private int previousBatchRecordCount;
+
+    /** The records of the previous batch whose session has a record in the current one. */
+    private int succeededRecordCount;
 
     public StreamWriter(LogContext context, PairAppender appender, RecordPush recordPush, KnownStream stream) {
         this.recordPush = recordPush;
         this.context = context;
         this.appender = appender;
         this.stream = stream;
-        this.lastFlushNanos = context.getNanoTime();
     }
 
     /** Returns the last message id so far, once every append up to it is durable or has failed. */
@@ -70,7 +71,7 @@ public final class StreamWriter {
         return stream.streamId;
     }
 
-    public MessageLog.Append append(RecordContent content, double sourceLoad) {
+    public MessageLog.Append append(RecordContent content) {
         MessageLog.Append append =
                 new MessageLog.Append(new MessageId(stream.streamId, ++lastSequence), new CompletableFuture<>());
         if (content.input() == null) {
@@ -83,17 +84,32 @@ public final class StreamWriter {
         appends.add(append);
         contents.add(content);
         batchSizeBytes += content.tail().length;
-        long intervalNanos = BatchController.scaleInterval(BATCH_INTERVAL_NANOS, MAX_BATCH_INTERVAL_NANOS, sourceLoad);
-        // An upload waits for its chunks, so they linger on a saturated node only.
-        if (batchSizeBytes >= MAX_BATCH_SIZE_BYTES
-                || (content.tail().length == Body.CHUNK_SIZE_BYTES && intervalNanos < MAX_BATCH_INTERVAL_NANOS)) {
+        long predecessorIndex = content.predecessorSequence() - previousBatchStartSequence;
+        // A session waits for each acknowledgment, so once all have returned, linger would only limit their rate.
+        boolean haveAllSessionsReturned = predecessorIndex >= 0
+                && predecessorIndex < previousBatchRecordCount
+                && ++succeededRecordCount == previousBatchRecordCount;
+        if (batchSizeBytes >= MAX_BATCH_SIZE_BYTES) {
             flushTimer.cancel();
             flushBatch();
+        } else if (haveAllSessionsReturned || content.tail().length == Body.CHUNK_SIZE_BYTES) {
+            endLinger();
         } else if (appends.size() == 1) {
             flushTimer = context.schedule(
-                    Math.max(0, lastFlushNanos + intervalNanos - context.getNanoTime()), this::flushBatch);
+                    linger.getDelayNanos(
+                            context.getNanoTime(),
+                            context.environment().getEventLoop().getEpochMillis()),
+                    this::flushBatch);
         }
         return append;
+    }
+
+    /** Sends the current batch after the running task. */
+    public void endLinger() {
+        flushTimer.cancel();
+        if (!appends.isEmpty()) {
+            flushTimer = context.schedule(0, this::flushBatch);
+        }
     }
 
     private CompletableFuture<PairAppender.Batch> encodeBatch() {
@@ -125,7 +141,10 @@ public final class StreamWriter {
         predecessorDistances.clear();
         batchSizeBytes = 0;
         stream.lastAppendEpochMillis = context.environment().getEventLoop().getEpochMillis();
-        lastFlushNanos = context.getNanoTime();
+        linger.recordFlush(context.getNanoTime());
+        previousBatchStartSequence = flushed.getFirst().messageId().sequence();
+        previousBatchRecordCount = flushed.size();
+        succeededRecordCount = 0;
         Futures.handleResult(
                 context.environment(),
                 encoded.thenCompose(batch -> appender.appendBatch(batch, stream)),

@@ -33,8 +33,9 @@ import org.jspecify.annotations.Nullable;
  * usual.
  */
 public final class RecordPush {
-    /** Without the spool, a received record is kept for this long before a newer one may replace it. */
-    public static final long MEMORY_RETENTION_NANOS = Duration.ofSeconds(30).toNanos();
+    /** The records of a backlog of this age exceed the memory of a saturated node. */
+    private static final long SPOOLED_BACKLOG_AGE_NANOS = Duration.ofSeconds(15).toNanos();
+
     /** A received record is kept this much longer than the deferred backlog is old. */
     private static final long RETENTION_MARGIN_NANOS = Duration.ofSeconds(5).toNanos();
 
@@ -42,15 +43,12 @@ public final class RecordPush {
      * The backlog's age is unknown while members fail to answer, so the retention shrinks only by this factor per
      * update.
      */
-    private static final double RETENTION_DECAY = 0.995;
-    /** In a smaller cluster, reads batch by themselves and many are local. */
-    private static final int MIN_NODE_COUNT = 6;
+    private static final double RETENTION_DECAY = 0.98;
+    /** A deferred stage reads this many records at a time, in one request per node. */
+    private static final int READ_BATCH_RECORD_COUNT = 64;
 
-    /** A larger record is worth a request. */
+    /** Relaying and spooling a record of this size costs as much CPU as a request that reads it. */
     private static final int MAX_RECORD_SIZE_BYTES = 32 << 10;
-
-    /** About a second of appends. A longer retention would only make the garbage collector copy the records. */
-    private static final long MAX_APPENDED_BYTES_PER_CORE = 3 << 20;
 
     private static final int ENTRY_OVERHEAD_BYTES = 128;
 
@@ -68,21 +66,13 @@ public final class RecordPush {
             this.maxBytes = maxBytes;
         }
 
-        /**
-         * Drops {@code record} rather than one younger than {@code retentionNanos}. Records are used in order, so
-         * evicting the oldest would make every read of a long backlog a miss.
-         */
-        void addRecord(ByteString reference, byte[] record, long retentionNanos) {
+        void addRecord(ByteString reference, byte[] record) {
             long nowNanos = clock.getNanoTime();
             if (record.length <= MAX_RECORD_SIZE_BYTES
                     && records.putIfAbsent(reference, new Entry(record, nowNanos)) == null) {
                 sizeBytes += record.length + ENTRY_OVERHEAD_BYTES;
                 while (sizeBytes > maxBytes) {
                     Map.Entry<ByteString, Entry> oldest = records.firstEntry();
-                    if (nowNanos - oldest.getValue().addedNanos() < retentionNanos) {
-                        removeRecord(reference);
-                        return;
-                    }
                     removeRecord(oldest.getKey());
                     evictionListener.accept(oldest.getKey(), oldest.getValue());
                 }
@@ -107,7 +97,6 @@ public final class RecordPush {
     private final BooleanSupplier isDiskFull;
     private long backlogAgeNanos;
     private long hitCount;
-    private boolean isSpoolEnabled;
 
     public RecordPush(
             NodeEnvironment environment, Membership membership, TaskExecutor diskExecutor, BooleanSupplier isDiskFull) {
@@ -115,9 +104,7 @@ public final class RecordPush {
         this.clock = environment.getEventLoop();
         this.membership = membership;
         long budgetBytes = MemoryShare.PUSHED_RECORDS.getBytes(environment);
-        long appendedBytes = Math.min(
-                budgetBytes / 4,
-                MAX_APPENDED_BYTES_PER_CORE * environment.getWorkers().getThreadCount());
+        long appendedBytes = budgetBytes / 4;
         appendedRecords = new Cache(appendedBytes, (_, _) -> {});
         long spoolBytes = budgetBytes / 4;
         spool = new RecordSpool(environment, diskExecutor, spoolBytes);
@@ -126,28 +113,44 @@ public final class RecordPush {
                 (double) hitCount);
     }
 
-    public static boolean isEnabled(ClusterMap map) {
-        return map.nodes().size() >= MIN_NODE_COUNT;
+    /**
+     * Removes the appended records of {@code references}, and returns up to {@code maxBytes} that {@code nodeId} lacks.
+     */
+    public List<PushedRecord> takeAppendedRecords(List<ByteString> references, int nodeId, int maxBytes) {
+        ClusterMap map = membership.getMap();
+        // The fewer nodes there are, the more reads share a request, and the smaller a record must be to repay a spool.
+        int maxRecordBytes = backlogAgeNanos < SPOOLED_BACKLOG_AGE_NANOS
+                ? MAX_RECORD_SIZE_BYTES
+                : MAX_RECORD_SIZE_BYTES
+                        / Math.ceilDiv(READ_BATCH_RECORD_COUNT, map.nodes().size());
+        List<PushedRecord> records = new ArrayList<>();
+        int remainingBytes = maxBytes;
+        for (ByteString reference : references) {
+            byte[] record = appendedRecords.removeRecord(reference);
+            if (record != null
+                    && record.length <= Math.min(maxRecordBytes, remainingBytes)
+                    && !RecordLocation.decode(reference.toByteArray())
+                            .listNodeIds(map)
+                            .contains(nodeId)) {
+                remainingBytes -= record.length;
+                records.add(wrapRecord(reference, record));
+            }
+        }
+        return records;
     }
 
-    /** Returns a record that this node has just appended, or null. */
-    public byte @Nullable [] findAppendedRecord(ByteString reference) {
-        Entry entry = appendedRecords.records.get(reference);
-        return entry == null ? null : entry.record();
+    public static boolean isEnabled(ClusterMap map) {
+        return map.nodes().size() >= 6;
     }
 
     public void addReceivedRecords(List<PushedRecord> records) {
         records.forEach(pushed -> receivedRecords.addRecord(
-                pushed.getBodyReference(),
-                pushed.getRecord().toByteArray(),
-                isSpoolEnabled ? 0 : MEMORY_RETENTION_NANOS));
+                pushed.getBodyReference(), pushed.getRecord().toByteArray()));
     }
 
-    public void setSpoolEnabled(boolean isSpoolEnabled) {
-        this.isSpoolEnabled = isSpoolEnabled;
-    }
-
-    /** Sets the age of the oldest output that a deferred stage has yet to process. Called about every 50 ms. */
+    /**
+     * Sets the age of the oldest output that a deferred stage has yet to process. Called once per heartbeat interval.
+     */
     public void setBacklogAgeNanos(long ageNanos) {
         backlogAgeNanos = Math.max(ageNanos, (long) ((double) backlogAgeNanos * RETENTION_DECAY));
         spool.deleteOldFiles(isDiskFull.getAsBoolean() ? 0 : backlogAgeNanos + RETENTION_MARGIN_NANOS);
@@ -176,17 +179,15 @@ public final class RecordPush {
     }
 
     public void addAppendedRecords(RecordLocation first, List<byte[]> records) {
-        if (isEnabled(membership.getMap())) {
-            for (int index = 0; index < records.size(); index++) {
-                appendedRecords.addRecord(first.addToSequence(index).toByteString(), records.get(index), 0);
-            }
+        for (int index = 0; index < records.size(); index++) {
+            appendedRecords.addRecord(first.addToSequence(index).toByteString(), records.get(index));
         }
     }
 
     /** Removes and returns a received record. If there is no intact one, returns the result of {@code fallback}. */
     CompletableFuture<byte[]> takeReceivedRecord(
             RecordLocation location, Supplier<CompletableFuture<byte[]>> fallback) {
-        RecordSpool.Read read = isEnabled(membership.getMap()) ? takeRecord(location.toByteString()) : null;
+        RecordSpool.Read read = takeRecord(location.toByteString());
         if (read == null) {
             return fallback.get();
         }
@@ -208,8 +209,7 @@ public final class RecordPush {
 
     /** A record that is older than the backlog has been processed without its pushed copy. */
     private void spoolRecord(ByteString reference, Entry entry) {
-        if (isSpoolEnabled
-                && backlogAgeNanos > 0
+        if (backlogAgeNanos > 0
                 && clock.getNanoTime() - entry.addedNanos() < backlogAgeNanos + RETENTION_MARGIN_NANOS
                 && !isDiskFull.getAsBoolean()) {
             spool.addRecord(reference, entry.record());

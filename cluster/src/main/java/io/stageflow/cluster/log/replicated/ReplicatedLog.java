@@ -185,7 +185,14 @@ public final class ReplicatedLog implements MessageLog {
         if (writer == null || !writer.getStreamId().equals(stream.streamId)) {
             writer = new StreamWriter(context, appender, recordPush, stream);
         }
-        return writer.append(content, self.sourceLoad);
+        return writer.append(content);
+    }
+
+    @Override
+    public void endLinger() {
+        if (writer != null) {
+            writer.endLinger();
+        }
     }
 
     @Override

@@ -149,7 +149,6 @@ public final class MicroRaftGroups implements RaftGroups {
 
     @Override
     public void setSourceLoad(double sourceLoad) {
-        wal.setSourceLoad(sourceLoad);
         context.sourceLoad = sourceLoad;
     }
 
@@ -302,9 +301,7 @@ public final class MicroRaftGroups implements RaftGroups {
                     batch.addMessages(heartbeat);
                 }
             }
-            return batch.setSpeed(followerBudget.addLimits(context.slowNodes
-                            .createReport(partnerNodeId)
-                            .setLingerNanos(wal.getMinWriteIntervalNanos())))
+            return batch.setSpeed(followerBudget.addLimits(context.slowNodes.createReport(partnerNodeId)))
                     .build()
                     .toByteString();
         }

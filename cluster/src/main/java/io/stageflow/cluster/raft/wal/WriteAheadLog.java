@@ -6,7 +6,6 @@ import io.stageflow.cluster.io.MemoryShare;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.raft.proto.RaftEntry;
 import io.stageflow.cluster.raft.proto.WalRecord;
-import io.stageflow.control.batch.BatchController;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.scheduler.Priority;
 import io.stageflow.core.scheduler.TaskExecutor;
@@ -30,7 +29,6 @@ public final class WriteAheadLog {
     private static final int RETAINED_SEGMENT_COUNT = 16;
     private static final Duration RETRY_DELAY = Duration.ofMillis(500);
     private static final Duration FLUSH_RETRY_DELAY = Duration.ofSeconds(10);
-    private static final Duration SATURATED_WRITE_INTERVAL = Duration.ofMillis(30);
     private static final Duration SCRUB_INTERVAL = Duration.ofMillis(500);
     private static final int SCRUB_STEP_BYTES = 512 << 10;
 
@@ -72,8 +70,6 @@ public final class WriteAheadLog {
     private final long maxPendingBytes;
     private Batch pending = new Batch(0);
     private @Nullable Batch inFlight;
-    private long minWriteIntervalNanos;
-    private long lastWriteNanos;
     private boolean isWriteScheduled;
     private boolean isFailing;
     private boolean isStoreWritable = true;
@@ -89,7 +85,6 @@ public final class WriteAheadLog {
         this.environment = environment;
         this.owner = owner;
         this.background = background;
-        this.lastWriteNanos = environment.getEventLoop().getNanoTime();
         this.segments = new WalSegments(environment.getDisk());
         this.writer = environment.createBlockingExecutor("raft-wal", 1);
         // Replay reads a whole segment into memory.
@@ -110,15 +105,6 @@ public final class WriteAheadLog {
         onReplayed.run();
         startSegment(segmentId);
         scheduleScrub();
-    }
-
-    /** Spaces the writes of a busy node, so that the entries of several leaders share an fsync. */
-    public void setSourceLoad(double sourceLoad) {
-        minWriteIntervalNanos = BatchController.scaleInterval(0, SATURATED_WRITE_INTERVAL.toNanos(), sourceLoad);
-    }
-
-    public long getMinWriteIntervalNanos() {
-        return minWriteIntervalNanos;
     }
 
     /** Queues {@code record} and returns its position. */
@@ -237,14 +223,7 @@ public final class WriteAheadLog {
     private void scheduleWrite() {
         if (!isWriteScheduled && inFlight == null && (pending.sizeBytes > 0 || needsNewSegment)) {
             isWriteScheduled = true;
-            long delayNanos = lastWriteNanos
-                    + minWriteIntervalNanos
-                    - environment.getEventLoop().getNanoTime();
-            if (delayNanos > 0) {
-                environment.getEventLoop().schedule(delayNanos, this::startWrite);
-            } else {
-                environment.getEventLoop().execute(this::startWrite);
-            }
+            environment.getEventLoop().execute(this::startWrite);
         }
     }
 
@@ -253,7 +232,6 @@ public final class WriteAheadLog {
             startSegment(WalSegments.getSegmentId(pending.position) + 1);
         }
         isWriteScheduled = false;
-        lastWriteNanos = environment.getEventLoop().getNanoTime();
         Batch batch = pending;
         inFlight = batch;
         long endPosition = batch.position + batch.sizeBytes;
