@@ -194,9 +194,9 @@ public final class DeliveryRouter {
         behindPartitionIds = partitionIds;
     }
 
-    /** Returns how long a delivery normally lingers at all hops together. */
+    /** Returns how long a delivery normally lingers beyond the 150 ms that the admission target includes. */
     public long getExtraLingerNanos() {
-        return forwarder.writerLinger.getMaxDelayNanos() * 3 / 2;
+        return Math.max(0, forwarder.writerLinger.getMaxDelayNanos() * 3 / 2 - 150_000_000);
     }
 
     private PartitionQueue getQueue(int partitionId) {

@@ -161,21 +161,26 @@ final class StreamTakeover<I> {
                 RecoveredRequest request = waitingRequests.remove();
                 long sequence = request.messageId.sequence();
                 runningCount++;
-                CompletableFuture<List<Long>> registered = runsOneAtATime
-                        ? attempts.beginAttempt(streamId, sequence)
-                        : CompletableFuture.completedFuture(List.of());
+                // The read can take long, and another holder may die on this record meanwhile.
                 Futures.handleResult(
                         environment,
-                        registered.thenCompose(deadSequences -> request.record
+                        request.record
                                 .recover()
-                                .thenCompose(
-                                        recovered -> request.process(recovered, deadSequences.contains(sequence)))),
+                                .thenCompose(recovered -> registerRecord(sequence)
+                                        .thenCompose(deadSequences ->
+                                                request.process(recovered, deadSequences.contains(sequence)))),
                         _ -> endRequest(),
                         _ -> endRequest());
             }
             if (runningCount == 0) {
                 processed.complete(null);
             }
+        }
+
+        private CompletableFuture<List<Long>> registerRecord(long sequence) {
+            return runsOneAtATime
+                    ? attempts.beginAttempt(streamId, sequence)
+                    : CompletableFuture.completedFuture(List.of());
         }
 
         private void endRequest() {

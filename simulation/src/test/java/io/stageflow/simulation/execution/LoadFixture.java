@@ -96,6 +96,11 @@ final class LoadFixture {
         return values.stream().sorted().toList().get((int) (fraction * (values.size() - 1)));
     }
 
+    /** Makes linger small against the delays that a test measures, and each second a whole number of rounds. */
+    void shortenRounds() {
+        cluster.listRunningNodes().forEach(node -> node.getDeliveryForwarder().setMaxRound(Duration.ofMillis(100)));
+    }
+
     Period runLoad(double requestsPerSecond, int seconds) {
         period = new Period();
         for (int index = 0; index < requestsPerSecond * seconds; index++) {

@@ -31,6 +31,7 @@ class OverloadTest {
     @Test
     void holdsGoodputWithinOneSecondOfTenfoldLoad() {
         LoadFixture fixture = createFixture(3);
+        fixture.shortenRounds();
         for (int cycle = 0; cycle < 2; cycle++) {
             fixture.runLoad(30 * NODE_CAPACITY, cycle == 0 ? 2 : 1);
             for (int second = 0; second < 3; second++) {
@@ -104,7 +105,8 @@ class OverloadTest {
         fixture.runLoad(1500, 5);
         LoadFixture.Period period = fixture.runLoad(1500, 4);
         assertThat(period.getAdmittedShare(_ -> true)).isGreaterThan(0.99);
-        assertThat(computePercentile(period.deliveryMillis, 0.99)).isLessThan(500);
+        // The stage takes 200 ms, and the delivery lingers for up to 450 ms.
+        assertThat(computePercentile(period.deliveryMillis, 0.99)).isLessThan(800);
     }
 
     @Test

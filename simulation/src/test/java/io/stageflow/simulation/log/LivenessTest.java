@@ -83,7 +83,7 @@ class LivenessTest {
         LogCluster cluster = new LogCluster(1, 4);
         for (int count = 1; count <= 300; count++) {
             cluster.sendRequests(0, List.of("a"), 1, 10);
-            cluster.simulation.advanceTime(Duration.ofMillis(50));
+            cluster.awaitElements("a", count);
         }
         double appliedCount = cluster.machines.sumMetric("keyed_applied_items");
         int sourceId = cluster.listMemberIds("a").getFirst();
