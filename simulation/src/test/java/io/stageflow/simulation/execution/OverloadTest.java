@@ -33,7 +33,7 @@ class OverloadTest {
         LoadFixture fixture = createFixture(3);
         fixture.shortenRounds();
         for (int cycle = 0; cycle < 2; cycle++) {
-            fixture.runLoad(30 * NODE_CAPACITY, cycle == 0 ? 2 : 1);
+            fixture.runLoad(30 * NODE_CAPACITY, cycle == 0 ? 3 : 1);
             for (int second = 0; second < 3; second++) {
                 LoadFixture.Period period = fixture.runLoad(30 * NODE_CAPACITY, 1);
                 assertThat(period.goodput).isGreaterThan(0.9 * 3 * NODE_CAPACITY);
