@@ -10,15 +10,19 @@ import com.google.protobuf.ByteString;
 import io.stageflow.cluster.keyed.proto.AppliedSequences;
 import io.stageflow.cluster.keyed.proto.BatchOutcome;
 import io.stageflow.cluster.keyed.proto.BatchOutcomes;
+import io.stageflow.cluster.keyed.proto.CommandResult;
 import io.stageflow.cluster.keyed.proto.CompletedReleases;
 import io.stageflow.cluster.keyed.proto.DeliveryBatch;
 import io.stageflow.cluster.keyed.proto.DeliveryRecord;
 import io.stageflow.cluster.keyed.proto.ItemIds;
+import io.stageflow.cluster.keyed.proto.KeyList;
 import io.stageflow.cluster.keyed.proto.KeyedCommand;
 import io.stageflow.cluster.keyed.proto.KeyedQuery;
+import io.stageflow.cluster.keyed.proto.MemberDescription;
 import io.stageflow.cluster.keyed.proto.MergedBatches;
 import io.stageflow.cluster.keyed.proto.PartitionOperation;
 import io.stageflow.cluster.keyed.proto.ReplayEnd;
+import io.stageflow.cluster.keyed.proto.Restore;
 import io.stageflow.cluster.keyed.proto.StageVersion;
 import io.stageflow.cluster.keyed.proto.StreamDeliveries;
 import io.stageflow.cluster.keyed.proto.StreamKey;
@@ -31,9 +35,11 @@ import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.util.SequenceSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Runs a keyed stage in a partition, and makes every operation idempotent. Owned by the event loop. */
 public final class KeyedStateMachine<I> implements GroupStateMachine {
@@ -42,6 +48,7 @@ public final class KeyedStateMachine<I> implements GroupStateMachine {
     private final StageCalls<I> stage;
     private final StageVersions versions;
     private long duplicateCount;
+    private volatile long copyEpochMicros;
 
     public KeyedStateMachine(Graph.KeyedVertex<I> vertex, Metrics metrics) {
         this.stage = new StageCalls<>(vertex, metrics);
@@ -65,19 +72,37 @@ public final class KeyedStateMachine<I> implements GroupStateMachine {
         return versions.ownVersion;
     }
 
+    void setCopyEpochMicros(long copyEpochMicros) {
+        this.copyEpochMicros = copyEpochMicros;
+    }
+
     @Override
     public ByteString describeCode() {
-        return versions.ownVersion.toByteString();
+        return MemberDescription.newBuilder()
+                .setVersion(versions.ownVersion)
+                .setCopyEpochMicros(copyEpochMicros)
+                .build()
+                .toByteString();
     }
 
     @Override
     public byte[] createTermOperation(List<ByteString> memberCodes) {
-        StageVersion version = versions.selectInitialVersion(
-                memberCodes.stream().map(code -> Codec.decodeTrusted(StageVersion::parseFrom, code.toByteArray())));
-        return PartitionOperation.newBuilder()
-                .setInitialVersion(version)
-                .build()
-                .toByteArray();
+        List<MemberDescription> members = Stream.concat(Stream.of(describeCode()), memberCodes.stream())
+                .map(code -> Codec.<MemberDescription>decodeTrusted(MemberDescription::parseFrom, code.toByteArray()))
+                .toList();
+        PartitionOperation.Builder operation = PartitionOperation.newBuilder()
+                .setInitialVersion(
+                        versions.selectInitialVersion(members.stream().map(MemberDescription::getVersion)));
+        LongSummaryStatistics copyTimes = members.stream()
+                .mapToLong(MemberDescription::getCopyEpochMicros)
+                .filter(micros -> micros != 0)
+                .distinct()
+                .summaryStatistics();
+        // Two copies may both lack an operation that only they had acknowledged.
+        if (copyTimes.getCount() >= 2) {
+            operation.getRestoreBuilder().setEpochMicros(copyTimes.getMax());
+        }
+        return operation.build().toByteArray();
     }
 
     @Override
@@ -93,6 +118,9 @@ public final class KeyedStateMachine<I> implements GroupStateMachine {
     @Override
     public byte[] applyOperation(int groupId, KeyValueTransaction state, byte[] encodedOperation) {
         PartitionOperation operation = Codec.decodeTrusted(PartitionOperation::parseFrom, encodedOperation);
+        if (operation.hasRestore()) {
+            applyRestore(groupId, state, operation.getRestore());
+        }
         return switch (operation.getKindCase()) {
             case DELIVERIES -> applyBatches(groupId, state, operation.getDeliveries());
             case COMMAND -> applyCommand(groupId, state, operation.getCommand());
@@ -108,14 +136,36 @@ public final class KeyedStateMachine<I> implements GroupStateMachine {
             }
             case RETRIED_ITEMS -> stage.retryItems(openTransaction(groupId, state), operation.getRetriedItems());
             case DISCARDED_ITEMS -> discardItems(groupId, state, operation.getDiscardedItems());
-            case KIND_NOT_SET ->
-                throw new IllegalStateException("groupId=" + groupId + " committed an operation of a newer version");
+            case KIND_NOT_SET -> {
+                if (!operation.hasRestore()) {
+                    throw new IllegalStateException(
+                            "groupId=" + groupId + " committed an operation of a newer version");
+                }
+                yield NO_RESULT;
+            }
         };
+    }
+
+    private void applyRestore(int groupId, KeyValueTransaction state, Restore restore) {
+        if (restore.getEpochMicros() > readNumber(state, PartitionLayout.RESTORE_TIME_KEY)) {
+            writeNumber(state, PartitionLayout.RESTORE_TIME_KEY, restore.getEpochMicros());
+            applyPossibleLoss(groupId, state, /* hasLostMajority= */ restore.getIsDeclared());
+        }
     }
 
     @Override
     public byte[] runQuery(int groupId, KeyValueReader state, byte[] encodedQuery) {
         KeyedQuery query = Codec.decodeTrusted(KeyedQuery::parseFrom, encodedQuery);
+        if (query.hasKeysAfter() && getReplayId(state) == 0) {
+            return CommandResult.newBuilder()
+                    .setResult(KeyList.newBuilder()
+                            .addAllKeys(PartitionLayout.listKeys(
+                                    state, query.getKeysAfter().getKeysList()))
+                            .build()
+                            .toByteString())
+                    .build()
+                    .toByteArray();
+        }
         if (query.hasFailedItemsFrom()) {
             return FailedItemTable.readPage(state, query.getFailedItemsFrom()).toByteArray();
         }

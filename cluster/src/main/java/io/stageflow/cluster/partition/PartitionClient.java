@@ -3,9 +3,11 @@ package io.stageflow.cluster.partition;
 import com.google.protobuf.ByteString;
 import io.stageflow.cluster.keyed.proto.ChangeWatch;
 import io.stageflow.cluster.keyed.proto.CommandResult;
+import io.stageflow.cluster.keyed.proto.KeyList;
 import io.stageflow.cluster.keyed.proto.KeyedCommand;
 import io.stageflow.cluster.keyed.proto.KeyedQuery;
 import io.stageflow.cluster.keyed.proto.PartitionOperation;
+import io.stageflow.cluster.keyed.proto.Restore;
 import io.stageflow.cluster.log.MessageLog;
 import io.stageflow.cluster.log.StreamId;
 import io.stageflow.cluster.membership.Membership;
@@ -17,11 +19,15 @@ import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.EventLoop;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Commands and queries of the keyed stage, from any thread. */
 public final class PartitionClient implements KeyedClient {
@@ -127,6 +133,45 @@ public final class PartitionClient implements KeyedClient {
         CompletableFuture<Void> changed = new CompletableFuture<>();
         eventLoop.execute(() -> watchers.awaitChange(partitionId, watch, changed));
         return changed;
+    }
+
+    public int getPartitionCount() {
+        return membership.getMap().getPartitionCount();
+    }
+
+    /**
+     * Returns the next keys that have entries, from the start if {@code previousKey} is null. The last page is empty.
+     */
+    public CompletableFuture<List<String>> listKeys(int partitionId, @Nullable String previousKey) {
+        byte[] query = KeyedQuery.newBuilder()
+                .setKeysAfter(KeyList.newBuilder()
+                        .addAllKeys(Stream.ofNullable(previousKey).toList()))
+                .build()
+                .toByteArray();
+        return runOnEventLoop(() -> groups.runQuery(partitionId, query, TIMEOUT))
+                .thenApply(result -> Codec.decodeTrusted(KeyList::parseFrom, decodeResult(result))
+                        .getKeysList());
+    }
+
+    /** Declares that the partition has lost acknowledged operations, which raises its loss generation. */
+    public CompletableFuture<?> declareRestore(int partitionId) {
+        return runOnEventLoop(() -> groups.replicate(
+                partitionId,
+                PartitionOperation.newBuilder()
+                        .setRestore(Restore.newBuilder()
+                                .setEpochMicros(TimeUnit.MILLISECONDS.toMicros(eventLoop.getEpochMillis()))
+                                .setIsDeclared(true))
+                        .build()
+                        .toByteArray(),
+                TIMEOUT));
+    }
+
+    /**
+     * Sets the time at which this node found that its data directory is a copy, or 0 once it has caught up. A partition
+     * with two such members replays the message log.
+     */
+    public void setCopyEpochMicros(long copyEpochMicros) {
+        stateMachine.setCopyEpochMicros(copyEpochMicros);
     }
 
     private int findPartitionId(String key) {

@@ -26,6 +26,7 @@ public final class PartitionLayout {
     static final byte[] GAPS_END_KEY = {14};
     static final byte[] STAGE_VERSION_KEY = {15};
     static final byte[] FAILED_ITEM_COUNT_KEY = {17};
+    static final byte[] RESTORE_TIME_KEY = {30};
 
     static final byte APPLIED_SEQUENCES = 0;
     static final byte LOWEST_PENDING_COMMAND = 2;
@@ -35,7 +36,28 @@ public final class PartitionLayout {
     /** This many deletions cost less than one scan. */
     private static final int MAX_BLIND_DELETION_COUNT = 16;
 
+    /** Each listed key costs one seek on the event loop. */
+    private static final int KEY_PAGE_SIZE = 64;
+
     private PartitionLayout() {}
+
+    /** Returns a page of the keys that have entries and follow the last of {@code previousKeys}, if there is one. */
+    static List<String> listKeys(KeyValueReader state, List<String> previousKeys) {
+        List<String> keys = new ArrayList<>();
+        for (int keyCount = 0; keyCount == keys.size() && keyCount < KEY_PAGE_SIZE; keyCount++) {
+            List<String> listedKeys = keys.isEmpty() ? previousKeys : keys;
+            byte[] startKey = {1};
+            if (!listedKeys.isEmpty()) {
+                startKey = createStatePrefix(listedKeys.getLast());
+                startKey[startKey.length - 1]++; // UTF-8 has no byte 0xFF.
+            }
+            state.scan(startKey, new byte[] {2}, (entryKey, _) -> {
+                keys.add(new String(entryKey, 3, ByteBuffer.wrap(entryKey).getShort(1), UTF_8));
+                return false;
+            });
+        }
+        return keys;
+    }
 
     static byte[] createStatePrefix(String key) {
         byte[] keyBytes = key.getBytes(UTF_8);

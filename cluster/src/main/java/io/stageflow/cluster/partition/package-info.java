@@ -23,6 +23,7 @@
  * 15                                  -> StageVersion in effect; if absent, version 1
  * 16 nodeId(4) epoch(8) sequence(8) key -> FailedItem
  * 17                                  -> number of failed items (8)
+ * 30                                  -> time of the last Restore (8)
  * }</pre>
  *
  * <p>A delivery record carries all keys of its message in one partition, so deduplicating by message id per partition

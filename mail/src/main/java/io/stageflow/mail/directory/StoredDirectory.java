@@ -61,6 +61,13 @@ public final class StoredDirectory implements UserDirectory, AutoCloseable {
     }
 
     @Override
+    public CompletableFuture<Optional<String>> findMailbox(String userName) {
+        return findUser(userName)
+                .thenCompose(user -> resolveAccounts(user.stream().toList()))
+                .thenApply(accounts -> accounts.stream().map(Account::mailbox).findFirst());
+    }
+
+    @Override
     public void close() {
         lookupPool.shutdown();
         loginPool.shutdown();

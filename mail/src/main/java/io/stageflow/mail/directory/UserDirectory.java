@@ -25,6 +25,12 @@ public interface UserDirectory {
     /** Resolves letter case, a plus tag and aliases. Returns an empty list for an unknown address. */
     CompletableFuture<List<Account>> resolveRecipient(String address);
 
+    /** Returns the mailbox of the user with the login name {@code userName}. */
+    default CompletableFuture<Optional<String>> findMailbox(String userName) {
+        return resolveRecipient(userName)
+                .thenApply(accounts -> accounts.stream().map(Account::mailbox).findFirst());
+    }
+
     /** Returns the account if {@code password} is correct for {@code userName}. */
     CompletableFuture<Optional<Account>> authenticate(String userName, String password);
 

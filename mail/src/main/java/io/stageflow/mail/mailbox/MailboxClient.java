@@ -145,7 +145,7 @@ public record MailboxClient(KeyedClient keyedClient, String mailbox, long uidVal
         executeCommand(MailboxCommand.newBuilder().setDeleteFolder(name));
     }
 
-    private void expungeMessages(int folderId, SequenceSet uids, boolean requiresDeletedFlag) {
+    public void expungeMessages(int folderId, SequenceSet uids, boolean requiresDeletedFlag) {
         splitBatches(uids)
                 .forEach(batch -> executeCommand(MailboxCommand.newBuilder()
                         .setFolderId(folderId)

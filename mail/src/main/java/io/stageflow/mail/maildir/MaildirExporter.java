@@ -1,7 +1,5 @@
 package io.stageflow.mail.maildir;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.BodyReader;
 import io.stageflow.core.graph.GraphRuntime;
@@ -16,6 +14,7 @@ import io.stageflow.mail.proto.Envelope;
 import io.stageflow.mail.proto.FolderEntry;
 import io.stageflow.mail.proto.MailboxReply;
 import io.stageflow.mail.proto.StoredMessage;
+import io.stageflow.server.config.PrivateFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
@@ -95,7 +94,7 @@ public final class MaildirExporter {
             deleteOtherFolders(tree, states.keySet());
         }
         tree.writeSubscriptions(Folders.listSubscriptions(client.readCatalog()));
-        syncFileSystem(root);
+        PrivateFiles.syncFileSystem(root);
         Files.deleteIfExists(tree.getUnfinishedMarker());
         IOUtils.fsync(root, true);
         errorsByFolder.keySet().retainAll(states.keySet());
@@ -143,15 +142,6 @@ public final class MaildirExporter {
             if (!names.contains(folder.name()) && new ExportedFolder(folder, 0).deleteObsoleteFiles()) {
                 IOUtils.rm(folder.directory());
             }
-        }
-    }
-
-    /** One syncfs(2) costs far less than an fsync per message. */
-    private static void syncFileSystem(Path root) throws IOException {
-        Process process = new ProcessBuilder("sync", "-f", root.toAbsolutePath().toString()).start();
-        String error = new String(process.getErrorStream().readAllBytes(), UTF_8);
-        if (process.onExit().join().exitValue() != 0) {
-            throw new IOException(error.strip());
         }
     }
 

@@ -1,11 +1,10 @@
 package io.stageflow.mail.maildir;
 
-import io.stageflow.core.graph.Admission;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.GraphRuntime;
-import io.stageflow.core.graph.SourceSession;
 import io.stageflow.core.graph.Upload;
 import io.stageflow.mail.mailbox.Folders;
+import io.stageflow.mail.mailbox.ImportSession;
 import io.stageflow.mail.mailbox.Keywords;
 import io.stageflow.mail.mailbox.MailboxClient;
 import io.stageflow.mail.mailbox.MailboxException;
@@ -16,36 +15,28 @@ import io.stageflow.mail.proto.FolderEntry;
 import io.stageflow.mail.proto.FolderState;
 import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.mail.proto.MailboxReply;
+import io.stageflow.mail.proto.StoredMessage;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.commons.codec.digest.DigestUtils;
-import org.jspecify.annotations.Nullable;
 
-/** One call of an import. It uses only the lower half of the node's admission window, so inbound mail comes first. */
+/** One call of an import. */
 public final class MaildirImporter {
-    private static final double MAX_LOAD = 0.5;
-    private static final int MAX_PENDING_COMMIT_COUNT = 1024;
-    private static final Duration ADMISSION_RETRY_DELAY = Duration.ofMillis(20);
-
-    private final SourceSession<Envelope> session;
+    private final ImportSession session;
     private final MailboxClient client;
     private final ImportOptions options;
     private final BooleanSupplier mayContinue;
@@ -54,20 +45,16 @@ public final class MaildirImporter {
     /** The ids of the folders that have messages from an earlier call. */
     private final Map<MaildirFolder, Integer> resumedFolderIds = new LinkedHashMap<>();
 
-    private final ArrayDeque<CompletableFuture<String>> pendingCommits = new ArrayDeque<>();
     /** The mailbox of which the Maildir is an export, or an empty string. */
     private String exportedMailbox = "";
 
     private boolean hasSourceFiles;
-    private long messageCount;
-    private @Nullable String firstQueueId;
-    private String lastQueueId = "";
 
     /** Creates an importer that stops between messages once {@code mayContinue} returns false. */
     public MaildirImporter(
             GraphRuntime<Envelope> runtime, String mailbox, ImportOptions options, BooleanSupplier mayContinue) {
         this.options = options;
-        this.session = runtime.getSource().openSession();
+        this.session = new ImportSession(runtime.getSource(), mailbox, mayContinue);
         this.client = new MailboxClient(runtime.getKeyedClient(), mailbox);
         this.mayContinue = mayContinue;
     }
@@ -89,11 +76,11 @@ public final class MaildirImporter {
                 }
             } catch (IOException | InvalidPathException | MailboxException failure) {
                 errors.add("directory=" + folder.directory() + ": " + describeFailure(failure));
-                awaitCommits(0);
+                session.awaitCommits();
             }
         }
         for (Map.Entry<MaildirFolder, Integer> entry : resumedFolderIds.entrySet()) {
-            if (messageCount > 0 && !mayContinue.getAsBoolean()) {
+            if (session.getMessageCount() > 0 && !mayContinue.getAsBoolean()) {
                 return createProgress(/* isComplete= */ false);
             }
             copyChanges(entry.getKey(), entry.getValue());
@@ -106,7 +93,7 @@ public final class MaildirImporter {
         if (!errors.isEmpty()) {
             errors.addAll(warnings);
             progress.queueIdRanges()
-                    .forEach(range -> errors.add(messageCount + " other messages are queued as " + range));
+                    .forEach(range -> errors.add(session.getMessageCount() + " other messages are queued as " + range));
             throw new IOException("The import is incomplete.\n" + String.join("\n", errors));
         }
         return progress;
@@ -121,11 +108,7 @@ public final class MaildirImporter {
     }
 
     private TransferProgress createProgress(boolean isComplete) {
-        return new TransferProgress(
-                messageCount,
-                isComplete,
-                warnings,
-                firstQueueId == null ? List.of() : List.of(firstQueueId + " to " + lastQueueId));
+        return new TransferProgress(session.getMessageCount(), isComplete, warnings, session.listQueueIdRanges());
     }
 
     /** Returns whether no message remains. */
@@ -148,7 +131,7 @@ public final class MaildirImporter {
             }
             return commitFile(command, uid, file, source.parseFlags(file));
         });
-        awaitCommits(0);
+        session.awaitCommits();
         if (isComplete) {
             source.requireAllListed();
             action.setLastSourceUid(source.uidList.getLastUid());
@@ -231,45 +214,16 @@ public final class MaildirImporter {
         }
     }
 
-    /** Returns false if the call must end. Commits run concurrently, so that they share an fsync. */
+    /** Returns false if the call must end. */
     private boolean commitFile(MailboxCommand.Builder command, long uid, Path file, FlagSet flags)
             throws IOException, InterruptedException {
-        while (mayContinue.getAsBoolean()) {
-            if (session.admitRequest(Files.size(file), MAX_LOAD)
-                    instanceof Admission.Admitted<Envelope>(Upload<Envelope> upload)) {
-                MailboxCommand.Import.Builder action = command.getImportMessagesBuilder();
-                try {
-                    action.addMessagesBuilder()
-                            .setFlags(flags)
-                            .getMessageBuilder()
-                            .setUid(uid)
-                            .setReceivedEpochSeconds(
-                                    Files.getLastModifiedTime(file).toInstant().getEpochSecond())
-                            .setSizeBytes(uploadFile(file, upload));
-                } catch (IOException | RuntimeException failure) {
-                    upload.abort();
-                    throw failure;
-                }
-                pendingCommits.add(MessageUploads.commitMessage(upload, client.mailbox(), command));
-                action.clearMessages().setPreviousSourceUid(uid);
-                messageCount++;
-                awaitCommits(MAX_PENDING_COMMIT_COUNT);
-                return true;
-            }
-            if (pendingCommits.isEmpty()) {
-                Thread.sleep(ADMISSION_RETRY_DELAY);
-            } else {
-                awaitCommits(pendingCommits.size() - 1);
-            }
-        }
-        return false;
-    }
-
-    private void awaitCommits(int maxPendingCount) throws IOException {
-        while (pendingCommits.size() > maxPendingCount) {
-            lastQueueId = MessageUploads.awaitCompletion(pendingCommits.remove());
-            firstQueueId = Objects.requireNonNullElse(firstQueueId, lastQueueId);
-        }
+        StoredMessage message = StoredMessage.newBuilder()
+                .setUid(uid)
+                .setReceivedEpochSeconds(
+                        Files.getLastModifiedTime(file).toInstant().getEpochSecond())
+                .setSizeBytes(Files.size(file))
+                .build();
+        return session.commitMessage(command, message, flags, upload -> uploadFile(file, upload));
     }
 
     /**

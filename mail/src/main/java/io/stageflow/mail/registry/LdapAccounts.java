@@ -23,7 +23,6 @@ public final class LdapAccounts {
 
     private final AccountRegistry registry;
     private final AtomicReferenceArray<@Nullable CachedMailbox> cache = new AtomicReferenceArray<>(CACHE_SLOT_COUNT);
-    private volatile long startEpochMillis;
 
     public LdapAccounts(AccountRegistry registry) {
         this.registry = registry;
@@ -97,10 +96,7 @@ public final class LdapAccounts {
 
     /** Mail that no entry owns goes only to an entry that existed before the registry was used with LDAP. */
     private String chooseMailbox(List<Assignment> history, User user) {
-        if (startEpochMillis == 0) {
-            readRoot();
-        }
-        boolean predatesRegistry = user.createdEpochMillis() <= startEpochMillis;
+        boolean predatesRegistry = user.createdEpochMillis() <= readRoot().getLdapStartEpochMillis();
         if (history.isEmpty() && (predatesRegistry || registry.countMessages(user.address()) == 0)) {
             return user.address();
         }
@@ -113,13 +109,11 @@ public final class LdapAccounts {
 
     /** The first call in a cluster records the start time. */
     private RegistryRoot readRoot() {
-        RegistryRoot newRoot = registry.updateRoot(root -> {
+        return registry.updateRoot(root -> {
             if (root.getLdapStartEpochMillis() == 0) {
                 root.setLdapStartEpochMillis(System.currentTimeMillis());
             }
         });
-        startEpochMillis = newRoot.getLdapStartEpochMillis();
-        return newRoot;
     }
 
     private boolean mayBeReattached(User user) {

@@ -15,6 +15,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,6 +29,8 @@ public final class AdminClient implements AutoCloseable {
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
+
+    private static final byte[] NO_BODY = {};
 
     private final List<URI> urls;
     private final @Nullable String token;
@@ -65,6 +68,15 @@ public final class AdminClient implements AutoCloseable {
                 : parameters.entrySet().stream()
                         .map(entry -> entry.getKey() + "=" + URLEncoder.encode(String.valueOf(entry.getValue()), UTF_8))
                         .collect(Collectors.joining("&", path + "?", ""));
+        return Json.MAPPER.readValue(sendToAnyNode(method, target, NO_BODY), responseType);
+    }
+
+    /** Like {@link #sendRequest}, for a route of {@link AdminServer#addBinaryRoute}. */
+    public byte[] exchangeBytes(String path, byte[] request) throws InterruptedException {
+        return sendToAnyNode("POST", path, request);
+    }
+
+    private byte[] sendToAnyNode(String method, String target, byte[] body) throws InterruptedException {
         String lastFailure = "";
         URI preferredUrl = lastAnsweredUrl;
         for (URI url : Stream.concat(Stream.ofNullable(preferredUrl), urls.stream())
@@ -73,16 +85,16 @@ public final class AdminClient implements AutoCloseable {
             try {
                 if (!url.equals(preferredUrl)) {
                     // A paused node accepts connections, and would use up the whole request timeout.
-                    sendHttpRequest("GET", url.resolve("/ready"), PROBE_TIMEOUT);
+                    sendHttpRequest("GET", url.resolve("/ready"), NO_BODY, PROBE_TIMEOUT);
                 }
-                HttpResponse<String> response = sendHttpRequest(method, url.resolve(target), REQUEST_TIMEOUT);
+                HttpResponse<byte[]> response = sendHttpRequest(method, url.resolve(target), body, REQUEST_TIMEOUT);
                 lastAnsweredUrl = url;
                 if (response.statusCode() != 200) {
                     String message =
                             Json.MAPPER.readTree(response.body()).path("error").asString();
                     throw response.statusCode() == 503 ? createTemporaryError(message) : new UserError(message);
                 }
-                return Json.MAPPER.readValue(response.body(), responseType);
+                return response.body();
             } catch (IOException failure) {
                 lastFailure = url + ": " + failure;
             }
@@ -116,7 +128,7 @@ public final class AdminClient implements AutoCloseable {
     /** Returns the status of the node at {@code url}, or empty if it does not answer. */
     public Optional<NodeStatus> fetchStatus(URI url) throws InterruptedException {
         try {
-            return Optional.of(sendHttpRequest("GET", url.resolve("/status"), PROBE_TIMEOUT))
+            return Optional.of(sendHttpRequest("GET", url.resolve("/status"), NO_BODY, PROBE_TIMEOUT))
                     .filter(response -> response.statusCode() == 200)
                     .map(response -> Json.MAPPER.readValue(response.body(), NodeStatus.class));
         } catch (IOException _) {
@@ -129,15 +141,17 @@ public final class AdminClient implements AutoCloseable {
         client.close();
     }
 
-    private HttpResponse<String> sendHttpRequest(String method, URI url, Duration timeout)
+    private HttpResponse<byte[]> sendHttpRequest(String method, URI url, byte[] body, Duration timeout)
             throws IOException, InterruptedException {
-        HttpRequest.Builder request =
-                HttpRequest.newBuilder(url).timeout(timeout).method(method, HttpRequest.BodyPublishers.noBody());
+        HttpRequest.Builder request = HttpRequest.newBuilder(url)
+                .timeout(timeout)
+                .method(method, HttpRequest.BodyPublishers.ofByteArray(body));
         if (token != null && url.getScheme().equals("https")) {
             request.header("Authorization", "Bearer " + token);
         }
-        HttpResponse<String> response = client.send(request.build(), HttpResponse.BodyHandlers.ofString());
-        if (!response.headers().allValues("Content-Type").contains("application/json")) {
+        HttpResponse<byte[]> response = client.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+        if (Collections.disjoint(
+                response.headers().allValues("Content-Type"), List.of("application/json", AdminServer.BINARY_TYPE))) {
             throw new IOException("the response is not from a Stageflow admin API");
         }
         return response;

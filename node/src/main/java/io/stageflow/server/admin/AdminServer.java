@@ -14,12 +14,16 @@ import io.stageflow.server.config.UserError;
 import io.stageflow.server.tls.BearerToken;
 import io.stageflow.server.tls.NodeCredentials;
 import io.stageflow.server.tls.ReloadingKeyManager;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.SequenceInputStream;
 import java.net.InetSocketAddress;
 import java.net.URLDecoder;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -35,6 +39,11 @@ public final class AdminServer implements AutoCloseable {
         Response handleRequest(HttpExchange exchange) throws Exception;
     }
 
+    /** Produces the body of the response from that of the request. */
+    public interface BinaryHandler {
+        byte[] handleRequest(InputStream request) throws Exception;
+    }
+
     /** A complete HTTP response. */
     public record Response(int statusCode, String contentType, byte[] body) {
         public static Response createJson(int statusCode, Object value) {
@@ -48,6 +57,10 @@ public final class AdminServer implements AutoCloseable {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(AdminServer.class);
     private static final int MAX_CONNECTION_COUNT = 1024;
+    static final String BINARY_TYPE = "application/octet-stream";
+
+    /** A request up to this size is read before its handler runs, so that the handler may wait. */
+    private static final int MAX_BUFFERED_REQUEST_BYTES = 2 << 20;
     /** Covers the TLS handshake and the whole request. */
     private static final int REQUEST_TIMEOUT_SECONDS = 10;
     /** Covers the handler and the transmission of its response. */
@@ -58,6 +71,7 @@ public final class AdminServer implements AutoCloseable {
     private final InetSocketAddress address;
     private final @Nullable Supplier<NodeCredentials> credentials;
     private final Map<String, Handler> handlers = new ConcurrentHashMap<>();
+    private final Set<String> uploadRoutes = ConcurrentHashMap.newKeySet();
     private final RequestThreads requestThreads = new RequestThreads();
     private volatile @Nullable Handler defaultHandler;
     private @Nullable HttpServer runningServer;
@@ -70,6 +84,19 @@ public final class AdminServer implements AutoCloseable {
 
     public void addRoute(String method, String path, Handler handler) {
         handlers.put(method + " " + path, protectHandler(handler));
+    }
+
+    /** Adds a POST route for {@link AdminClient#exchangeBytes}. */
+    public void addBinaryRoute(String path, BinaryHandler handler) {
+        uploadRoutes.add("POST " + path);
+        addRoute("POST", path, exchange -> {
+            InputStream body = exchange.getRequestBody();
+            InputStream request = new SequenceInputStream(
+                    new ByteArrayInputStream(body.readNBytes(MAX_BUFFERED_REQUEST_BYTES)), body);
+            byte[] response = handler.handleRequest(request);
+            request.transferTo(OutputStream.nullOutputStream());
+            return new Response(200, BINARY_TYPE, response);
+        });
     }
 
     /** Sets the handler of requests that match no route. */
@@ -164,11 +191,14 @@ public final class AdminServer implements AutoCloseable {
 
     private void serveExchange(HttpExchange exchange) throws IOException {
         try (exchange) {
-            // No route reads a body, and the request timeout runs until it has been read.
-            exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
+
             boolean isHead = exchange.getRequestMethod().equals("HEAD");
             String route = (isHead ? "GET" : exchange.getRequestMethod()) + " "
                     + exchange.getRequestURI().getPath();
+            if (!uploadRoutes.contains(route)) {
+                // The request timeout runs until the body has been read.
+                exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
+            }
             Handler handler = handlers.getOrDefault(
                     route,
                     Objects.requireNonNullElse(
