@@ -11,8 +11,6 @@ import org.apache.lucene.util.BytesRef;
 
 /** An analyzed condition, which both the index and {@link MessageScanner} evaluate. */
 sealed interface CompiledCondition {
-    /** The fields in which TEXT matches any substring, as their own search keys do. */
-    List<String> SUBSTRING_FIELDS = List.of("subject", "from", "to", "cc", "bcc");
 
     /**
      * Text in the body or, with {@code includesHeaders}, in a header field. At least one of {@code words} and
@@ -49,7 +47,8 @@ sealed interface CompiledCondition {
         return switch (condition.getKindCase()) {
             case BODY_TEXT, KIND_NOT_SET -> compilePhrase(condition.getBodyText(), false);
             case MESSAGE_TEXT -> compilePhrase(condition.getMessageText(), true);
-            case HEADER_TEXT -> compileSubstring(condition.getFieldName(), condition.getHeaderText());
+            case HEADER_TEXT ->
+                compileSubstring(condition.getFieldName().toLowerCase(Locale.ROOT), condition.getHeaderText());
             case START_EPOCH_DAY ->
                 new FieldValue(
                         SentDays.FIELD_NAME,
@@ -60,7 +59,7 @@ sealed interface CompiledCondition {
     private static FieldValue compileSubstring(String fieldName, String text) {
         String folded = new String(TextFolding.foldText(text), StandardCharsets.ISO_8859_1);
         return new FieldValue(
-                fieldName.toLowerCase(Locale.ROOT),
+                fieldName,
                 // With one character per byte, this is a vectorized search for bytes.
                 values -> new String(values.bytes, values.offset, values.length, StandardCharsets.ISO_8859_1)
                         .contains(folded));
@@ -99,10 +98,6 @@ sealed interface CompiledCondition {
                 words,
                 literal,
                 includesHeaders,
-                includesHeaders
-                        ? SUBSTRING_FIELDS.stream()
-                                .map(name -> compileSubstring(name, text))
-                                .toList()
-                        : List.of());
+                includesHeaders ? List.of(compileSubstring(IndexSchema.SUBSTRING_COLUMN, text)) : List.of());
     }
 }

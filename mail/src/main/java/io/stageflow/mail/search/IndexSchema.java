@@ -19,7 +19,7 @@ import org.apache.lucene.util.BytesRef;
 /** The fields and terms of the index. A term has 1 to {@link #MAX_TERM_BYTES} bytes, none of which is 0. */
 final class IndexSchema {
     /** Increase it with any change to text extraction, tokenization or a format of this package. */
-    static final int ANALYZER_VERSION = 6;
+    static final int ANALYZER_VERSION = 7;
     /** Longer words are truncated in the index, and a search for one verifies its candidates. */
     static final int MAX_TERM_BYTES = 32;
 
@@ -31,22 +31,26 @@ final class IndexSchema {
     static final List<String> INVERTED_FIELDS = List.of(BODY_WORDS, HEADER_WORDS, KEYS);
     /** The numeric doc value with the output sequence. */
     static final String SEQUENCE = "sequence";
+    /** The fields in which TEXT matches any substring, as their own search keys do. */
+    static final List<String> SUBSTRING_FIELDS = List.of("subject", "from", "to", "cc", "bcc");
+
+    /**
+     * The column of all {@link #SUBSTRING_FIELDS}, so that TEXT reads one value per message. No field has this name.
+     */
+    static final String SUBSTRING_COLUMN = "SUBSTRINGS";
+
     /** The header fields that clients search most. Each has a {@link HeaderColumn}. */
-    static final List<String> HEADER_COLUMNS = List.of(
-            "from",
-            "to",
-            "cc",
-            "bcc",
-            "subject",
-            SentDays.FIELD_NAME,
-            "message-id",
-            "in-reply-to",
-            "references",
-            "list-id");
+    static final List<String> HEADER_COLUMNS =
+            List.of(SUBSTRING_COLUMN, SentDays.FIELD_NAME, "message-id", "in-reply-to", "references", "list-id");
 
     private static final int MAILBOX_TERM_BYTES = 12;
 
     private IndexSchema() {}
+
+    /** Returns the name that the column of {@code fieldName} has, if there is one. */
+    static String getColumnName(String fieldName) {
+        return SUBSTRING_FIELDS.contains(fieldName) ? SUBSTRING_COLUMN : fieldName;
+    }
 
     static FieldInfos createFieldInfos() {
         List<FieldInfo> fields = new ArrayList<>();

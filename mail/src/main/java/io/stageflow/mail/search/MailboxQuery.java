@@ -121,7 +121,8 @@ final class MailboxQuery {
 
     private void searchField(LeafReader segment, FixedBitSet documents, CompiledCondition.FieldValue field, Hits hits)
             throws IOException {
-        if (!IndexSchema.HEADER_COLUMNS.contains(field.name())) {
+        String columnName = IndexSchema.getColumnName(field.name());
+        if (!IndexSchema.HEADER_COLUMNS.contains(columnName)) {
             // The name of a field is among the header words.
             boolean isAscii = field.name().chars().allMatch(character -> character < 0x80);
             collectSequences(
@@ -134,18 +135,16 @@ final class MailboxQuery {
                     hits.candidates());
             return;
         }
-        BinaryDocValues column = segment.getBinaryDocValues(field.name());
+        BinaryDocValues column = segment.getBinaryDocValues(columnName);
         FixedBitSet matches = new FixedBitSet(segment.maxDoc());
         FixedBitSet candidates = new FixedBitSet(segment.maxDoc());
         documents.forEach(0, documents.length(), 0, document -> {
             column.advanceExact(document);
             BytesRef values = column.binaryValue();
-            boolean hasOmission =
-                    values.length > 0 && values.bytes[values.offset + values.length - 1] == HeaderColumn.OMISSION_MARK;
-            if (hasOmission) {
-                candidates.set(document);
-            } else if (values.length > 0 && field.predicate().test(values)) {
+            if (HeaderColumn.hasMatch(values, field)) {
                 matches.set(document);
+            } else if (HeaderColumn.hasOmission(values, field.name())) {
+                candidates.set(document);
             }
         });
         collectSequences(segment, matches, hits.matches());

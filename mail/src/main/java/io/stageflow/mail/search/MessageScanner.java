@@ -72,7 +72,8 @@ final class MessageScanner extends MessageTokenizer {
                 case CompiledCondition.EveryMessage _ -> List.of();
             };
             for (CompiledCondition.FieldValue field : fields) {
-                if (field.name().equals(name) && field.predicate().test(new BytesRef(TextFolding.foldText(value)))) {
+                if ((field.name().equals(name) || field.name().equals(IndexSchema.getColumnName(name)))
+                        && field.predicate().test(new BytesRef(TextFolding.foldText(value)))) {
                     matches.set(index);
                 }
             }

@@ -48,6 +48,15 @@ final class PageInput extends IndexInput {
     }
 
     @Override
+    public short readShort() throws IOException {
+        if (limit - position < Short.BYTES) {
+            return super.readShort();
+        }
+        position += Short.BYTES;
+        return (short) BitUtil.VH_LE_SHORT.get(page, position - Short.BYTES);
+    }
+
+    @Override
     public int readInt() throws IOException {
         if (limit - position < Integer.BYTES) {
             return super.readInt();

@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.lucene.store.ByteBuffersDataOutput;
 import org.apache.lucene.store.ByteBuffersIndexOutput;
 import org.apache.lucene.util.BytesRef;
@@ -27,8 +28,10 @@ final class RangeBuilder extends MessageTokenizer {
     /** A message with this many distinct words in its body or in its header is scanned by each search instead. */
     private static final int MAX_WORD_COUNT = 40_000;
 
-    private static final Map<String, Integer> COLUMN_INDEXES = IndexSchema.HEADER_COLUMNS.stream()
-            .collect(Collectors.toMap(name -> name, IndexSchema.HEADER_COLUMNS::indexOf));
+    private static final Map<String, Integer> COLUMN_INDEXES = Stream.concat(
+                    IndexSchema.SUBSTRING_FIELDS.stream(), IndexSchema.HEADER_COLUMNS.stream())
+            .collect(Collectors.toMap(
+                    name -> name, name -> IndexSchema.HEADER_COLUMNS.indexOf(IndexSchema.getColumnName(name))));
 
     private final FieldInverter keys = new FieldInverter();
     private final FieldInverter headerWords = new FieldInverter();
@@ -181,7 +184,7 @@ final class RangeBuilder extends MessageTokenizer {
     void onMessageField(String name, String value) {
         int columnIndex = COLUMN_INDEXES.getOrDefault(name, -1);
         if (columnIndex >= 0) {
-            columns.get(columnIndex).addValue(TextFolding.foldText(value));
+            columns.get(columnIndex).addValue(name, TextFolding.foldText(value));
         }
     }
 

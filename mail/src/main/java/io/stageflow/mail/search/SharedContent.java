@@ -34,7 +34,7 @@ final class SharedContent {
         DocIdSetIterator recipients = findDocuments(segment, IndexSchema.createRecipientTerm());
         DocIdSetIterator selected = new BitSetIterator(documents, 0);
         int runEnd = 0;
-        for (int document = selected.nextDoc(); document != NO_MORE_DOCS; document = selected.nextDoc()) {
+        for (int document = selected.nextDoc(); document != NO_MORE_DOCS; ) {
             if (document >= runEnd) {
                 runEnd = document;
                 int recipient = recipients.docID() < document ? recipients.advance(document) : recipients.docID();
@@ -45,6 +45,9 @@ final class SharedContent {
             if (document < runEnd) {
                 shared.recipientDocuments.add(document);
                 shared.contentDocuments.add(runEnd);
+                document = selected.nextDoc();
+            } else {
+                document = selected.advance(recipients.docID());
             }
         }
         shared.recipientDocuments.intStream().forEach(documents::clear);
