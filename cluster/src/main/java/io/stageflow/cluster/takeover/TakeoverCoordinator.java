@@ -12,6 +12,7 @@ import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.queue.ExecutionContext;
 import io.stageflow.cluster.raft.RaftGroups;
 import io.stageflow.cluster.rpc.Rpc;
+import io.stageflow.control.ControlSettings;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.metrics.Metrics;
 import java.time.Duration;
@@ -34,8 +35,6 @@ import org.slf4j.LoggerFactory;
 public final class TakeoverCoordinator<I> {
     private static final Logger LOGGER = LoggerFactory.getLogger(TakeoverCoordinator.class);
     private static final long RANK_DELAY_NANOS = Duration.ofMillis(1500).toNanos();
-    private static final long MIN_RETRY_DELAY_NANOS = Duration.ofMillis(250).toNanos();
-    private static final long MAX_RETRY_DELAY_NANOS = Duration.ofSeconds(4).toNanos();
 
     /**
      * A writer gets this long to reach a partition that a holder has reached. Otherwise the recovery of one partition
@@ -58,7 +57,7 @@ public final class TakeoverCoordinator<I> {
         final StreamTakeover<I> takeover;
         long triggeredNanos;
         long nextPassNanos;
-        long retryDelayNanos;
+        int passCount;
         long fenceNanos;
         boolean isSuperseded;
         boolean isWrittenByThisProcess;
@@ -134,7 +133,7 @@ public final class TakeoverCoordinator<I> {
             watch.triggeredNanos = nowNanos;
             // The writer is still delivering its requests, even after it has opened another stream.
             watch.nextPassNanos = watch.isWrittenByThisProcess ? watch.fenceNanos : nowNanos;
-            watch.retryDelayNanos = MIN_RETRY_DELAY_NANOS;
+            watch.passCount = 0;
         }
         watch.isTriggered = isAbandoned || !stalledPartitionIds.isEmpty();
         if (!watch.isTriggered
@@ -178,8 +177,8 @@ public final class TakeoverCoordinator<I> {
 
     private void scheduleNextPass(Watch watch) {
         watch.isRunning = false;
-        watch.nextPassNanos = environment.getEventLoop().getNanoTime() + watch.retryDelayNanos;
-        watch.retryDelayNanos = Math.min(MAX_RETRY_DELAY_NANOS, 2 * watch.retryDelayNanos);
+        watch.nextPassNanos = environment.getEventLoop().getNanoTime()
+                + ControlSettings.DELIVERY_RETRY.getBackoffNanos(++watch.passCount);
     }
 
     /** Returns the number of live holders before this node, counting cyclically from the writer. */
