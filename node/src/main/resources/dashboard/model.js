@@ -6,20 +6,20 @@
  *   problems: string[], response_seconds: number, metrics: Record<string, number>}} NodeStatus
  * @typedef {{name: string, kind: string}} Stage
  * @typedef {{map_epoch: number, partition_count: number, stages: Stage[], nodes: NodeStatus[]}} ClusterStatus
- * @typedef {{name: string, minSeconds: number, getSeconds: (node: NodeView) => number}} Signal
+ * @typedef {{name: string, getSeconds: (node: NodeView) => number}} Signal
  */
 
 /** In order of urgency. */
 export const CONDITIONS = ["down", "slow", "recovering", "leaving", "healthy"];
 
-/** A node is slow when a signal exceeds both its minSeconds and this multiple of the cluster's median. */
+/** Each node reports whether it is slow. The signals above this multiple of the cluster's median are shown as the cause. */
 const SLOW_RATIO = 3;
 
 /** @type {Signal[]} */
 export const SIGNALS = [
-  { name: "CPU wait", minSeconds: 0.015, getSeconds: (node) => node.getValue("event_loop_delay_seconds") },
-  { name: "fsync", minSeconds: 0.02, getSeconds: (node) => node.getRate("disk_sync_seconds") / node.getRate("disk_syncs") || 0 },
-  { name: "response", minSeconds: 0.05, getSeconds: (node) => Math.min(node.status.response_seconds, node.previous.response_seconds) },
+  { name: "CPU wait", getSeconds: (node) => node.getValue("event_loop_delay_seconds") },
+  { name: "fsync", getSeconds: (node) => node.getValue("node_disk_delay_seconds") },
+  { name: "round trip", getSeconds: (node) => node.getValue("node_network_delay_seconds") },
 ];
 
 /**
@@ -70,7 +70,7 @@ export class NodeView {
   /** @returns {string} */
   getCondition() {
     if (!this.hasAnswered()) return "down";
-    if (this.slownessReasons.length > 0) return "slow";
+    if (this.getValue("raft_node_slow") > 0) return "slow";
     if (this.status.problems.length > 0) return "recovering";
     return this.status.state === "ACTIVE" ? "healthy" : "leaving";
   }
@@ -91,10 +91,10 @@ export function createNodeViews(cluster, previousNodes) {
   const previousStatuses = new Map(previousNodes.map((node) => [node.status.node_id, node.status]));
   const nodes = cluster.nodes.map((status) => new NodeView(status, previousStatuses.get(status.node_id) ?? status));
   const liveNodes = nodes.filter((node) => node.hasAnswered());
-  for (const { name, minSeconds, getSeconds } of SIGNALS) {
+  for (const { name, getSeconds } of SIGNALS) {
     const median = liveNodes.map(getSeconds).sort((left, right) => left - right)[(liveNodes.length - 1) >> 1];
     for (const node of liveNodes) {
-      if (getSeconds(node) > Math.max(minSeconds, SLOW_RATIO * median)) {
+      if (node.getCondition() === "slow" && getSeconds(node) > SLOW_RATIO * median) {
         node.slownessReasons.push(`${name} ${formatSeconds(getSeconds(node))} (median ${formatSeconds(median)})`);
       }
     }

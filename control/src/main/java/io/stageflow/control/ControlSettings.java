@@ -11,6 +11,30 @@ public final class ControlSettings {
 
     // Peer selection.
 
+    /** Moving work costs CPU on two nodes, so the peer must be this many times faster. journal/peer-health.md. */
+    public static final double REMOTE_COST_FACTOR = 2;
+
+    /** A smaller difference in latency moves no work and makes no node slow. journal/peer-health.md. */
+    public static final double SIGNIFICANT_DELAY_NANOS = 10e6;
+
+    /** A request's latency contains this multiple of each node's event loop delay. journal/peer-health.md. */
+    public static final int LOOP_WAITS_PER_REQUEST = 4;
+
+    /** The latency that a failure counts as, and that a slow peer adds to its cost. journal/peer-health.md. */
+    public static final double UNRESPONSIVE_LATENCY_NANOS = 1e9;
+
+    /** The weight of a new sample in a peer's mean latency. journal/peer-health.md. */
+    public static final double LATENCY_SMOOTHING = 0.3;
+
+    /** A node is slow above this multiple of its partners' median delay. journal/leadership-transfer.md. */
+    public static final double SLOW_DELAY_FACTOR = 3;
+
+    /** A node becomes busy or slow after this many heartbeat intervals with the cause. journal/peer-health.md. */
+    public static final int CONDITION_ONSET_TICKS = 6;
+
+    /** It stays so for at least this many heartbeat intervals without the cause. journal/peer-health.md. */
+    public static final int CONDITION_HOLD_TICKS = 25;
+
     // Retries.
 
     /** Appends, reads and stage batches, for which a client waits. journal/retries.md. */

@@ -51,6 +51,17 @@ class ArchitectureTest {
     }
 
     @Test
+    void onlyOneClassUsesMicroRaftInternals() {
+        noClasses()
+                .that()
+                .haveNameNotMatching(".*\\.MicroRaftNode(\\$.*)?")
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("io.microraft..impl..")
+                .check(CLASSES);
+    }
+
+    @Test
     void packagesHaveNoCycle() {
         slices().matching("io.stageflow.(**)").should().beFreeOfCycles().check(CLASSES);
     }

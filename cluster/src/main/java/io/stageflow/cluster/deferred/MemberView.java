@@ -6,9 +6,6 @@ import io.stageflow.core.util.SequenceSet;
 
 /** What a scheduler knows about one member of its partition. Owned by the event loop. */
 final class MemberView {
-    private static final double SMOOTHING = 0.25;
-    /** Per tick. An unused member looks faster over time, so that it is probed and regains its share. */
-    private static final double IDLE_DECAY = 0.98;
 
     final int nodeId;
     SequenceSet coverage = new SequenceSet();
@@ -22,9 +19,6 @@ final class MemberView {
     int outstandingCount;
     /** The member gets no range in the remainder of the tick in which one failed. */
     boolean hasFailed;
-
-    double processLatencyNanos;
-    double storeLatencyNanos;
 
     MemberView(int nodeId, long nowNanos) {
         this.nodeId = nodeId;
@@ -40,12 +34,7 @@ final class MemberView {
         }
     }
 
-    void recordProcessLatency(long latencyNanos) {
-        processLatencyNanos += SMOOTHING * (latencyNanos - processLatencyNanos);
-    }
-
     void recordOutcome(HolderOutcome outcome) {
-        storeLatencyNanos += SMOOTHING * (outcome.getLatencyNanos() - storeLatencyNanos);
         if (outcome.hasStatus()) {
             recordStatus(outcome.getStatus());
         } else {
@@ -55,8 +44,6 @@ final class MemberView {
 
     void onTick() {
         hasFailed = false;
-        processLatencyNanos *= IDLE_DECAY;
-        storeLatencyNanos *= IDLE_DECAY;
     }
 
     boolean hasCredit() {

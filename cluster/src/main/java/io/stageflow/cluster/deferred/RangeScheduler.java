@@ -3,12 +3,14 @@ package io.stageflow.cluster.deferred;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.Mechanism;
 import io.stageflow.cluster.keyed.proto.PushedRecord;
-import io.stageflow.cluster.log.read.RecordPush;
 import io.stageflow.cluster.proto.HolderOutcome;
 import io.stageflow.cluster.proto.ProcessRangeRequest;
 import io.stageflow.cluster.proto.ProcessRangeRequest.Urgency;
 import io.stageflow.cluster.proto.ProcessRangeResponse;
 import io.stageflow.cluster.rpc.Packet;
+import io.stageflow.control.ControlSettings;
+import io.stageflow.control.peer.PeerHealth;
+import io.stageflow.control.peer.Resource;
 import io.stageflow.core.graph.BodyReference;
 import io.stageflow.core.graph.KeyedOutput;
 import io.stageflow.core.util.SequenceSet;
@@ -24,25 +26,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * Assigns the unprocessed ranges of one partition to its members, while this node leads it. Owned by the event loop.
  *
- * <p>A range goes to the member with a credit and the earliest expected completion, and to one more member when it is
- * late. Its results go to the two preferred holders, which keeps their coverage contiguous; the spare member stands in
- * for a holder that is down or slow. Recent outputs come first. Old uncovered ones, those with one copy and gaps in a
- * fragmented coverage are repaired one range at a time, and not under overload.
+ * <p>A range goes to the member with a credit and the lowest cost, and to one more member when it is late. Its results
+ * go to the two preferred holders, which keeps their coverage contiguous; the spare member stands in for a holder that
+ * is down, slow or busy. Recent outputs come first. Old uncovered ones, those with one copy and gaps in a fragmented
+ * coverage are repaired one range at a time, and not under overload.
  */
 final class RangeScheduler {
     static final int MIN_RANGE_LENGTH = 64;
 
     static final Duration PROCESS_TIMEOUT = Duration.ofSeconds(30);
-    private static final long RETRY_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
-    private static final long MIN_HEDGE_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
-    private static final long SLOW_HOLDER_NANOS = Duration.ofMillis(500).toNanos();
     private static final int MAX_COVERAGE_RANGE_COUNT = 256;
-
-    /** Only the leader has pushed records. Passing them on to another member costs CPU on both. */
-    private static final double UNPUSHED_PENALTY_NANOS = 5e9;
-
-    private static final long MAX_LEADER_PREFERENCE_AGE_NANOS =
-            Duration.ofSeconds(30).toNanos();
 
     /** A range in progress. */
     private static final class Assignment {
@@ -61,6 +54,7 @@ final class RangeScheduler {
     final PartitionCoverage coverage;
 
     private final DeferredContext context;
+    private final PeerHealth health;
     private final OutputHistory history;
     private final DeferralController deferral;
 
@@ -78,6 +72,7 @@ final class RangeScheduler {
             OutputHistory history,
             DeferralController deferral) {
         this.context = context;
+        this.health = context.membership().getPeerHealth();
         this.coverage = new PartitionCoverage(context, partitionId, memberIds);
         this.history = history;
         this.rangeLength = context.vertex().stage().getMaxBatchLength();
@@ -120,8 +115,8 @@ final class RangeScheduler {
     void onTick() {
         long nowNanos = context.getNanoTime();
         coverage.onTick();
-        assignments.removeIf(assignment ->
-                assignment.outstandingCount == 0 && nowNanos - assignment.lastStartNanos > RETRY_DELAY_NANOS);
+        assignments.removeIf(assignment -> assignment.outstandingCount == 0
+                && nowNanos - assignment.lastStartNanos > ControlSettings.BACKGROUND_RETRY.getBackoffNanos(1));
         if (coverage.isReady()) {
             reassignLateRanges(nowNanos);
             assignRanges();
@@ -129,18 +124,21 @@ final class RangeScheduler {
     }
 
     private boolean isAvoided(MemberView member) {
-        return context.membership().isAvoided(member.nodeId);
+        return health.isAvoided(member.nodeId);
     }
 
+    /** A range is late by the standard of the slowest usable member, so that saturation alone repeats no work. */
     private void reassignLateRanges(long nowNanos) {
-        double fastestNanos = coverage.listLiveMembers().stream()
-                .mapToDouble(member -> member.processLatencyNanos)
-                .min()
+        double expectedNanos = coverage.listLiveMembers().stream()
+                .filter(member -> !isAvoided(member))
+                .mapToDouble(member -> health.getLatencyNanos(member.nodeId, Resource.RANGE))
+                .max()
                 .orElse(0);
         for (Assignment assignment : assignments) {
+            boolean isLate = nowNanos - assignment.lastStartNanos
+                    > ControlSettings.BACKGROUND_RETRY.getTimeoutNanos(expectedNanos, assignment.processors.size() - 1);
             if (assignment.outstandingCount == 0
-                    || nowNanos - assignment.lastStartNanos
-                            > MIN_HEDGE_DELAY_NANOS + 4 * fastestNanos + getFollowerPenaltyNanos(assignment.range)) {
+                    || (isLate && context.rpc().getRetryBudget().tryAcquire(1))) {
                 startAttempt(assignment, selectHolders(assignment.range));
             }
         }
@@ -175,8 +173,7 @@ final class RangeScheduler {
 
     private void assignRepair() {
         // A member that is down probably returns with its copies, or else it is replaced.
-        boolean areAllLive = coverage.listLiveMembers().size() == coverage.members.size()
-                && coverage.members.stream().noneMatch(this::isAvoided);
+        boolean areAllLive = coverage.listLiveMembers().size() == coverage.members.size();
         Range range = findNextRange(removeNewest(coverage.findUncovered()));
         if (range == null && areAllLive) {
             range = findNextRange(removeNewest(coverage.findUnderReplicated()));
@@ -220,44 +217,52 @@ final class RangeScheduler {
         List<MemberView> candidates = new ArrayList<>(coverage.listLiveMembers());
         int liveCount = candidates.size();
         candidates.removeIf(member -> member.coverage.findNextAbsent(range.start()) >= range.end());
-        double slowNanos = SLOW_HOLDER_NANOS
-                + 3 * Math.min(coverage.members.get(0).storeLatencyNanos, coverage.members.get(1).storeLatencyNanos);
-        candidates.sort(Comparator.comparingDouble(member -> Math.max(member.storeLatencyNanos, slowNanos)));
+        double slowNanos = (double) ControlSettings.DELIVERY_RETRY.getTimeoutNanos(
+                Math.min(getStoreNanos(coverage.members.get(0)), getStoreNanos(coverage.members.get(1))), 0);
+        // Each change of holders fragments their coverage, so it follows the nodes' conditions and not their costs.
+        candidates.sort(Comparator.<MemberView>comparingDouble(member -> Math.max(getStoreNanos(member), slowNanos))
+                .thenComparing(member -> health.getCondition(member.nodeId)));
         int copyCount = liveCount - candidates.size();
         candidates.removeIf(this::isAvoided);
         return candidates.subList(0, Math.clamp(2L - copyCount, 0, candidates.size()));
+    }
+
+    private double getStoreNanos(MemberView member) {
+        return health.getLatencyNanos(member.nodeId, Resource.RANGE_RESULTS);
     }
 
     private boolean assignRange(Range range, Urgency urgency, List<MemberView> holders) {
         Assignment assignment = new Assignment(range, urgency);
         boolean isStarted = startAttempt(assignment, holders);
         if (isStarted) {
+            context.rpc().getRetryBudget().recordRequests(1);
             assignments.add(assignment);
         }
         return isStarted;
     }
 
-    /** A young range waits this much longer for the leader. An old backlog needs all members. */
-    private double getFollowerPenaltyNanos(Range range) {
-        return RecordPush.isEnabled(context.membership().getMap())
-                        && history.getAgeNanos(context.getNanoTime(), range.start()) < MAX_LEADER_PREFERENCE_AGE_NANOS
-                ? UNPUSHED_PENALTY_NANOS
-                : 0;
+    /** Returns null if the range must wait for a credit. */
+    private @Nullable MemberView selectProcessor(Assignment assignment, List<MemberView> holders) {
+        List<MemberView> candidates = coverage.listLiveMembers().stream()
+                .filter(member -> !member.hasFailed && !isAvoided(member) && !assignment.processors.contains(member))
+                .toList();
+        // Under a CPU quota, a range finishes quickly at the expense of accepted work, so its latency says too little.
+        return candidates.stream()
+                .filter(member -> member.hasCredit()
+                        && candidates.stream().noneMatch(other -> health.isBusier(member.nodeId, other.nodeId)))
+                .min(Comparator.comparingDouble(member -> getCostNanos(member, holders.contains(member))))
+                .orElse(null);
+    }
+
+    /** A holder that processes the range saves one transfer of the results. */
+    private double getCostNanos(MemberView member, boolean isHolder) {
+        double completionNanos = (member.outstandingCount + 1) * health.getLatencyNanos(member.nodeId, Resource.RANGE);
+        return (isHolder ? 1 : ControlSettings.REMOTE_COST_FACTOR)
+                * context.membership().getPeerSelector().getCostNanos(member.nodeId, Resource.RANGE, completionNanos);
     }
 
     private boolean startAttempt(Assignment assignment, List<MemberView> holders) {
-        double followerPenaltyNanos = getFollowerPenaltyNanos(assignment.range);
-        // A holder that processes the range saves one transfer of the results.
-        MemberView processor = coverage.listLiveMembers().stream()
-                .filter(member -> (followerPenaltyNanos > 0 ? !member.hasFailed : member.hasCredit())
-                        && !isAvoided(member)
-                        && !assignment.processors.contains(member))
-                .min(Comparator.comparingDouble(member -> (member.outstandingCount + 1)
-                                * (member.processLatencyNanos + 1)
-                                * (holders.contains(member) ? 1 : 2)
-                        + (member.nodeId == context.environment().getNodeId() ? 0 : followerPenaltyNanos)))
-                .filter(MemberView::hasCredit)
-                .orElse(null);
+        MemberView processor = selectProcessor(assignment, holders);
         if (processor == null || holders.isEmpty()) {
             return false;
         }
@@ -267,13 +272,11 @@ final class RangeScheduler {
                 .setEndSequence(assignment.range.end())
                 .setUrgency(assignment.urgency);
         holders.forEach(holder -> request.addHolderNodeIds(holder.nodeId));
-        CompletableFuture<List<PushedRecord>> pushedRecords =
-                RecordPush.isEnabled(context.membership().getMap())
-                                && assignment.urgency != Urgency.REPAIR
-                                && assignment.outstandingCount == 0
-                                && processor.nodeId != context.environment().getNodeId()
-                        ? context.recordPush().takeReceivedRecords(listBodies(assignment.range))
-                        : CompletableFuture.completedFuture(List.of());
+        CompletableFuture<List<PushedRecord>> pushedRecords = assignment.urgency != Urgency.REPAIR
+                        && assignment.outstandingCount == 0
+                        && processor.nodeId != context.environment().getNodeId()
+                ? context.recordPush().takeReceivedRecords(listBodies(assignment.range))
+                : CompletableFuture.completedFuture(List.of());
         long startNanos = context.getNanoTime();
         assignment.processors.add(processor);
         assignment.lastStartNanos = startNanos;
@@ -296,7 +299,7 @@ final class RangeScheduler {
                 reply -> finishAttempt(assignment, processor, context.getNanoTime() - startNanos, reply.message()),
                 _ -> {
                     processor.hasFailed = true;
-                    processor.recordProcessLatency(Math.max(context.getNanoTime() - startNanos, RETRY_DELAY_NANOS));
+                    health.recordFailure(processor.nodeId, Resource.RANGE);
                 });
         return true;
     }
@@ -319,9 +322,10 @@ final class RangeScheduler {
         long storeNanos = 0;
         for (HolderOutcome outcome : response.getOutcomesList()) {
             coverage.getMember(outcome.getNodeId()).recordOutcome(outcome);
+            health.recordLatency(outcome.getNodeId(), Resource.RANGE_RESULTS, (double) outcome.getLatencyNanos());
             storeNanos = Math.max(storeNanos, outcome.getLatencyNanos());
         }
-        processor.recordProcessLatency(Math.max(0, latencyNanos - storeNanos));
+        health.recordLatency(processor.nodeId, Resource.RANGE, (double) (latencyNanos - storeNanos));
         deferral.recordCost(response.getOutputCount(), response.getCostNanos());
         assignments.remove(assignment);
         if (!isStopped && coverage.isReady()) {

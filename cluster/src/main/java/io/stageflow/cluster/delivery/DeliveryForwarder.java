@@ -145,7 +145,7 @@ public final class DeliveryForwarder {
     }
 
     private boolean isAvoided(int relayId) {
-        return failedRelayIds.contains(relayId) || membership.isAvoided(relayId);
+        return failedRelayIds.contains(relayId) || membership.getPeerHealth().isAvoided(relayId);
     }
 
     /** Returns how long a batch may linger at a relay and its leader together. */

@@ -13,6 +13,9 @@ import io.stageflow.cluster.raft.RaftGroups;
 import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.cluster.rpc.Rpc;
 import io.stageflow.cluster.rpc.RpcMethod;
+import io.stageflow.control.ControlSettings;
+import io.stageflow.control.peer.PeerHealth;
+import io.stageflow.control.peer.Resource;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.scheduler.EventLoop;
 import java.time.Duration;
@@ -55,7 +58,6 @@ final class HopChannel {
     private final Map<Long, SentRequest> incompleteRequests = new HashMap<>();
     private final Map<Integer, Integer> heldBytesByPartitionId = new HashMap<>();
     private final Map<Integer, Integer> reportedLeaderIds = new HashMap<>();
-    private final SilenceTimeouts timeouts = new SilenceTimeouts();
     private long heldBytes;
     private long nextRequestId;
     private long sentRequestCount;
@@ -124,7 +126,13 @@ final class HopChannel {
             List<PendingBatch> batches,
             long maxLingerNanos,
             Consumer<Boolean> onResponse) {
-        long timeoutNanos = timeouts.getTimeoutNanos(nodeId);
+        PeerHealth health = membership.getPeerHealth();
+        // When most peers are late, the cluster is saturated, and another path would only add work.
+        long timeoutNanos = ControlSettings.DELIVERY_RETRY.getTimeoutNanos(
+                Math.max(
+                        health.getLatencyNanos(nodeId, Resource.DELIVERY),
+                        health.getMedianLatencyNanos(Resource.DELIVERY)),
+                0);
         SentRequest request = new SentRequest(batches, timeoutNanos);
         HopRequest.Builder message = HopRequest.newBuilder().setRequestId(request.requestId);
         batches.forEach(batch -> message.addBatches(batch.batch()));
@@ -135,7 +143,8 @@ final class HopChannel {
         Futures.handleResult(
                 environment,
                 rpc.call(nodeId, method, Packet.of(message.build()), Duration.ofNanos(lingerNanos + timeoutNanos))
-                        .whenComplete((_, _) -> timeouts.recordLateness(nodeId, eventLoop.getNanoTime() - dueNanos)),
+                        .whenComplete((_, _) -> health.recordLatency(
+                                nodeId, Resource.DELIVERY, (double) (eventLoop.getNanoTime() - dueNanos))),
                 response -> {
                     onResponse.accept(!response.message().getIsSenderSlow());
                     request.applyProgress(response.message());

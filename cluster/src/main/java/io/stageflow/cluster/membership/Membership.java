@@ -2,6 +2,8 @@ package io.stageflow.cluster.membership;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.stageflow.control.peer.PeerHealth;
+import io.stageflow.control.peer.PeerSelector;
 import java.time.Duration;
 import java.util.function.Consumer;
 
@@ -10,10 +12,9 @@ public interface Membership {
     /** The interval between heartbeats to each partner. */
     Duration HEARTBEAT_INTERVAL = Duration.ofMillis(200);
 
-    double STARVED_PENALTY_NANOS = 1e12;
-
     /** The components that piggyback state on heartbeats. */
     enum HeartbeatTopic {
+        HEALTH,
         MESSAGE_LOG,
         RAFT,
         EXECUTION,
@@ -46,31 +47,11 @@ public interface Membership {
      */
     long getSilenceNanos(int nodeId);
 
-    /**
-     * Whether a partner is slow and lacks the CPU for its work. It then gets only work that no other node can do, so
-     * that it still answers the Raft groups whose majority needs it.
-     */
-    boolean isPartnerCpuStarved(int nodeId);
+    PeerHealth getPeerHealth();
+
+    PeerSelector getPeerSelector();
 
     boolean isLocalNodeCpuStarved();
-
-    void setLocalNodeCpuStarved(boolean isStarved);
-
-    /**
-     * Returns what a selector adds to a node's estimated latency. A CPU-starved partner then ranks behind every other
-     * live node, and a suspected one last.
-     */
-    default double getRoutingPenaltyNanos(int nodeId) {
-        if (isSuspected(nodeId)) {
-            return Double.POSITIVE_INFINITY;
-        }
-        return isPartnerCpuStarved(nodeId) ? STARVED_PENALTY_NANOS : 0;
-    }
-
-    /** Whether {@code nodeId} should get no work that this node can do itself, or postpone. */
-    default boolean isAvoided(int nodeId) {
-        return getRoutingPenaltyNanos(nodeId) > 0;
-    }
 
     /** Whether a partner has missed three heartbeats. Suspicion affects routing only, never safety. */
     default boolean isSuspected(int nodeId) {

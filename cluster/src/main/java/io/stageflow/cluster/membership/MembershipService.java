@@ -15,13 +15,14 @@ import io.stageflow.cluster.membership.proto.MapRequest;
 import io.stageflow.cluster.membership.proto.NodeHeartbeat;
 import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.cluster.rpc.Rpc;
+import io.stageflow.control.peer.PeerHealth;
+import io.stageflow.control.peer.PeerSelector;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.scheduler.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -43,6 +44,9 @@ public final class MembershipService implements Membership {
     private final Rpc rpc;
     private final long incarnation;
     private final FailureDetector failureDetector;
+    private final PeerHealth peerHealth;
+    private final PeerSelector peerSelector;
+    private final HealthExchange healthExchange;
     private final MapFile mapFile;
     private final Map<HeartbeatTopic, HeartbeatExtension> extensions = new EnumMap<>(HeartbeatTopic.class);
     private final List<Consumer<ClusterMap>> listeners = new ArrayList<>();
@@ -53,7 +57,6 @@ public final class MembershipService implements Membership {
      */
     private final Set<Integer> lostNodeIds = new TreeSet<>();
 
-    private final Set<Integer> starvedPartnerIds = new HashSet<>();
     private ClusterMap committedMap;
 
     /** {@code committedMap} with {@code lostNodeIds} applied. */
@@ -61,7 +64,6 @@ public final class MembershipService implements Membership {
 
     private List<Integer> partnerIds = List.of();
     private boolean isFetchingMap;
-    private boolean isLocalNodeCpuStarved;
 
     /** Reads the stored map, which blocks, and uses it if it is newer than {@code initialMap}. */
     public MembershipService(NodeEnvironment environment, Rpc rpc, ClusterMap initialMap) {
@@ -69,6 +71,11 @@ public final class MembershipService implements Membership {
         this.rpc = rpc;
         this.incarnation = environment.getRandom().nextLong() | 1;
         this.failureDetector = new FailureDetector(environment.getEventLoop());
+        this.peerHealth =
+                new PeerHealth(environment.getNodeId(), environment.getEventLoop()::getNanoTime, this::isSuspected);
+        this.peerSelector = new PeerSelector(peerHealth, environment.getRandom());
+        this.healthExchange = new HealthExchange(environment, peerHealth);
+        extensions.put(HeartbeatTopic.HEALTH, healthExchange);
         this.mapFile = new MapFile(environment, this::encodeKnowledge);
         MapKnowledge stored = MapFile.readKnowledge(environment.getDisk());
         this.committedMap = stored.getCommittedMap().getEpoch() > initialMap.epoch()
@@ -84,10 +91,6 @@ public final class MembershipService implements Membership {
                 "membership_map_epoch", "Epoch of the newest known cluster map", () -> (double) map.epoch());
         metrics.registerGauge("membership_suspected_partners", "Partners that have missed three heartbeats", () ->
                 (double) partnerIds.stream().filter(this::isSuspected).count());
-        metrics.registerGauge(
-                "node_cpu_starved",
-                "1 while this node sheds all work that another node can do",
-                () -> isLocalNodeCpuStarved ? 1 : 0);
     }
 
     public void startHeartbeats() {
@@ -135,18 +138,18 @@ public final class MembershipService implements Membership {
     }
 
     @Override
-    public boolean isPartnerCpuStarved(int nodeId) {
-        return starvedPartnerIds.contains(nodeId);
+    public PeerHealth getPeerHealth() {
+        return peerHealth;
+    }
+
+    @Override
+    public PeerSelector getPeerSelector() {
+        return peerSelector;
     }
 
     @Override
     public boolean isLocalNodeCpuStarved() {
-        return isLocalNodeCpuStarved;
-    }
-
-    @Override
-    public void setLocalNodeCpuStarved(boolean isStarved) {
-        isLocalNodeCpuStarved = isStarved;
+        return environment.getLoadMonitor().getLoad().isStarved();
     }
 
     /** Adopts and spreads a map that the map group has committed, unless a newer one is known. */
@@ -193,7 +196,7 @@ public final class MembershipService implements Membership {
         environment.getTransport().setPeers(map.createPeerDirectory());
         partnerIds = map.listPartners(environment.getNodeId());
         failureDetector.setPartners(partnerIds);
-        starvedPartnerIds.retainAll(partnerIds);
+        peerHealth.retainPartners(partnerIds);
         List.copyOf(listeners).forEach(listener -> listener.accept(map));
     }
 
@@ -227,14 +230,12 @@ public final class MembershipService implements Membership {
     }
 
     private NodeHeartbeat.Builder createHeartbeat() {
-        return NodeHeartbeat.newBuilder()
-                .setMapEpoch(map.epoch())
-                .addAllLostNodeIds(lostNodeIds)
-                .setIsCpuStarved(isLocalNodeCpuStarved);
+        return NodeHeartbeat.newBuilder().setMapEpoch(map.epoch()).addAllLostNodeIds(lostNodeIds);
     }
 
     private void sendHeartbeats() {
         failureDetector.onTick();
+        healthExchange.onTick();
         for (int partnerId : partnerIds) {
             NodeHeartbeat.Builder heartbeat = createHeartbeat();
             for (HeartbeatTopic topic : TOPICS) {
@@ -279,11 +280,7 @@ public final class MembershipService implements Membership {
             return;
         }
         failureDetector.onHeartbeat(senderId);
-        if (heartbeat.getIsCpuStarved() && partnerIds.contains(senderId)) {
-            starvedPartnerIds.add(senderId);
-        } else {
-            starvedPartnerIds.remove(senderId);
-        }
+
         // On an older map, a declaration could make a repaired pair look lost. It arrives with the fetched map instead.
         if (heartbeat.getMapEpoch() <= map.epoch()) {
             mergeKnowledge(MapRecord.getDefaultInstance(), heartbeat.getLostNodeIdsList());

@@ -4,61 +4,82 @@ import io.stageflow.cluster.execution.proto.ConsumerReport;
 import io.stageflow.cluster.io.Mechanism;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.membership.Membership;
+import io.stageflow.control.peer.PeerSelector;
+import io.stageflow.control.peer.Resource;
 import io.stageflow.core.graph.StatelessStage;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the consumer of a {@link DistributedQueue} with the earliest expected completion. Owned by the event loop. */
+/** Finds the consumer of a {@link DistributedQueue} with the lowest cost. Owned by the event loop. */
 final class ConsumerSelector {
-    private static final double MIN_SAVING_NANOS = 30e6;
 
     /**
      * After this many batches without a response an item stays on its producer, since it may be killing its consumers.
      */
     private static final int MAX_UNANSWERED_COUNT = 1;
 
+    /** The queue of one consumer, as it last reported it. */
+    static final class ConsumerQueue {
+        final int nodeId;
+        ConsumerReport report = ConsumerReport.getDefaultInstance();
+        /** The items that {@link #report} does not account for. */
+        int outstandingCount;
+
+        private ConsumerQueue(int nodeId) {
+            this.nodeId = nodeId;
+        }
+    }
+
     private final NodeEnvironment environment;
     private final Membership membership;
     private final StatelessStage<?, ?> stage;
-    private final ConsumerEstimate localEstimate;
-    private final Map<Integer, ConsumerEstimate> partnerEstimates = new TreeMap<>();
+    private final ConsumerQueue localQueue;
+    private final Map<Integer, ConsumerQueue> partnerQueues = new TreeMap<>();
 
     ConsumerSelector(NodeEnvironment environment, Membership membership, StatelessStage<?, ?> stage) {
         this.environment = environment;
         this.membership = membership;
         this.stage = stage;
-        this.localEstimate = new ConsumerEstimate(environment.getNodeId());
-        membership.addMapListener(
-                map -> partnerEstimates.keySet().retainAll(map.listPartners(environment.getNodeId())));
+        this.localQueue = new ConsumerQueue(environment.getNodeId());
+        membership.addMapListener(map -> partnerQueues.keySet().retainAll(map.listPartners(environment.getNodeId())));
     }
 
     void updateLocalReport(ConsumerReport report) {
-        localEstimate.report = report;
-        localEstimate.outstandingCount = 0;
+        localQueue.report = report;
+        localQueue.outstandingCount = 0;
     }
 
     void updateReport(int partnerNodeId, ConsumerReport report) {
-        partnerEstimates.computeIfAbsent(partnerNodeId, _ -> new ConsumerEstimate(partnerNodeId)).report = report;
+        partnerQueues.computeIfAbsent(partnerNodeId, _ -> new ConsumerQueue(partnerNodeId)).report = report;
     }
 
     boolean hasAvailableConsumer() {
         return stage.isAvailable()
-                || partnerEstimates.values().stream()
+                || partnerQueues.values().stream()
                         .anyMatch(
                                 partner -> partner.report.getCredits() > 0 && !membership.isSuspected(partner.nodeId));
     }
 
+    double getCompletionNanos(ConsumerQueue consumer) {
+        return membership.getPeerHealth().getLatencyNanos(consumer.nodeId, Resource.STAGE)
+                + (double) (consumer.report.getCompletionNanos()
+                        + consumer.outstandingCount * consumer.report.getDrainNanosPerItem());
+    }
+
+    private double getCostNanos(ConsumerQueue consumer) {
+        return membership.getPeerSelector().getCostNanos(consumer.nodeId, Resource.STAGE, getCompletionNanos(consumer));
+    }
+
     /** Returns null if the item must wait. {@code lastNodeId} is the consumer of its previous attempt, or -1. */
     @Nullable
-    ConsumerEstimate selectConsumer(int lastNodeId, int unansweredCount, long nowNanos) {
-        boolean hasLocalCapacity = localEstimate.report.getCredits() > 0;
-        ConsumerEstimate best = hasLocalCapacity ? localEstimate : null;
-        // Moving work costs CPU, so a partner must be twice as fast and save MIN_SAVING_NANOS.
-        double bestNanos = hasLocalCapacity && lastNodeId != localEstimate.nodeId
-                ? (localEstimate.getCompletionNanos(nowNanos) - MIN_SAVING_NANOS) / 2
+    ConsumerQueue selectConsumer(int lastNodeId, int unansweredCount) {
+        boolean hasLocalCapacity = localQueue.report.getCredits() > 0;
+        ConsumerQueue best = hasLocalCapacity ? localQueue : null;
+        double bestNanos = hasLocalCapacity && lastNodeId != localQueue.nodeId
+                ? getCostNanos(localQueue)
                 : Double.POSITIVE_INFINITY;
-        if (bestNanos <= 0
+        if (PeerSelector.isBelowAnyRemoteCost(bestNanos)
                 || !environment.isEnabled(Mechanism.DISTRIBUTED_QUEUE)
                 || (unansweredCount >= MAX_UNANSWERED_COUNT && stage.isAvailable())) {
             return best;
@@ -67,15 +88,15 @@ final class ConsumerSelector {
         if (hasLocalCapacity && lastNodeId < 0 && environment.getRandom().nextInt(256) == 0) {
             return best;
         }
-        for (ConsumerEstimate partner : partnerEstimates.values()) {
-            double completionNanos = partner.getCompletionNanos(nowNanos);
-            if (completionNanos >= bestNanos || membership.isAvoided(partner.nodeId)) {
+        for (ConsumerQueue partner : partnerQueues.values()) {
+            double costNanos = getCostNanos(partner);
+            if (costNanos >= bestNanos) {
                 continue;
             }
-            if (partner.hasCredit()) {
+            if (partner.outstandingCount < partner.report.getCredits()) {
                 best = partner;
-                bestNanos = completionNanos;
-            } else if (partner.outstandingCount > 0 && localEstimate.equals(best)) {
+                bestNanos = costNanos;
+            } else if (partner.outstandingCount > 0 && localQueue.equals(best)) {
                 best = null; // The partner returns a credit before the local queue would reach this item.
             }
         }

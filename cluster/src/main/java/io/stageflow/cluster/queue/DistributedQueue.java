@@ -8,9 +8,13 @@ import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.log.RecordContent;
 import io.stageflow.cluster.membership.Membership;
+import io.stageflow.cluster.queue.ConsumerSelector.ConsumerQueue;
 import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.cluster.rpc.Rpc;
 import io.stageflow.cluster.rpc.RpcMethod;
+import io.stageflow.control.ControlSettings;
+import io.stageflow.control.peer.PeerHealth;
+import io.stageflow.control.peer.Resource;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.Graph;
 import io.stageflow.core.metrics.Metrics;
@@ -39,16 +43,10 @@ public final class DistributedQueue<I, O> {
             new RpcMethod<>(81, "process-items", StageRequest.parser(), StageResponse.parser());
 
     private static final Logger LOGGER = LoggerFactory.getLogger(DistributedQueue.class);
-    private static final double MIN_HEDGE_DELAY_NANOS = 60e6;
-    /** An item that probes a slow consumer must not wait for that consumer's whole queue. */
-    private static final double MAX_HEDGE_WAIT_NANOS = 5e9;
 
-    private static final double HEDGE_TOKENS_PER_ITEM = 0.05;
-    private static final double MAX_HEDGE_TOKENS = 1000;
     private static final int MAX_FAILURE_COUNT = 2;
 
     private static final int MAX_BATCH_SIZE_BYTES = 256 * 1024;
-    private static final Duration RETRY_DELAY = Duration.ofMillis(20);
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
 
     private final class Task {
@@ -70,13 +68,12 @@ public final class DistributedQueue<I, O> {
     private final NodeEnvironment environment;
     private final EventLoop eventLoop;
     private final Rpc rpc;
-    private final Membership membership;
+    private final PeerHealth health;
     private final Graph.StatelessVertex<I, O> vertex;
     private final StageConsumer<I, O> localConsumer;
     private final ConsumerSelector consumers;
     private final List<BiConsumer<I, O>> outputListeners = new CopyOnWriteArrayList<>();
     private List<Task> pendingTasks = new ArrayList<>();
-    private double hedgeTokens = MAX_HEDGE_TOKENS;
     private EventLoop.Timer retryTimer = () -> {};
     private boolean isDispatchScheduled;
     private long remoteCount;
@@ -92,7 +89,7 @@ public final class DistributedQueue<I, O> {
         this.environment = environment;
         this.eventLoop = environment.getEventLoop();
         this.rpc = rpc;
-        this.membership = membership;
+        this.health = membership.getPeerHealth();
         this.vertex = vertex;
         this.localConsumer = localConsumer;
         this.consumers = new ConsumerSelector(environment, membership, vertex.stage());
@@ -131,7 +128,7 @@ public final class DistributedQueue<I, O> {
 
     /** Calls {@code callback} exactly once, with the first output or the fallback. */
     void submitItem(I input, RecordContent content, Consumer<O> callback) {
-        hedgeTokens = Math.min(MAX_HEDGE_TOKENS, hedgeTokens + HEDGE_TOKENS_PER_ITEM);
+        rpc.getRetryBudget().recordRequests(1);
         enqueueTask(new Task(input, content, callback));
     }
 
@@ -162,29 +159,30 @@ public final class DistributedQueue<I, O> {
         List<Task> tasks = pendingTasks;
         pendingTasks = new ArrayList<>();
         tasks.removeIf(task -> task.isDone);
-        long nowNanos = eventLoop.getNanoTime();
         consumers.updateLocalReport(localConsumer.createReport());
         Map<Integer, Batch> batches = new TreeMap<>();
 
         for (Task task : tasks) {
-            ConsumerEstimate consumer = consumers.selectConsumer(task.lastNodeId, task.unansweredCount, nowNanos);
+            ConsumerQueue consumer = consumers.selectConsumer(task.lastNodeId, task.unansweredCount);
             if (consumer == null) {
                 pendingTasks.add(task);
                 continue;
             }
-            boolean runsAlone = task.lastNodeId >= 0 || !task.content.chunks().isEmpty();
-            Batch batch = runsAlone
+            boolean needsOwnBatch =
+                    task.lastNodeId >= 0 || !task.content.chunks().isEmpty();
+            Batch batch = needsOwnBatch
                     ? new Batch(consumer)
                     : batches.computeIfAbsent(consumer.nodeId, _ -> new Batch(consumer));
             batch.addTask(task);
-            if (runsAlone || batch.sizeBytes >= MAX_BATCH_SIZE_BYTES) {
+            if (needsOwnBatch || batch.sizeBytes >= MAX_BATCH_SIZE_BYTES) {
                 batches.remove(consumer.nodeId, batch);
                 batch.start();
             }
         }
         batches.values().forEach(Batch::start);
         if (!pendingTasks.isEmpty()) {
-            retryTimer = eventLoop.schedule(RETRY_DELAY.toNanos(), this::scheduleDispatch);
+            retryTimer =
+                    eventLoop.schedule(ControlSettings.FOREGROUND_RETRY.getBackoffNanos(1), this::scheduleDispatch);
         }
     }
 
@@ -195,7 +193,7 @@ public final class DistributedQueue<I, O> {
 
     /** Tasks that went to one consumer together. */
     private final class Batch {
-        private final ConsumerEstimate consumer;
+        private final ConsumerQueue consumer;
         private final List<Task> tasks = new ArrayList<>();
 
         /** The tasks for which this batch is the current attempt: it has neither answered nor hedged them. */
@@ -204,7 +202,7 @@ public final class DistributedQueue<I, O> {
         private EventLoop.Timer hedgeTimer = () -> {};
         private long sizeBytes;
 
-        Batch(ConsumerEstimate consumer) {
+        Batch(ConsumerQueue consumer) {
             this.consumer = consumer;
         }
 
@@ -220,10 +218,10 @@ public final class DistributedQueue<I, O> {
         void start() {
             if (isRemote() || vertex.stage().isBlocking()) {
                 // A body is allowed 50 ns per byte, since the estimate describes small items.
-                scheduleHedge((long) (MIN_HEDGE_DELAY_NANOS
-                                + Math.min(
-                                        MAX_HEDGE_WAIT_NANOS, 3 * consumer.getCompletionNanos(eventLoop.getNanoTime())))
-                        + 50 * sizeBytes);
+                scheduleHedge(
+                        ControlSettings.FOREGROUND_RETRY.getTimeoutNanos(consumers.getCompletionNanos(consumer), 0)
+                                + localConsumer.getBlockingNanos()
+                                + 50 * sizeBytes);
             }
             if (isRemote()) {
                 sendRequest();
@@ -256,7 +254,8 @@ public final class DistributedQueue<I, O> {
                     rpc.call(consumer.nodeId, PROCESS, new Packet<>(request.build(), tails), REQUEST_TIMEOUT)
                             .whenComplete((_, _) -> consumer.outstandingCount -= tasks.size()),
                     response -> {
-                        consumer.recordCompletion(eventLoop.getNanoTime() - startNanos, eventLoop.getNanoTime());
+                        health.recordLatency(consumer.nodeId, Resource.STAGE, (double)
+                                (eventLoop.getNanoTime() - startNanos - consumer.report.getCompletionNanos()));
                         consumer.report = response.message().getReport();
                         for (int index = 0; index < tasks.size(); index++) {
                             tasks.get(index).unansweredCount--;
@@ -273,13 +272,12 @@ public final class DistributedQueue<I, O> {
         private void scheduleHedge(long delayNanos) {
             hedgeTimer = eventLoop.schedule(delayNanos, () -> {
                 int lateCount = awaitedIndexes.cardinality();
-                if (hedgeTokens < lateCount && !membership.isSuspected(consumer.nodeId)) {
+                if (!rpc.getRetryBudget().tryAcquire(lateCount) && !(isRemote() && health.isAvoided(consumer.nodeId))) {
                     scheduleHedge(delayNanos);
                     return;
                 }
-                hedgeTokens = Math.max(0, hedgeTokens - lateCount);
                 hedgedCount += lateCount;
-                consumer.recordFailure(eventLoop.getNanoTime());
+                health.recordFailure(consumer.nodeId, Resource.STAGE);
                 awaitedIndexes.stream().forEach(index -> enqueueTask(tasks.get(index)));
                 awaitedIndexes.clear();
             });
@@ -311,9 +309,9 @@ public final class DistributedQueue<I, O> {
                 completeTask(task, createFallback(task.input));
             } else if (wasAwaited) {
                 if (isRemote()) {
-                    consumer.recordFailure(eventLoop.getNanoTime());
+                    health.recordFailure(consumer.nodeId, Resource.STAGE);
                 }
-                eventLoop.schedule(RETRY_DELAY.toNanos(), () -> enqueueTask(task));
+                eventLoop.schedule(ControlSettings.FOREGROUND_RETRY.getBackoffNanos(1), () -> enqueueTask(task));
             }
         }
     }

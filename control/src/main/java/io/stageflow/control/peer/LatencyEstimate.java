@@ -1,45 +1,50 @@
 package io.stageflow.control.peer;
 
-/**
- * A smoothed latency that decays while there are no samples, so that an avoided node is tried again and regains its
- * share once it has recovered. Not thread-safe.
- */
-public final class LatencyEstimate {
-    private static final double DEFAULT_HALF_LIFE_NANOS = 1e9;
-    private static final double DEFAULT_SAMPLE_WEIGHT = 0.3;
-    private static final double FAILURE_NANOS = 1e9;
+import io.stageflow.control.ControlSettings;
+import java.util.ArrayDeque;
+
+/** The latency of one {@link Resource} of one node. Not thread-safe. */
+final class LatencyEstimate {
+    /** The start times of the tracked requests without a response, oldest first. */
+    final ArrayDeque<Long> pendingStartNanos = new ArrayDeque<>();
 
     private final double halfLifeNanos;
-    private final double sampleWeight;
-    private double latencyNanos;
-    private long measuredNanos;
+    private final double[] recentNanos = new double[3];
+    private int nextSampleIndex;
+    private double meanNanos;
+    private long lastSampleTimeNanos;
 
-    public LatencyEstimate() {
-        this(DEFAULT_HALF_LIFE_NANOS, DEFAULT_SAMPLE_WEIGHT);
+    LatencyEstimate(Resource resource) {
+        this.halfLifeNanos = resource.halfLifeNanos;
     }
 
-    public LatencyEstimate(double halfLifeNanos, double sampleWeight) {
-        this.halfLifeNanos = halfLifeNanos;
-        this.sampleWeight = sampleWeight;
+    void recordSample(double sampleNanos, long nowNanos) {
+        meanNanos = applyDecay(meanNanos, nowNanos);
+        meanNanos += ControlSettings.LATENCY_SMOOTHING * (sampleNanos - meanNanos);
+        lastSampleTimeNanos = nowNanos;
+        recentNanos[nextSampleIndex] = sampleNanos;
+        nextSampleIndex = (nextSampleIndex + 1) % recentNanos.length;
     }
 
-    public double getNanos(long nowNanos) {
+    /** Returns the moving average, or the age of the oldest pending request if that is greater. */
+    double getMeanNanos(long nowNanos) {
+        return Math.max(applyDecay(meanNanos, nowNanos), getPendingAgeNanos(nowNanos));
+    }
+
+    /** Like {@link #getMeanNanos}, but with the median of the last three samples, which ignores one outlier. */
+    double getMedianNanos(long nowNanos) {
+        double medianNanos = Math.clamp(
+                recentNanos[0], Math.min(recentNanos[1], recentNanos[2]), Math.max(recentNanos[1], recentNanos[2]));
+        return Math.max(applyDecay(medianNanos, nowNanos), getPendingAgeNanos(nowNanos));
+    }
+
+    private double getPendingAgeNanos(long nowNanos) {
+        return pendingStartNanos.isEmpty() ? 0 : (double) (nowNanos - pendingStartNanos.element());
+    }
+
+    private double applyDecay(double latencyNanos, long nowNanos) {
         return latencyNanos == 0
                 ? 0
-                : latencyNanos * Math.pow(0.5, (double) (nowNanos - measuredNanos) / halfLifeNanos);
-    }
-
-    public void recordSample(double sampleNanos, long nowNanos) {
-        setNanos((1 - sampleWeight) * getNanos(nowNanos) + sampleWeight * sampleNanos, nowNanos);
-    }
-
-    public void setNanos(double newLatencyNanos, long nowNanos) {
-        latencyNanos = newLatencyNanos;
-        measuredNanos = nowNanos;
-    }
-
-    /** Keeps a node that fails quickly from looking fast. */
-    public void recordFailure(long nowNanos) {
-        recordSample(FAILURE_NANOS, nowNanos);
+                : latencyNanos * Math.pow(0.5, (double) (nowNanos - lastSampleTimeNanos) / halfLifeNanos);
     }
 }

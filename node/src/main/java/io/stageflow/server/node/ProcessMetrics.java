@@ -8,21 +8,15 @@ import io.stageflow.server.tls.NodeCredentials;
 import java.io.File;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
-import java.time.Duration;
 import java.util.function.Supplier;
 
 /** The metrics of the process and its machine. Owned by the event loop. */
 final class ProcessMetrics {
-    private static final Duration PROBE_INTERVAL = Duration.ofMillis(330);
-    private static final double SMOOTHING_FACTOR = 0.2;
 
     private final NodeEnvironment environment;
-    private long lastProbeNanos;
-    private double loopDelaySeconds;
 
     ProcessMetrics(NodeEnvironment environment) {
         this.environment = environment;
-        lastProbeNanos = environment.getEventLoop().getNanoTime();
     }
 
     static double getCpuSeconds() {
@@ -31,12 +25,9 @@ final class ProcessMetrics {
     }
 
     void registerMetrics(NodeSettings settings) {
-        environment.getEventLoop().scheduleRepeatedly(PROBE_INTERVAL, this::measureLoopDelay);
         Metrics metrics = environment.getMetrics();
         Runtime runtime = Runtime.getRuntime();
         File dataDirectory = settings.dataDirectory().toFile();
-        metrics.registerGauge(
-                "event_loop_delay_seconds", "Recent lateness of timers on the event loop", () -> loopDelaySeconds);
         metrics.registerCounter("process_cpu_seconds", "User and kernel CPU time", ProcessMetrics::getCpuSeconds);
         metrics.registerCounter(
                 "process_gc_seconds",
@@ -56,12 +47,5 @@ final class ProcessMetrics {
             Certificates.registerExpiryGauge(
                     metrics, "node", () -> credentials.get().getExpiryTime());
         }
-    }
-
-    private void measureLoopDelay() {
-        long nowNanos = environment.getEventLoop().getNanoTime();
-        double delaySeconds = (double) Math.max(0, nowNanos - lastProbeNanos - PROBE_INTERVAL.toNanos()) / 1e9;
-        loopDelaySeconds += SMOOTHING_FACTOR * (delaySeconds - loopDelaySeconds);
-        lastProbeNanos = nowNanos;
     }
 }

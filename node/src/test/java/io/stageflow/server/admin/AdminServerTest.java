@@ -139,6 +139,8 @@ class AdminServerTest {
                                 : Map.of(
                                         "node_uptime_seconds",
                                         1.0,
+                                        "raft_node_slow",
+                                        nodeId == 700 ? 1.0 : 0.0,
                                         "event_loop_delay_seconds",
                                         nodeId == 700 ? 0.2 : 0.001)))
                 .toList();

@@ -85,7 +85,17 @@ final class RaftCluster {
         groups.start();
         membership.startHeartbeats();
         new StoreMonitor(environment).start();
+        scheduleLoadTick(environment);
         return new Node(environment, membership, groups);
+    }
+
+    private static void scheduleLoadTick(NodeEnvironment environment) {
+        long intervalNanos = environment.getRandom().nextLong(25_000_000, 75_000_000);
+        long dueNanos = environment.getEventLoop().getNanoTime() + intervalNanos;
+        environment.getEventLoop().schedule(intervalNanos, () -> {
+            environment.getLoadMonitor().endTick(environment.getEventLoop().getNanoTime() - dueNanos);
+            scheduleLoadTick(environment);
+        });
     }
 
     /** Any other halt fails the test. The restart itself may meet the failing disk. */

@@ -10,37 +10,26 @@ import io.stageflow.cluster.log.proto.AppendResponse;
 import io.stageflow.cluster.log.proto.BatchHeader;
 import io.stageflow.cluster.log.reclaim.ReleaseSender;
 import io.stageflow.cluster.log.store.LogContext;
-import io.stageflow.cluster.log.store.PeerTable;
 import io.stageflow.cluster.log.store.StreamTable.KnownStream;
 import io.stageflow.cluster.membership.Copyset;
 import io.stageflow.cluster.membership.Placement;
 import io.stageflow.cluster.rpc.Packet;
+import io.stageflow.control.ControlSettings;
+import io.stageflow.control.peer.Resource;
 import io.stageflow.core.graph.OverloadReason;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.EventLoop;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stores a batch on the pair with the lowest expected latency, and on another pair when that one is late. The first
- * complete pair counts. Owned by the event loop.
+ * Stores a batch on the pair with the lowest cost, and on another pair when that one is late. The first complete pair
+ * counts. Owned by the event loop.
  */
 public final class PairAppender {
-    private static final double MIN_HEDGE_DELAY_NANOS = 30e6;
-    private static final double MAX_HEDGE_DELAY_NANOS = 2e9;
-    private static final long RETRY_DELAY_NANOS = Duration.ofMillis(20).toNanos();
     private static final int MAX_COPY_ATTEMPT_COUNT = 8;
-
-    /** A pair without this node sends every byte twice, so it must be this many times faster, and save this much. */
-    private static final double REMOTE_PAIR_FACTOR = 3;
-
-    private static final double REMOTE_PAIR_PENALTY_NANOS = 10e6;
-
-    /** Spreads batches over pairs of about equal latency, so that disks fill evenly. */
-    private static final double JITTER_NANOS = 2e6;
 
     /** Encoded records with consecutive sequences; see {@code BatchHeader} for {@code predecessorDistances}. */
     public record Batch(MessageId firstMessageId, List<byte[]> records, List<Long> predecessorDistances) {}
@@ -84,6 +73,7 @@ public final class PairAppender {
      * Without one, stores a takeover's copy and fails after a few attempts.
      */
     public CompletableFuture<RecordLocation> appendBatch(Batch batch, @Nullable KnownStream stream) {
+        context.rpc().getRetryBudget().recordRequests(1);
         Append append = new Append(batch, stream);
         append.startAttempt();
         return append.durable;
@@ -102,10 +92,15 @@ public final class PairAppender {
                 : context.peers().getPeer(nodeId).isFull;
     }
 
-    private double estimateLatencyNanos(int nodeId, long nowNanos) {
-        PeerTable.Peer peer = context.peers().getPeer(nodeId);
-        long oldestAgeNanos = peer.appendStartNanos.isEmpty() ? 0 : nowNanos - peer.appendStartNanos.element();
-        return Math.max(peer.appendLatency.getNanos(nowNanos), (double) oldestAgeNanos);
+    private double getLatencyNanos(int nodeId) {
+        return context.getHealth().getLatencyNanos(nodeId, Resource.APPEND);
+    }
+
+    private double getCostNanos(int nodeId) {
+        if (!context.environment().isEnabled(Mechanism.PAIR_SELECTION)) {
+            return nodeId == context.getNodeId() ? 0 : 1;
+        }
+        return context.membership().getPeerSelector().getCostNanos(nodeId, Resource.APPEND, getLatencyNanos(nodeId));
     }
 
     private final class Append {
@@ -136,24 +131,15 @@ public final class PairAppender {
                 return;
             }
             int attempt = ++attemptCount;
-            long nowNanos = context.getNanoTime();
-            RecordLocation location = selectPair(batch.firstMessageId(), nowNanos);
+            RecordLocation location = selectPair(batch.firstMessageId());
             if (location == null) {
                 retryAfterFailure(attempt);
                 return;
             }
             List<Integer> nodeIds = location.listNodeIds(context.getMap());
-            double expectedNanos = Math.max(
-                    estimateLatencyNanos(nodeIds.get(0), nowNanos), estimateLatencyNanos(nodeIds.get(1), nowNanos));
             if (context.environment().isEnabled(Mechanism.PAIR_SELECTION)) {
-                nextAttemptTimer = context.schedule(
-                        (long) Math.min(
-                                MAX_HEDGE_DELAY_NANOS,
-                                Math.scalb(MIN_HEDGE_DELAY_NANOS + 4 * expectedNanos, attempt - 1)),
-                        () -> {
-                            hedgedCount++;
-                            startAttempt();
-                        });
+                double expectedNanos = Math.max(getLatencyNanos(nodeIds.get(0)), getLatencyNanos(nodeIds.get(1)));
+                scheduleHedge(nodeIds, ControlSettings.FOREGROUND_RETRY.getTimeoutNanos(expectedNanos, attempt - 1));
             }
             if (!attemptedLocations.contains(location)) {
                 attemptedLocations.add(location);
@@ -178,10 +164,23 @@ public final class PairAppender {
             });
         }
 
+        private void scheduleHedge(List<Integer> nodeIds, long delayNanos) {
+            nextAttemptTimer = context.schedule(delayNanos, () -> {
+                if (context.rpc().getRetryBudget().tryAcquire(1)
+                        || nodeIds.stream().anyMatch(context.getHealth()::isAvoided)) {
+                    hedgedCount++;
+                    startAttempt();
+                } else {
+                    scheduleHedge(nodeIds, delayNanos);
+                }
+            });
+        }
+
         private void retryAfterFailure(int attempt) {
             if (attempt == attemptCount) {
                 nextAttemptTimer.cancel();
-                nextAttemptTimer = context.schedule(RETRY_DELAY_NANOS * Math.min(attempt - 1, 25), this::startAttempt);
+                nextAttemptTimer = context.schedule(
+                        ControlSettings.FOREGROUND_RETRY.getBackoffNanos(attempt - 1), this::startAttempt);
             }
         }
 
@@ -198,52 +197,30 @@ public final class PairAppender {
         }
 
         private CompletableFuture<AppendResponse> sendRequest(int nodeId, Packet<AppendRequest> request, int attempt) {
-            PeerTable.Peer peer = context.peers().getPeer(nodeId);
-            long startNanos = context.getNanoTime();
-            peer.appendStartNanos.add(startNanos);
-            CompletableFuture<AppendResponse> response = context.rpc()
-                    .call(nodeId, LogMethods.APPEND, request, LogMethods.TIMEOUT)
+            CompletableFuture<AppendResponse> response = context.getHealth()
+                    .trackRequest(
+                            nodeId,
+                            Resource.APPEND,
+                            context.rpc().call(nodeId, LogMethods.APPEND, request, LogMethods.TIMEOUT))
                     .thenApply(Packet::message);
-            Futures.handleResult(
-                    context.environment(),
-                    response,
-                    _ -> {
-                        // A replica answers in order, so an older request that is still unanswered was lost.
-                        peer.appendStartNanos.removeIf(otherNanos -> otherNanos - startNanos <= 0);
-                        peer.appendLatency.recordSample(
-                                (double) (context.getNanoTime() - startNanos), context.getNanoTime());
-                    },
-                    _ -> {
-                        peer.appendStartNanos.removeFirstOccurrence(startNanos);
-                        peer.appendLatency.recordFailure(context.getNanoTime());
-                        retryAfterFailure(attempt);
-                    });
+            Futures.handleResult(context.environment(), response, _ -> {}, _ -> retryAfterFailure(attempt));
             return response;
         }
 
-        private @Nullable RecordLocation selectPair(MessageId messageId, long nowNanos) {
+        private @Nullable RecordLocation selectPair(MessageId messageId) {
             RecordLocation best = null;
             double bestCost = Double.POSITIVE_INFINITY;
-            double[] latencies = new double[Placement.COPYSET_SIZE];
+            double[] costs = new double[Placement.COPYSET_SIZE];
             for (int copysetId : stream == null ? listOwnCopysetIds() : stream.copysetIds) {
                 List<Integer> nodeIds =
                         context.getMap().copysets().get(copysetId).nodeIds();
-                for (int slot = 0; slot < latencies.length; slot++) {
+                for (int slot = 0; slot < costs.length; slot++) {
                     int nodeId = nodeIds.get(slot);
                     boolean isUsable = isLive(nodeId, copysetId) && (stream == null || !isFull(nodeId));
-                    double latencyNanos = context.environment().isEnabled(Mechanism.PAIR_SELECTION)
-                            ? estimateLatencyNanos(nodeId, nowNanos)
-                                    + context.membership().getRoutingPenaltyNanos(nodeId)
-                            : 0;
-                    latencies[slot] = isUsable ? latencyNanos : Double.POSITIVE_INFINITY;
+                    costs[slot] = isUsable ? getCostNanos(nodeId) : Double.POSITIVE_INFINITY;
                 }
-                for (int excludedSlot = 0; excludedSlot < latencies.length; excludedSlot++) {
-                    double cost = latencies[(excludedSlot + 1) % 3]
-                            + latencies[(excludedSlot + 2) % 3]
-                            + context.environment().getRandom().nextDouble(JITTER_NANOS);
-                    if (nodeIds.get(excludedSlot) == context.getNodeId()) {
-                        cost = REMOTE_PAIR_FACTOR * cost + REMOTE_PAIR_PENALTY_NANOS;
-                    }
+                for (int excludedSlot = 0; excludedSlot < costs.length; excludedSlot++) {
+                    double cost = costs[(excludedSlot + 1) % 3] + costs[(excludedSlot + 2) % 3];
                     if (cost < bestCost) {
                         bestCost = cost;
                         best = new RecordLocation(copysetId, excludedSlot, stream == null, messageId);

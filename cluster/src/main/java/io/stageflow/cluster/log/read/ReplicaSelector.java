@@ -12,6 +12,8 @@ import io.stageflow.cluster.log.store.LogContext;
 import io.stageflow.cluster.log.store.LogStore;
 import io.stageflow.cluster.log.store.PeerTable;
 import io.stageflow.cluster.rpc.Packet;
+import io.stageflow.control.ControlSettings;
+import io.stageflow.control.peer.Resource;
 import io.stageflow.core.graph.BodyReclaimedException;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.metrics.Metrics;
@@ -37,13 +39,6 @@ public final class ReplicaSelector {
 
     /** The lowest estimate of one read, so that an unmeasured replica does not get every read at once. */
     private static final double MIN_READ_NANOS = 20e3;
-
-    private static final double MIN_HEDGE_DELAY_NANOS = 100e6;
-
-    /** A remote read costs CPU on two nodes, so it must be this many times faster, and save this much. */
-    private static final double REMOTE_FACTOR = 4;
-
-    private static final double REMOTE_PENALTY_NANOS = 50e6;
 
     private static final class Read {
         final RecordLocation location;
@@ -105,6 +100,7 @@ public final class ReplicaSelector {
                     new UnavailableException("this node's map lacks copysetId=" + location.copysetId()));
         }
         Read read = new Read(location, priority, context.getMap().epoch(), location.listNodeIds(context.getMap()));
+        context.rpc().getRetryBudget().recordRequests(1);
         read.untriedNodeIds.addAll(
                 context.getMap().copysets().get(location.copysetId()).listPairSources(location.excludedSlot()));
         tryNextCopy(read);
@@ -161,16 +157,12 @@ public final class ReplicaSelector {
                         .size()
                 % MAX_BATCH_SIZE;
         PeerTable.Peer peer = context.peers().getPeer(nodeId);
-        double completionNanos = (peer.outstandingReadCount - partialBatchSize + 1) * estimateReadNanos(peer);
-        return nodeId == context.getNodeId()
-                ? completionNanos
-                : REMOTE_FACTOR * completionNanos
-                        + REMOTE_PENALTY_NANOS
-                        + context.membership().getRoutingPenaltyNanos(nodeId);
+        double completionNanos = (peer.outstandingReadCount - partialBatchSize + 1) * estimateReadNanos(nodeId);
+        return context.membership().getPeerSelector().getCostNanos(nodeId, Resource.READ, completionNanos);
     }
 
-    private double estimateReadNanos(PeerTable.Peer peer) {
-        return Math.max(MIN_READ_NANOS, peer.readLatencyPerRecord.getNanos(context.getNanoTime()));
+    private double estimateReadNanos(int nodeId) {
+        return Math.max(MIN_READ_NANOS, context.getHealth().getLatencyNanos(nodeId, Resource.READ));
     }
 
     private void sendReads() {
@@ -187,16 +179,22 @@ public final class ReplicaSelector {
      * Hedges once the replica has answered nothing for a whole delay. A replica that is merely busy keeps its reads,
      * because repeating them would double the load of a saturated pair.
      */
-    private void scheduleHedge(PeerTable.Peer peer, List<Read> reads, AtomicReference<EventLoop.Timer> timer) {
+    private void scheduleHedge(int nodeId, List<Read> reads, AtomicReference<EventLoop.Timer> timer) {
+        PeerTable.Peer peer = context.peers().getPeer(nodeId);
         long answeredCount = peer.answeredReadCount;
-        double delayNanos = MIN_HEDGE_DELAY_NANOS + 2 * peer.outstandingReadCount * estimateReadNanos(peer);
-        timer.set(context.schedule((long) delayNanos, () -> {
-            if (peer.answeredReadCount != answeredCount) {
-                scheduleHedge(peer, reads, timer);
-            } else if (context.environment().isEnabled(Mechanism.GRADUATED_DECLUSTERING)) {
+        long delayNanos = ControlSettings.FOREGROUND_RETRY.getTimeoutNanos(
+                peer.outstandingReadCount * estimateReadNanos(nodeId), 0);
+        timer.set(context.schedule(delayNanos, () -> {
+            if (peer.answeredReadCount == answeredCount
+                    && context.environment().isEnabled(Mechanism.GRADUATED_DECLUSTERING)
+                    && (context.rpc().getRetryBudget().tryAcquire(1)
+                            || context.getHealth().isAvoided(nodeId))) {
                 hedgedCount += reads.size();
-                peer.readLatencyPerRecord.recordSample(delayNanos / peer.outstandingReadCount, context.getNanoTime());
+                context.getHealth()
+                        .recordLatency(nodeId, Resource.READ, (double) delayNanos / peer.outstandingReadCount);
                 reads.forEach(this::tryNextCopy);
+            } else {
+                scheduleHedge(nodeId, reads, timer);
             }
         }));
     }
@@ -206,7 +204,7 @@ public final class ReplicaSelector {
         long startNanos = context.getNanoTime();
         int queuedCount = peer.outstandingReadCount;
         AtomicReference<EventLoop.Timer> hedgeTimer = new AtomicReference<>();
-        scheduleHedge(peer, reads, hedgeTimer);
+        scheduleHedge(destination.nodeId(), reads, hedgeTimer);
         Consumer<List<byte[]>> completeReads = records -> {
             Objects.requireNonNull(hedgeTimer.get()).cancel();
             peer.answeredReadCount += reads.size();
@@ -227,14 +225,17 @@ public final class ReplicaSelector {
                 requestRecords(
                         destination, reads.stream().map(read -> read.location).toList()),
                 response -> {
-                    peer.readLatencyPerRecord.recordSample(
-                            (double) (context.getNanoTime() - startNanos) / queuedCount, context.getNanoTime());
+                    context.getHealth()
+                            .recordLatency(
+                                    destination.nodeId(),
+                                    Resource.READ,
+                                    (double) (context.getNanoTime() - startNanos) / queuedCount);
                     reads.forEach(read ->
                             read.mayStillArrive |= !isAbsenceFinal(read, destination.nodeId(), response.message()));
                     completeReads.accept(response.attachments());
                 },
                 _ -> {
-                    peer.readLatencyPerRecord.recordFailure(context.getNanoTime());
+                    context.getHealth().recordFailure(destination.nodeId(), Resource.READ);
                     reads.forEach(read -> read.hasUnansweredCopy |= !context.isLost(destination.nodeId()));
                     completeReads.accept(Collections.nCopies(reads.size(), LogStore.NO_RECORD));
                 });

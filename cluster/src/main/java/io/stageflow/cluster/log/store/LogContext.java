@@ -10,6 +10,7 @@ import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.cluster.rpc.Rpc;
 import io.stageflow.cluster.rpc.RpcMethod;
+import io.stageflow.control.peer.PeerHealth;
 import io.stageflow.core.scheduler.EventLoop;
 import io.stageflow.core.scheduler.Priority;
 import java.util.List;
@@ -25,6 +26,10 @@ public record LogContext(
         PeerTable peers) {
     public int getNodeId() {
         return environment.getNodeId();
+    }
+
+    public PeerHealth getHealth() {
+        return membership.getPeerHealth();
     }
 
     public ClusterMap getMap() {

@@ -1,7 +1,5 @@
 package io.stageflow.cluster.log.store;
 
-import io.stageflow.control.peer.LatencyEstimate;
-import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -24,13 +22,8 @@ public final class PeerTable {
         public double sourceLoad;
         public final Set<Integer> readyCopysetIds = new TreeSet<>();
         public final Set<Integer> repairedCopysetIds = new TreeSet<>();
-        public final LatencyEstimate appendLatency = new LatencyEstimate();
-        public final LatencyEstimate readLatencyPerRecord = new LatencyEstimate();
         public int outstandingReadCount;
         public long answeredReadCount;
-
-        /** The start times of the appends that the node has not answered, oldest first. */
-        public final ArrayDeque<Long> appendStartNanos = new ArrayDeque<>();
     }
 
     private final Map<Integer, Peer> peers = new HashMap<>();

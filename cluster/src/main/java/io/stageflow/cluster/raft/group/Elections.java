@@ -1,7 +1,5 @@
 package io.stageflow.cluster.raft.group;
 
-import io.microraft.RaftRole;
-import io.microraft.impl.RaftNodeImpl;
 import io.stageflow.cluster.raft.proto.GroupMessage;
 import io.stageflow.cluster.raft.proto.LogPosition;
 import io.stageflow.cluster.raft.wal.GroupLog;
@@ -28,7 +26,7 @@ final class Elections {
     private final GroupLog log;
     private final GroupState state;
     private final VoteRestriction restriction;
-    private final RaftNodeImpl node;
+    private final MicroRaftNode node;
     private final BooleanSupplier isRunning;
     private final int startTerm;
     private GroupMessage lastVoteRequest = GroupMessage.getDefaultInstance();
@@ -42,7 +40,7 @@ final class Elections {
             GroupLog log,
             GroupState state,
             VoteRestriction restriction,
-            RaftNodeImpl node,
+            MicroRaftNode node,
             BooleanSupplier isRunning) {
         this.context = context;
         this.log = log;
@@ -74,8 +72,8 @@ final class Elections {
         }
         int minTicks = 1 << Math.min(timeoutCount++ / 2, MAX_PRE_VOTE_BACKOFF_EXPONENT);
         ticksLeft = 1 + minTicks + context.environment.getRandom().nextInt(minTicks + 1);
-        if (isLogFailing || !isCandidate()) {
-            node.toFollower(log.getCurrentTerm());
+        if (isLogFailing || !node.isCandidate()) {
+            node.becomeFollower(log.getCurrentTerm());
         }
         if (!isLogFailing) {
             scheduleCampaign();
@@ -123,8 +121,8 @@ final class Elections {
         if (!canVoteFor(senderId, lastPosition)) {
             return false;
         }
-        if (node.getLeaderEndpoint() == null
-                && node.state().votedEndpoint() == null
+        if (node.getLeaderId() == null
+                && !node.hasVoted()
                 && GroupLog.RECENCY_ORDER.compare(lastPosition, log.getLastPosition()) < 0) {
             expireTimeout();
         }
@@ -138,12 +136,12 @@ final class Elections {
         }
         if (term > log.getCurrentTerm() + 1) {
             // MicroRaft ignores the term of a refusal, so the only member with a complete log could campaign in vain.
-            node.toFollower(term);
-        } else if (isGranted && isCandidate()) {
-            node.toFollower(log.getCurrentTerm());
-            node.state().initPreCandidateState();
+            node.becomeFollower(term);
+        } else if (isGranted && node.isCandidate()) {
+            node.becomeFollower(log.getCurrentTerm());
+            node.becomePreCandidate();
         }
-        return node.getLeaderEndpoint() == null;
+        return node.getLeaderId() == null;
     }
 
     /** Members whose ticks coincide would split their votes, so each waits for a random part of a tick. */
@@ -152,7 +150,7 @@ final class Elections {
         long delayNanos = context.environment.getRandom().nextLong(RaftContext.TICK_INTERVAL.toNanos());
         context.environment.getEventLoop().schedule(delayNanos, () -> {
             if (isRunning.getAsBoolean()
-                    && node.getLeaderEndpoint() == null
+                    && node.getLeaderId() == null
                     && log.getCurrentTerm() == term
                     && canCampaign()) {
                 startCampaign(term);
@@ -161,25 +159,21 @@ final class Elections {
     }
 
     private void startCampaign(int term) {
-        List<Integer> voterIds = listOtherVoterIds();
+        List<Integer> voterIds = node.listOtherVoterIds();
         if (voterIds.isEmpty()) {
-            node.toCandidate(false);
+            node.becomeCandidate();
             log.runWhenDurable(() -> {
-                if (isRunning.getAsBoolean() && isCandidate() && log.getCurrentTerm() == term + 1) {
-                    node.toLeader();
+                if (isRunning.getAsBoolean() && node.isCandidate() && log.getCurrentTerm() == term + 1) {
+                    node.becomeLeader();
                 }
             });
             return;
         }
-        if (isCandidate()) {
+        if (node.isCandidate()) {
             GroupMessage request = lastVoteRequest;
             log.runWhenDurable(() -> voterIds.forEach(voterId -> context.sendMessage(voterId, request)));
         }
-        node.runPreVote();
-    }
-
-    private boolean isCandidate() {
-        return node.state().role() == RaftRole.CANDIDATE;
+        node.requestPreVotes();
     }
 
     /**
@@ -192,21 +186,15 @@ final class Elections {
     }
 
     private boolean canCampaign() {
-        return node.state().isVotingMember(node.getLocalEndpoint()) && restriction.allowsVoteFor(log.getLastPosition());
-    }
-
-    private List<Integer> listOtherVoterIds() {
-        return node.state().remoteVotingMembers().stream()
-                .map(MicroRaftCodec::getNodeId)
-                .toList();
+        return node.isVoter(context.nodeId) && restriction.allowsVoteFor(log.getLastPosition());
     }
 
     /** Doubles with each term that committed nothing, so that rivals with a long round trip stop splitting the vote. */
     private int drawVotingTicks() {
         int failedTermCount =
                 log.getCurrentTerm() - Math.max(startTerm, state.getApplied().getTerm());
-        boolean hasSlowVoter = listOtherVoterIds().stream()
-                .anyMatch(id -> context.slowNodes.isPartnerSlow(id) && !context.membership.isSuspected(id));
+        boolean hasSlowVoter = node.listOtherVoterIds().stream()
+                .anyMatch(id -> context.health.isSlow(id) && !context.membership.isSuspected(id));
         int minTicks = 1
                 << Math.min(
                         failedTermCount + (hasSlowVoter ? SLOW_VOTER_BACKOFF_EXPONENT : 0),
@@ -216,7 +204,7 @@ final class Elections {
 
     /** A slow node reads heartbeats late, and would be a poor leader. */
     private int drawTimeoutTicks() {
-        return (context.slowNodes.isLocalNodeSlow() ? 2 : 1) * ELECTION_TIMEOUT_TICKS
+        return (context.health.isLocalNodeSlow() ? 2 : 1) * ELECTION_TIMEOUT_TICKS
                 + context.environment.getRandom().nextInt(3);
     }
 }

@@ -1,7 +1,6 @@
 package io.stageflow.cluster.raft.group;
 
-import io.stageflow.cluster.membership.Membership;
-import io.stageflow.cluster.raft.proto.SpeedReport;
+import io.stageflow.cluster.raft.proto.FollowerLimits;
 
 /**
  * Limits the share of a congested node's event loop that its followers use. The node measures its time per byte of
@@ -25,18 +24,14 @@ public final class FollowerBudget {
     private static final double MIN_SPEED_GROWTH_PER_TICK = 1.002;
     private static final double MAX_BATCH_NANOS = 300e6;
 
-    /** Shedding work removes the delay, so only taking work again shows whether the node has recovered. */
-    private static final long STARVATION_HOLD_NANOS = 5_000_000_000L;
+    /** The throttle removes the delay, so only lifting it shows whether the node has recovered. */
+    private static final long THROTTLE_HOLD_NANOS = 30_000_000_000L;
 
-    private static final long LATE_TICK_NANOS = 400_000_000;
-
-    private boolean isTickLate;
-    private long starvationNanosLeft;
-    private double meanLoopDelayNanos;
+    private long holdNanosLeft;
     private long tickHandlingNanos;
     private double handlingNanos;
     private double handledBytes;
-    private boolean isCongested;
+
     /** The lowest bytes per nanosecond since the node became slow. It drifts upward, so an outlier expires. */
     private double minSpeed;
     /** A group's rate as a multiple of an equal share. */
@@ -51,35 +46,36 @@ public final class FollowerBudget {
     }
 
     /**
-     * {@code tickNanos} is the time since the last tick. Congestion ends when the node is no longer slow, or much
-     * faster.
+     * {@code tickNanos} is the time since the last tick. A slow node is congested while its {@code loopDelayNanos} is
+     * high, and then for a hold time or until it is much faster.
      */
-    public void onTick(long tickNanos, boolean isNodeSlow, int replicaCount) {
-        isTickLate = tickNanos > LATE_TICK_NANOS;
+    public void onTick(long tickNanos, long loopDelayNanos, boolean isNodeSlow, int replicaCount) {
         if (tickNanos > MAX_TICK_NANOS) {
             tickHandlingNanos = 0;
             return;
         }
-        meanLoopDelayNanos += ((double) (tickNanos - RaftContext.TICK_INTERVAL.toNanos()) - meanLoopDelayNanos) / 4;
         handlingNanos += (double) tickHandlingNanos;
         double speed = Math.min(1, handledBytes / Math.max(1, handlingNanos));
         double usage = Math.max(
                 (double) tickHandlingNanos / (double) tickNanos / EVENT_LOOP_SHARE,
-                meanLoopDelayNanos / CONGESTED_LOOP_DELAY_NANOS);
+                (double) loopDelayNanos / CONGESTED_LOOP_DELAY_NANOS);
         int groupCount = Math.max(1, replicaCount);
-        minSpeed = isNodeSlow && minSpeed > 0 ? Math.min(minSpeed * MIN_SPEED_GROWTH_PER_TICK, speed) : speed;
+        boolean isCongested = holdNanosLeft > 0;
+        minSpeed = (isNodeSlow || isCongested) && minSpeed > 0
+                ? Math.min(minSpeed * MIN_SPEED_GROWTH_PER_TICK, speed)
+                : speed;
         groupWeight = isCongested
                 ? Math.clamp(
                         groupWeight * Math.exp(GAIN_PER_NANOSECOND * (double) tickNanos * (1 - usage)),
                         MIN_GROUP_WEIGHT,
                         groupCount)
                 : 1;
-        isCongested = isNodeSlow
-                && (meanLoopDelayNanos > CONGESTED_LOOP_DELAY_NANOS
-                        || (isCongested && speed < RECOVERY_SPEEDUP * minSpeed));
-        starvationNanosLeft = meanLoopDelayNanos > CONGESTED_LOOP_DELAY_NANOS / 2
-                ? STARVATION_HOLD_NANOS
-                : starvationNanosLeft - tickNanos;
+        if (isNodeSlow && (double) loopDelayNanos > CONGESTED_LOOP_DELAY_NANOS) {
+            holdNanosLeft = THROTTLE_HOLD_NANOS;
+        } else {
+            holdNanosLeft =
+                    speed < RECOVERY_SPEEDUP * minSpeed ? Math.max(0, holdNanosLeft - (isNodeSlow ? 0 : tickNanos)) : 0;
+        }
         bytesPerSecond = 1 + (long) (1e9 * EVENT_LOOP_SHARE * speed * groupWeight / groupCount);
         maxBatchSizeBytes = 1 + (int) (MAX_BATCH_NANOS * speed);
         handledBytes *= DECAY_PER_TICK;
@@ -87,19 +83,13 @@ public final class FollowerBudget {
         tickHandlingNanos = 0;
     }
 
-    /** See {@link Membership#isPartnerCpuStarved}. */
-    public boolean isStarved() {
-        return isCongested && starvationNanosLeft > 0;
-    }
-
-    public boolean isCongested() {
-        return isCongested;
-    }
-
-    public SpeedReport.Builder addLimits(SpeedReport.Builder report) {
-        report.setIsEventLoopLate(isTickLate);
-        return isCongested
-                ? report.setBudgetBytesPerSecond(bytesPerSecond).setMaxBatchSizeBytes(maxBatchSizeBytes)
-                : report;
+    /** Returns the limits for the leaders, which are the default instance unless this node is congested. */
+    public FollowerLimits getLimits() {
+        return holdNanosLeft > 0
+                ? FollowerLimits.newBuilder()
+                        .setBytesPerSecond(bytesPerSecond)
+                        .setMaxBatchSizeBytes(maxBatchSizeBytes)
+                        .build()
+                : FollowerLimits.getDefaultInstance();
     }
 }

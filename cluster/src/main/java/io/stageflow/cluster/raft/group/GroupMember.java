@@ -6,14 +6,11 @@ import io.microraft.QueryPolicy;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
 import io.microraft.exception.RaftException;
-import io.microraft.impl.RaftNodeImpl;
-import io.microraft.impl.statemachine.InternalCommitAware;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.AppendEntriesSuccessResponse;
 import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.RaftMessage;
-import io.microraft.statemachine.StateMachine;
 import io.microraft.transport.Transport;
 import io.stageflow.cluster.raft.IncompatibleCodeException;
 import io.stageflow.cluster.raft.group.MicroRaftCodec.EntryContent;
@@ -46,7 +43,7 @@ public final class GroupMember {
     private final GroupState state;
     private final VoteRestriction restriction;
     private final MicroRaftScheduler scheduler;
-    private final RaftNodeImpl node;
+    private final MicroRaftNode node;
     private final Elections elections;
     private @Nullable Leadership leadership;
     private @Nullable RuntimeException stopCause;
@@ -61,7 +58,7 @@ public final class GroupMember {
         List<RaftEntry> entries = log.listUnappliedEntries();
         this.scheduler = new MicroRaftScheduler(context.environment.getEventLoop());
         Callbacks callbacks = new Callbacks();
-        this.node = (RaftNodeImpl) RaftNode.newBuilder()
+        this.node = new MicroRaftNode(RaftNode.newBuilder()
                 .setGroupId(groupId)
                 .setRestoredState(MicroRaftCodec.createRestoredState(
                         context.nodeId, log.getCurrentTerm(), state.getApplied(), entries))
@@ -72,13 +69,13 @@ public final class GroupMember {
                 .setTransport(callbacks)
                 .setStore(new MicroRaftStore(log::raiseTerm, appended -> runGuarded(() -> appendEntries(appended))))
                 .setStateMachine(callbacks)
-                .build();
+                .build());
         this.elections = new Elections(context, log, state, restriction, node, () -> isRunning);
     }
 
     /** Starts as a follower. The preferred leader campaigns first, but after a live leader's next heartbeat. */
     public void start(boolean isPreferredLeader) {
-        node.start().join();
+        node.api.start().join();
         isRunning = true;
         elections.startTimeout(isPreferredLeader);
     }
@@ -86,7 +83,7 @@ public final class GroupMember {
     /** Fails the pending requests. The member sends and stores nothing afterwards. */
     public void stop() {
         isRunning = false;
-        node.terminate().join();
+        node.api.terminate().join();
     }
 
     /** Returns the failure of the key-value store or the incompatibility that stopped this member, if any. */
@@ -95,13 +92,12 @@ public final class GroupMember {
     }
 
     public @Nullable Integer getLeaderId() {
-        RaftEndpoint leader = node.getLeaderEndpoint();
-        return leader == null || !isRunning ? null : MicroRaftCodec.getNodeId(leader);
+        return isRunning ? node.getLeaderId() : null;
     }
 
     /** Returns the leader's state, or null if this member does not lead. */
     public @Nullable Leadership getLeadership() {
-        if (node.state().leaderState() == null || !isRunning) {
+        if (!node.isLeader() || !isRunning) {
             leadership = null;
         } else if (leadership == null || !leadership.isCurrent()) {
             leadership = new Leadership(context, groupId, log, node);
@@ -118,7 +114,7 @@ public final class GroupMember {
         RaftEntry content = RaftEntry.newBuilder()
                 .setOperation(UnsafeByteOperations.unsafeWrap(operation))
                 .build();
-        return node.<byte[]>replicate(new EntryContent(content)).handle((result, failure) -> {
+        return node.api.<byte[]>replicate(new EntryContent(content)).handle((result, failure) -> {
             leader.releaseCapacity(operation.length);
             return unwrapResult(result, failure);
         });
@@ -127,11 +123,11 @@ public final class GroupMember {
     /** Completes with null if the caller should try again, here or at another leader. */
     public CompletableFuture<byte @Nullable []> runQuery(byte[] query) {
         Leadership leader = getLeadership();
-        if (leader == null || !node.canQueryLinearizable()) {
+        if (leader == null || !node.canRunQuery()) {
             return CompletableFuture.completedFuture(null);
         }
         CompletableFuture<Ordered<byte[]>> result =
-                node.query(query, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty());
+                node.api.query(query, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty());
         leader.sendQueryChecks();
         return result.handle(this::unwrapResult);
     }
@@ -155,7 +151,7 @@ public final class GroupMember {
                             .setQueryConfirmation(message.getQueryCheck())
                             .build());
         } else if (!message.hasAppendResult() && !message.hasIsFollowing() && !message.hasQueryConfirmation()) {
-            node.handle(MicroRaftCodec.decodeMessage(senderId, message));
+            node.api.handle(MicroRaftCodec.decodeMessage(senderId, message));
         } else if (leader != null) {
             leader.handleResponse(senderId, message);
         }
@@ -171,7 +167,7 @@ public final class GroupMember {
         if (leader != null) {
             elections.resetTimeout();
             if (isLogFailing || !leader.hasQuorum()) {
-                node.toFollower(log.getCurrentTerm());
+                node.becomeFollower(log.getCurrentTerm());
             } else {
                 leader.onTick();
             }
@@ -187,7 +183,7 @@ public final class GroupMember {
     /** Campaigns without waiting for the timeout. If the leader is alive, the other members refuse the pre-vote. */
     public void expireLeader() {
         scheduler.skipHeartbeatTimeout();
-        node.toFollower(log.getCurrentTerm());
+        node.becomeFollower(log.getCurrentTerm());
         elections.expireTimeout();
     }
 
@@ -258,7 +254,7 @@ public final class GroupMember {
     }
 
     /** Snapshots are empty, because the state is already in the key-value store. */
-    private final class Callbacks implements Transport, StateMachine, InternalCommitAware {
+    private final class Callbacks implements Transport, MicroRaftNode.CommitAwareStateMachine {
         @Override
         public void send(RaftEndpoint target, RaftMessage message) {
             if (isRunning) {

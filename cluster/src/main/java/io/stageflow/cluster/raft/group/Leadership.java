@@ -1,11 +1,7 @@
 package io.stageflow.cluster.raft.group;
 
-import io.microraft.impl.RaftNodeImpl;
-import io.microraft.impl.state.FollowerState;
-import io.microraft.impl.state.LeaderState;
 import io.stageflow.cluster.io.Futures;
-import io.stageflow.cluster.raft.group.FollowerContacts.Contact;
-import io.stageflow.cluster.raft.group.MicroRaftCodec.Endpoint;
+import io.stageflow.cluster.raft.group.FollowerProgress.Contact;
 import io.stageflow.cluster.raft.proto.AppendEntries;
 import io.stageflow.cluster.raft.proto.AppendResult;
 import io.stageflow.cluster.raft.proto.GroupMembers;
@@ -28,24 +24,24 @@ public final class Leadership {
     private final RaftContext context;
     private final int groupId;
     private final GroupLog log;
-    private final RaftNodeImpl node;
-    private final LeaderState leaderState;
-    private final FollowerContacts followers;
+    private final MicroRaftNode node;
+    private final MicroRaftNode.LeaderTerm term;
+    private final FollowerProgress followers;
     private final LeadershipTransfer transfer;
     private long uncommittedBytes;
 
-    Leadership(RaftContext context, int groupId, GroupLog log, RaftNodeImpl node) {
+    Leadership(RaftContext context, int groupId, GroupLog log, MicroRaftNode node) {
         this.context = context;
         this.groupId = groupId;
         this.log = log;
         this.node = node;
-        this.leaderState = node.state().leaderState();
-        this.followers = new FollowerContacts(context, node);
+        this.term = node.getLeaderTerm();
+        this.followers = new FollowerProgress(context, node);
         this.transfer = new LeadershipTransfer(context.environment.getEventLoop());
     }
 
     boolean isCurrent() {
-        return leaderState.equals(node.state().leaderState());
+        return term.isCurrent();
     }
 
     boolean reserveCapacity(int operationSizeBytes) {
@@ -70,8 +66,7 @@ public final class Leadership {
         long index = log.getLastIndex();
         log.runWhenDurable(() -> {
             if (isCurrent()) {
-                leaderState.flushedLogIndex(index);
-                node.tryAdvanceCommitIndex();
+                term.acknowledgeDurableIndex(index);
                 continueTransfer();
             }
         });
@@ -79,26 +74,19 @@ public final class Leadership {
 
     /** Returns the last index that every follower has. */
     long getReplicatedIndex() {
-        long index = Long.MAX_VALUE;
-        for (FollowerState follower : leaderState.getFollowerStates().values()) {
-            index = Math.min(index, follower.matchIndex());
-        }
-        return index;
+        return term.getReplicatedIndex();
     }
 
     public List<Integer> listFollowerIds() {
-        return node.state().remoteMembers().stream()
-                .map(MicroRaftCodec::getNodeId)
-                .toList();
+        return node.listOtherMemberIds();
     }
 
     /** Returns the heartbeat for {@code followerId}, or null if it is not a member. */
     public @Nullable GroupMessage createHeartbeat(int followerId) {
-        FollowerState follower = followers.findFollower(followerId);
-        if (follower == null) {
+        if (!term.hasFollower(followerId)) {
             return null;
         }
-        long matchIndex = follower.matchIndex();
+        long matchIndex = term.getMatchIndex(followerId);
         return createRequest(AppendEntries.newBuilder()
                 .setPrevious(
                         matchIndex < log.getBaseIndex()
@@ -107,8 +95,7 @@ public final class Leadership {
     }
 
     void sendEntries(int followerId, long querySequence, long flowSequence) {
-        long nextIndex =
-                Objects.requireNonNull(followers.findFollower(followerId)).nextIndex();
+        long nextIndex = term.getNextIndex(followerId);
         Contact contact = followers.getContact(followerId);
         boolean isThrottled = followers.isThrottled(followerId);
         if (isThrottled && contact.creditBytes <= 0) {
@@ -117,8 +104,8 @@ public final class Leadership {
         }
         contact.sentQuerySequence = querySequence;
         int maxSizeBytes = Math.min(
-                isThrottled ? (int) contact.creditBytes : FollowerContacts.MAX_BATCH_SIZE_BYTES,
-                context.slowNodes.getMaxBatchSizeBytes(followerId));
+                isThrottled ? (int) contact.creditBytes : FollowerProgress.MAX_BATCH_SIZE_BYTES,
+                context.getMaxBatchSizeBytes(followerId));
         long baseIndex = nextIndex == 1 && prefersStateTransfer(followerId)
                 ? Math.max(1, log.getBaseIndex())
                 : log.getBaseIndex();
@@ -154,8 +141,7 @@ public final class Leadership {
      * the background.
      */
     private boolean prefersStateTransfer(int followerId) {
-        return getCommitIndex() > GroupLog.MAX_BATCH_ENTRY_COUNT
-                && !node.state().isVotingMember(new Endpoint(followerId));
+        return getCommitIndex() > GroupLog.MAX_BATCH_ENTRY_COUNT && !node.isVoter(followerId);
     }
 
     private void sendBatch(int followerId, AppendEntries.Builder request, List<RaftEntry> entries) {
@@ -165,19 +151,15 @@ public final class Leadership {
             contact.creditBytes -=
                     entries.stream().mapToInt(RaftEntry::getSerializedSize).sum();
         }
-        if (contact.timedIndex == 0) {
-            contact.timedIndex = entries.getLast().getIndex();
-            contact.timedSinceNanos = getNanoTime();
-        }
         context.sendMessage(followerId, createRequest(request.addAllEntries(entries)));
     }
 
     /** MicroRaft confirms queries with its next append request, which a busy or throttled follower gets late. */
     void sendQueryChecks() {
-        if (!isCurrent() || leaderState.queryState().liveQueriesCount() == 0) {
+        if (!isCurrent() || !term.hasPendingQueries()) {
             return;
         }
-        long querySequence = leaderState.queryState().querySequenceNumber();
+        long querySequence = term.getQuerySequence();
         for (int followerId : listFollowerIds()) {
             Contact contact = followers.getContact(followerId);
             if (contact.sentQuerySequence < querySequence) {
@@ -189,39 +171,34 @@ public final class Leadership {
     }
 
     void handleResponse(int followerId, GroupMessage message) {
-        FollowerState follower = followers.findFollower(followerId);
         if (message.getTerm() > log.getCurrentTerm()) {
-            node.toFollower(message.getTerm());
-        } else if (follower != null && message.getTerm() == log.getCurrentTerm()) {
+            node.becomeFollower(message.getTerm());
+        } else if (term.hasFollower(followerId) && message.getTerm() == log.getCurrentTerm()) {
             if (message.hasAppendResult()) {
-                handleResult(followerId, follower, message);
+                handleResult(followerId, message);
                 sendQueryChecks();
             } else if (message.hasQueryConfirmation()) {
-                node.tryAckQuery(message.getQueryConfirmation(), new Endpoint(followerId));
+                term.confirmQueries(followerId, message.getQueryConfirmation());
                 sendQueryChecks();
             } else if (getCommitIndex() == log.getLastIndex()) {
                 // Heartbeats keep only an idle leader: one whose entries do not commit steps down.
                 followers.getContact(followerId).silentTicks = 0;
-            } else if (context.slowNodes.isPartnerSlow(followerId) && !context.slowNodes.isLocalNodeSlow()) {
+            } else if (context.health.isSlow(followerId) && !context.health.isLocalNodeSlow()) {
                 // Another leader would wait for the same follower.
                 followers.capSilence(followerId);
             }
         }
     }
 
-    private void handleResult(int followerId, FollowerState follower, GroupMessage message) {
+    private void handleResult(int followerId, GroupMessage message) {
         Contact contact = followers.getContact(followerId);
         contact.silentTicks = 0;
         contact.hasEntriesInFlight = false;
         AppendResult result = message.getAppendResult();
         if (result.getIsSuccess()) {
-            if (contact.timedIndex != 0 && result.getIndex() >= contact.timedIndex) {
-                contact.timedIndex = 0;
-                context.slowNodes.recordRoundTrip(followerId, getNanoTime() - contact.timedSinceNanos);
-            }
             // After a state transfer, the follower has applied entries that this leader never sent to it.
             long appliedIndex = Math.min(result.getRetryIndex() - 1, getCommitIndex());
-            node.handle(MicroRaftCodec.decodeMessage(
+            node.api.handle(MicroRaftCodec.decodeMessage(
                     followerId,
                     appliedIndex <= result.getIndex()
                             ? message
@@ -231,19 +208,19 @@ public final class Leadership {
         } else {
             // MicroRaft would step back one entry per round trip, and never below the match index, which a follower
             // with an old disk needs.
-            if (result.getIndex() == follower.nextIndex() && result.getRetryIndex() < follower.nextIndex()) {
-                follower.matchIndex(0);
-                follower.nextIndex(result.getRetryIndex());
+            if (result.getIndex() == term.getNextIndex(followerId)
+                    && result.getRetryIndex() < term.getNextIndex(followerId)) {
+                term.rewindFollower(followerId, result.getRetryIndex());
             }
-            node.handle(MicroRaftCodec.decodeMessage(
+            node.api.handle(MicroRaftCodec.decodeMessage(
                     followerId,
                     message.toBuilder()
                             .setAppendResult(result.toBuilder().clearIndex())
                             .build()));
         }
         if (isCurrent()) {
-            if (follower.matchIndex() < log.getLastIndex()) {
-                node.sendAppendEntriesRequest(new Endpoint(followerId));
+            if (term.getMatchIndex(followerId) < log.getLastIndex()) {
+                term.sendEntries(followerId);
             }
             continueTransfer();
         }
@@ -265,10 +242,7 @@ public final class Leadership {
 
     /** Whether {@code followerId} is a live voter that could take over without a long catch-up. */
     boolean canTransferTo(int followerId) {
-        return transfer.canStart()
-                && isSettled()
-                && node.state().isVotingMember(new Endpoint(followerId))
-                && isCaughtUp(followerId);
+        return transfer.canStart() && isSettled() && node.isVoter(followerId) && isCaughtUp(followerId);
     }
 
     /** Refuses operations for a short time, and tells {@code followerId} to campaign once it has the whole log. */
@@ -282,21 +256,21 @@ public final class Leadership {
         if (transferTargetId == null || getCommitIndex() < log.getLastIndex()) {
             return;
         }
-        FollowerState target = followers.findFollower(transferTargetId);
-        if (target != null && target.matchIndex() == log.getLastIndex()) {
+        if (term.hasFollower(transferTargetId) && term.getMatchIndex(transferTargetId) == log.getLastIndex()) {
             // A follower that has timed out ignores the trigger until it hears from its leader again.
             context.sendMessage(transferTargetId, Objects.requireNonNull(createHeartbeat(transferTargetId)));
             context.sendMessage(
                     transferTargetId,
                     createMessage().setElectionTrigger(log.getLastPosition()).build());
-            transfer.onElectionTriggered(context.slowNodes.isLocalNodeSlow());
+            transfer.onElectionTriggered(context.health.isLocalNodeSlow());
         }
     }
 
     private void changeMembers() {
         List<Integer> copyset = context.getCopysetNodeIds(groupId);
         GroupMembers members = MicroRaftCodec.encodeMembers(
-                node.state().members(), node.state().votingMembers());
+                node.api.getEffectiveMembers().getMembers(),
+                node.api.getEffectiveMembers().getVotingMembers());
         if (members.getLearnerIdsCount() == 0
                 && members.getVoterIdsCount() == copyset.size()
                 && members.getVoterIdsList().containsAll(copyset)) {
@@ -311,7 +285,7 @@ public final class Leadership {
         if (!next.equals(members)) {
             followers.retainContacts(listFollowerIds());
             // A change that fails is derived again from the members at a later tick.
-            var _ = node.replicate(MicroRaftCodec.decodeOperation(
+            var _ = node.api.replicate(MicroRaftCodec.decodeOperation(
                     RaftEntry.newBuilder().setMembers(next).build()));
         }
     }
@@ -319,22 +293,17 @@ public final class Leadership {
     /** Whether this term has committed an entry and no membership change is pending. */
     private boolean isSettled() {
         return log.getPosition(getCommitIndex()).getTerm() == log.getCurrentTerm()
-                && node.getEffectiveMembers().getLogIndex() <= getCommitIndex();
+                && node.api.getEffectiveMembers().getLogIndex() <= getCommitIndex();
     }
 
     private boolean isCaughtUp(int followerId) {
-        FollowerState follower = followers.findFollower(followerId);
-        return follower != null
-                && follower.matchIndex() > Math.max(0, getCommitIndex() - GroupLog.MAX_BATCH_ENTRY_COUNT)
+        return term.hasFollower(followerId)
+                && term.getMatchIndex(followerId) > Math.max(0, getCommitIndex() - GroupLog.MAX_BATCH_ENTRY_COUNT)
                 && followers.isLive(followerId);
     }
 
-    private long getNanoTime() {
-        return context.environment.getEventLoop().getNanoTime();
-    }
-
     private long getCommitIndex() {
-        return node.state().commitIndex();
+        return node.getCommitIndex();
     }
 
     private GroupMessage createRequest(AppendEntries.Builder request) {

@@ -1,27 +1,39 @@
 package io.stageflow.cluster.raft.group;
 
 import io.stageflow.cluster.io.Mechanism;
+import io.stageflow.cluster.membership.ClusterMap;
+import io.stageflow.control.peer.NodeCondition;
+import io.stageflow.control.peer.PeerHealth;
 import io.stageflow.core.metrics.Metrics;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
- * Decides when this node hands over a group that it leads: at once if it is slow or no longer in the copyset, and
- * otherwise one group per interval, to the preferred leader. Owned by the event loop.
+ * Decides when this node hands over a group that it leads: at once if it is slow or no longer in the copyset. Otherwise
+ * it moves one group per interval: to a member with spare CPU while it has excess load, and back to the preferred
+ * leader once that is healthy. Owned by the event loop.
  */
 public final class LeadershipBalancer {
+    /** Long enough for the load to show the effect of the previous transfer. */
+    private static final int SHEDDING_INTERVAL_TICKS = 5;
+
     private static final int RETURN_INTERVAL_TICKS = 10;
 
     /** Each transfer pauses a partition, and a slot move changes many preferred leaders at once. */
     private static final int MAX_RETURN_INTERVAL_TICKS_DURING_MOVE = 100;
 
     private final RaftContext context;
-    private final boolean avoidsSlowNodes;
+    private final PeerHealth health;
+    private final boolean usesHealth;
     private int ticksUntilReturn;
+    private int ticksUntilShedding;
     private long transferCount;
 
     public LeadershipBalancer(RaftContext context) {
         this.context = context;
-        this.avoidsSlowNodes = context.environment.isEnabled(Mechanism.LEADERSHIP_TRANSFER);
+        this.health = context.health;
+        this.usesHealth = context.environment.isEnabled(Mechanism.LEADERSHIP_TRANSFER);
         context.membership.addMapListener(_ -> {
             if (ticksUntilReturn <= RETURN_INTERVAL_TICKS) {
                 delayNextReturn();
@@ -30,32 +42,26 @@ public final class LeadershipBalancer {
         Metrics metrics = context.environment.getMetrics();
         metrics.registerCounter("raft_leadership_transfers", "Leadership transfers that this node started", () ->
                 (double) transferCount);
-        metrics.registerGauge(
-                "raft_node_slow",
-                "1 while this node is slow relative to its peers",
-                () -> context.slowNodes.isLocalNodeSlow() ? 1 : 0);
     }
 
     public void onTick() {
         ticksUntilReturn = Math.max(0, ticksUntilReturn - 1);
+        ticksUntilShedding = Math.max(0, ticksUntilShedding - 1);
     }
 
     public void balanceGroup(int groupId, Leadership leadership) {
         int preferredId = context.leaderPlacement.getPreferredLeaderId(groupId);
         List<Integer> copyset = context.getCopysetNodeIds(groupId);
         boolean isLeaving = !copyset.contains(context.nodeId);
-        if (isLeaving || (avoidsSlowNodes && context.slowNodes.isLocalNodeSlow())) {
-            List<Integer> targetIds = copyset.stream()
-                    .filter(id -> leadership.canTransferTo(id) && (isLeaving || !isSlow(id)))
-                    .toList();
-            if (!targetIds.isEmpty()) {
-                transferLeadership(
-                        leadership,
-                        targetIds.contains(preferredId)
-                                ? preferredId
-                                : targetIds.get(context.environment.getRandom().nextInt(targetIds.size())));
-            }
-        } else if (ticksUntilReturn == 0 && leadership.canTransferTo(preferredId) && !isSlow(preferredId)) {
+        if (isLeaving || (usesHealth && health.isLocalNodeSlow())) {
+            transferToBestMember(leadership, copyset, preferredId, id -> isLeaving || !health.isSlow(id));
+        } else if (usesHealth
+                && health.hasExcessLoad()
+                && ticksUntilShedding == 0
+                && groupId != ClusterMap.MAP_GROUP_ID) {
+            transferToBestMember(
+                    leadership, copyset, preferredId, id -> isHealthy(id) && health.isBusier(context.nodeId, id));
+        } else if (ticksUntilReturn == 0 && leadership.canTransferTo(preferredId) && isHealthy(preferredId)) {
             delayNextReturn();
             transferLeadership(leadership, preferredId);
         }
@@ -68,12 +74,25 @@ public final class LeadershipBalancer {
                 : RETURN_INTERVAL_TICKS;
     }
 
-    private boolean isSlow(int partnerId) {
-        return avoidsSlowNodes && context.slowNodes.isPartnerSlow(partnerId);
+    private boolean isHealthy(int partnerId) {
+        return !usesHealth
+                || (health.getCondition(partnerId) == NodeCondition.HEALTHY
+                        && !health.isBusier(partnerId, context.nodeId));
+    }
+
+    private void transferToBestMember(
+            Leadership leadership, List<Integer> memberIds, int preferredId, IntPredicate isEligible) {
+        memberIds.stream()
+                .filter(id -> leadership.canTransferTo(id) && isEligible.test(id))
+                .min(Comparator.comparing(health::getCondition)
+                        .thenComparing(id -> id != preferredId)
+                        .thenComparingLong(id -> health.getReport(id).cpuDelayNanos()))
+                .ifPresent(id -> transferLeadership(leadership, id));
     }
 
     private void transferLeadership(Leadership leadership, int targetId) {
         transferCount++;
+        ticksUntilShedding = SHEDDING_INTERVAL_TICKS;
         leadership.transferTo(targetId);
     }
 }

@@ -4,7 +4,6 @@ import io.microraft.MembershipChangeMode;
 import io.microraft.RaftEndpoint;
 import io.microraft.model.RaftModelFactory;
 import io.microraft.model.groupop.UpdateRaftGroupMembersOp;
-import io.microraft.model.impl.DefaultRaftModelFactory;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.RaftGroupMembersView;
 import io.microraft.model.message.AppendEntriesFailureResponse;
@@ -33,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts between MicroRaft's model objects and the messages of {@code raft.proto}. */
 final class MicroRaftCodec {
-    private static final RaftModelFactory FACTORY = new DefaultRaftModelFactory();
+    private static final RaftModelFactory FACTORY = MicroRaftNode.MODEL_FACTORY;
 
     /** A member's id is its node id. */
     record Endpoint(int nodeId) implements RaftEndpoint {

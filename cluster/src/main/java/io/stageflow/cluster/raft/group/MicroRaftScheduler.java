@@ -2,8 +2,6 @@ package io.stageflow.cluster.raft.group;
 
 import io.microraft.RaftConfig;
 import io.microraft.executor.RaftNodeExecutor;
-import io.microraft.impl.task.FlushTask;
-import io.microraft.impl.task.LeaderBackoffResetTask;
 import io.stageflow.cluster.raft.wal.GroupLog;
 import io.stageflow.core.scheduler.EventLoop;
 import java.time.Duration;
@@ -65,7 +63,7 @@ final class MicroRaftScheduler implements RaftNodeExecutor, InstantSource {
     /** Ignores MicroRaft's synchronous flush: {@link Leadership} reports the durable index after the shared fsync. */
     @Override
     public void submit(Runnable task) {
-        if (!(task instanceof FlushTask)) {
+        if (!MicroRaftNode.isFlushTask(task)) {
             throw new IllegalArgumentException("Unexpected task=" + task);
         }
     }
@@ -76,7 +74,7 @@ final class MicroRaftScheduler implements RaftNodeExecutor, InstantSource {
      */
     @Override
     public void schedule(Runnable task, long delay, TimeUnit unit) {
-        if (task instanceof LeaderBackoffResetTask) {
+        if (MicroRaftNode.isRetransmissionTask(task)) {
             eventLoop.schedule(unit.toNanos(delay) / TIME_FACTOR, task);
         }
     }

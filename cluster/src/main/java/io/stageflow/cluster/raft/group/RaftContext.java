@@ -5,15 +5,18 @@ import io.stageflow.cluster.io.MemoryShare;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.raft.RaftMethods;
+import io.stageflow.cluster.raft.proto.FollowerLimits;
 import io.stageflow.cluster.raft.proto.GroupMessage;
 import io.stageflow.cluster.raft.proto.GroupMessageBatch;
 import io.stageflow.cluster.raft.wal.HighWaterMarks;
 import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.cluster.rpc.Rpc;
+import io.stageflow.control.peer.PeerHealth;
 import io.stageflow.core.scheduler.Priority;
 import io.stageflow.core.scheduler.TaskExecutor;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,13 +38,14 @@ public final class RaftContext {
     public final Membership membership;
     public final LeaderPlacement leaderPlacement;
     public final HighWaterMarks highWaterMarks;
-    public final SlowNodeDetector slowNodes = new SlowNodeDetector();
+    public final PeerHealth health;
     /** One thread for catch-up reads, state transfers and flushes of the store, in submission order. */
     public final TaskExecutor background;
 
     public double sourceLoad;
 
     private final Map<Integer, List<GroupMessage>> outbox = new LinkedHashMap<>();
+    private final Map<Integer, FollowerLimits> followerLimits = new HashMap<>();
     private int outboxSizeBytes;
     private long groupBudgetBytes;
     private boolean isFlushingStore;
@@ -51,6 +55,7 @@ public final class RaftContext {
         this.nodeId = environment.getNodeId();
         this.rpc = rpc;
         this.membership = membership;
+        this.health = membership.getPeerHealth();
         this.leaderPlacement = new LeaderPlacement(membership);
         this.background = environment.createBlockingExecutor("raft-background", 1);
         this.highWaterMarks = new HighWaterMarks(environment, background);
@@ -71,6 +76,22 @@ public final class RaftContext {
 
     public void setReplicaCount(int replicaCount) {
         groupBudgetBytes = MemoryShare.RAFT_LOGS.getBytes(environment) / 4 / Math.max(1, replicaCount);
+    }
+
+    public void setFollowerLimits(int partnerId, FollowerLimits limits) {
+        followerLimits.put(partnerId, limits);
+    }
+
+    /** Returns the follower's {@link FollowerBudget} per group, or 0 for no limit. */
+    long getBudgetBytesPerSecond(int followerId) {
+        return followerLimits
+                .getOrDefault(followerId, FollowerLimits.getDefaultInstance())
+                .getBytesPerSecond();
+    }
+
+    int getMaxBatchSizeBytes(int followerId) {
+        FollowerLimits limits = followerLimits.getOrDefault(followerId, FollowerLimits.getDefaultInstance());
+        return limits.getBytesPerSecond() == 0 ? Integer.MAX_VALUE : limits.getMaxBatchSizeBytes();
     }
 
     public List<Integer> getCopysetNodeIds(int groupId) {

@@ -6,6 +6,7 @@ import io.stageflow.cluster.raft.proto.GroupRequest;
 import io.stageflow.cluster.raft.proto.LeaderHint;
 import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.cluster.rpc.RpcMethod;
+import io.stageflow.control.peer.Resource;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.EventLoop;
 import java.time.Duration;
@@ -47,13 +48,8 @@ public final class RequestRouter {
     /** When many groups are late, this node or the whole cluster is saturated, and more lookups would make it worse. */
     private static final int MAX_LOOKUP_NODE_COUNT_PER_TICK = 2;
 
-    private static final long NORMAL_RESPONSE_NANOS = Duration.ofMillis(30).toNanos();
-    private static final long MAX_AVOIDANCE_NANOS = Duration.ofSeconds(8).toNanos();
-
-    /**
-     * A member is avoided for this multiple of its response time, because a slow one needs its CPU to vote and commit.
-     */
-    private static final int AVOIDANCE_FACTOR = 20;
+    /** A member that answers more slowly gets no lookup, because it needs its CPU to vote and commit. */
+    private static final double MAX_LOOKUP_LATENCY_NANOS = 60e6;
 
     private static final class Request {
         final RpcMethod<GroupRequest, LeaderHint> method;
@@ -104,7 +100,6 @@ public final class RequestRouter {
     private final Map<Integer, Route> routes = new HashMap<>();
     private final Set<Route> activeRoutes = new LinkedHashSet<>();
     private final Set<Integer> lookupNodeIds = new HashSet<>();
-    private final Map<Integer, Long> avoidanceEndNanosByNodeId = new HashMap<>();
     private long retryCount;
 
     public RequestRouter(RaftContext context) {
@@ -157,9 +152,7 @@ public final class RequestRouter {
                 .sorted(Comparator.comparingLong(route -> route.lastLookupNanos))
                 .toList()) {
             for (int nodeId : context.getCopysetNodeIds(route.groupId)) {
-                if (nodeId != route.targetId
-                        && !lookupNodeIds.contains(nodeId)
-                        && getRemainingAvoidanceNanos(nodeId) == 0) {
+                if (nodeId != route.targetId && !lookupNodeIds.contains(nodeId) && getExcessLatencyNanos(nodeId) == 0) {
                     routesByNodeId
                             .computeIfAbsent(nodeId, _ -> new ArrayList<>())
                             .add(route);
@@ -190,7 +183,7 @@ public final class RequestRouter {
         long startNanos = eventLoop.getNanoTime();
         Runnable endLookup = () -> {
             lookupNodeIds.remove(nodeId);
-            avoidMember(nodeId, startNanos);
+            recordLookup(nodeId, startNanos);
         };
         lateRoutes.forEach(route -> route.lastLookupNanos = startNanos);
         Futures.handleResult(
@@ -208,19 +201,13 @@ public final class RequestRouter {
                 _ -> endLookup.run());
     }
 
-    private void avoidMember(int nodeId, long sendTimeNanos) {
-        long nowNanos = eventLoop.getNanoTime();
-        avoidanceEndNanosByNodeId.put(
-                nodeId,
-                nowNanos
-                        + Math.min(
-                                MAX_AVOIDANCE_NANOS,
-                                AVOIDANCE_FACTOR * (nowNanos - sendTimeNanos - NORMAL_RESPONSE_NANOS)));
+    private void recordLookup(int nodeId, long sendTimeNanos) {
+        context.health.recordLatency(
+                nodeId, Resource.LEADER_LOOKUP, (double) (eventLoop.getNanoTime() - sendTimeNanos));
     }
 
-    private long getRemainingAvoidanceNanos(int nodeId) {
-        long nowNanos = eventLoop.getNanoTime();
-        return Math.max(0, avoidanceEndNanosByNodeId.getOrDefault(nodeId, nowNanos) - nowNanos);
+    private double getExcessLatencyNanos(int nodeId) {
+        return Math.max(0, context.health.getLatencyNanos(nodeId, Resource.LEADER_LOOKUP) - MAX_LOOKUP_LATENCY_NANOS);
     }
 
     private void sendRequest(Route route, Request request) {
@@ -275,7 +262,7 @@ public final class RequestRouter {
             return;
         }
         if (request.targetId == route.targetId) {
-            avoidMember(request.targetId, request.sendTimeNanos);
+            recordLookup(request.targetId, request.sendTimeNanos);
             route.targetId = hint.hasLeaderId() ? hint.getLeaderId() : selectNextMember(route);
             boolean isNewLeader = hint.getTerm() > route.term;
             route.term = hint.getTerm();
@@ -298,7 +285,7 @@ public final class RequestRouter {
     private int selectNextMember(Route route) {
         List<Integer> nodeIds = new ArrayList<>(context.getCopysetNodeIds(route.groupId));
         Collections.rotate(nodeIds, -1 - nodeIds.indexOf(route.targetId));
-        return Collections.min(nodeIds, Comparator.comparingLong(this::getRemainingAvoidanceNanos));
+        return Collections.min(nodeIds, Comparator.comparingDouble(this::getExcessLatencyNanos));
     }
 
     private void scheduleRetry(Route route, Request request) {

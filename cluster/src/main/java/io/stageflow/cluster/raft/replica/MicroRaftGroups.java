@@ -66,7 +66,7 @@ public final class MicroRaftGroups implements RaftGroups {
         this.context = new RaftContext(environment, rpc, membership);
         this.partitionStateMachine = partitionStateMachine;
         this.mapStateMachine = mapStateMachine;
-        this.wal = new WriteAheadLog(environment, context.background, new WalOwner());
+        this.wal = new WriteAheadLog(environment, context.background, context.health, new WalOwner());
         this.router = new RequestRouter(context);
         this.stateSender = new StateSender(context);
         this.balancer = new LeadershipBalancer(context);
@@ -138,7 +138,7 @@ public final class MicroRaftGroups implements RaftGroups {
 
     @Override
     public boolean isLocalNodeSlow() {
-        return context.slowNodes.isLocalNodeSlow();
+        return context.health.isLocalNodeSlow();
     }
 
     @Override
@@ -241,10 +241,12 @@ public final class MicroRaftGroups implements RaftGroups {
     private void onTick() {
         wal.checkStore();
         long nowNanos = context.environment.getEventLoop().getNanoTime();
-        context.slowNodes.onTick(followerBudget.isCongested());
-        followerBudget.onTick(nowNanos - lastTickNanos, context.slowNodes.isLocalNodeSlow(), replicas.size());
+        followerBudget.onTick(
+                nowNanos - lastTickNanos,
+                context.environment.getLoadMonitor().getLoad().eventLoopDelayNanos(),
+                context.health.isLocalNodeSlow(),
+                replicas.size());
         lastTickNanos = nowNanos;
-        context.membership.setLocalNodeCpuStarved(followerBudget.isStarved());
         balancer.onTick();
         if (replicas.values().removeIf(Replica::isRemoved)) {
             updateMap(context.membership.getMap());
@@ -301,15 +303,13 @@ public final class MicroRaftGroups implements RaftGroups {
                     batch.addMessages(heartbeat);
                 }
             }
-            return batch.setSpeed(followerBudget.addLimits(context.slowNodes.createReport(partnerNodeId)))
-                    .build()
-                    .toByteString();
+            return batch.setLimits(followerBudget.getLimits()).build().toByteString();
         }
 
         @Override
         public void onPayload(int partnerNodeId, ByteString payload) throws InvalidProtocolBufferException {
             GroupMessageBatch batch = GroupMessageBatch.parseFrom(payload);
-            context.slowNodes.onReport(partnerNodeId, batch.getSpeed());
+            context.setFollowerLimits(partnerNodeId, batch.getLimits());
             handleMessages(partnerNodeId, batch);
         }
     }

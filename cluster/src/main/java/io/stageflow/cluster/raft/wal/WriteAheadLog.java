@@ -6,6 +6,8 @@ import io.stageflow.cluster.io.MemoryShare;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.raft.proto.RaftEntry;
 import io.stageflow.cluster.raft.proto.WalRecord;
+import io.stageflow.control.peer.PeerHealth;
+import io.stageflow.control.peer.Resource;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.scheduler.Priority;
 import io.stageflow.core.scheduler.TaskExecutor;
@@ -62,6 +64,7 @@ public final class WriteAheadLog {
     }
 
     private final NodeEnvironment environment;
+    private final PeerHealth health;
     private final Owner owner;
     private final WalSegments segments;
     private final TaskExecutor writer;
@@ -81,7 +84,8 @@ public final class WriteAheadLog {
     private long syncCount;
     private long writtenBytes;
 
-    public WriteAheadLog(NodeEnvironment environment, TaskExecutor background, Owner owner) {
+    public WriteAheadLog(NodeEnvironment environment, TaskExecutor background, PeerHealth health, Owner owner) {
+        this.health = health;
         this.environment = environment;
         this.owner = owner;
         this.background = background;
@@ -250,14 +254,19 @@ public final class WriteAheadLog {
             segments.writeRecords(batch.position, batch.records, batch.sizeBytes);
             return batch;
         });
-        Futures.handleResult(environment, write, this::completeBatch, failure -> {
-            if (!isFailing) {
-                LOGGER.error(
-                        "This node takes no partition writes until its Raft log is writable: {}", failure.toString());
-            }
-            isFailing = true;
-            environment.getEventLoop().schedule(RETRY_DELAY.toNanos(), () -> writeBatch(batch));
-        });
+        Futures.handleResult(
+                environment,
+                health.trackRequest(environment.getNodeId(), Resource.SYNC, write),
+                this::completeBatch,
+                failure -> {
+                    if (!isFailing) {
+                        LOGGER.error(
+                                "This node takes no partition writes until its Raft log is writable: {}",
+                                failure.toString());
+                    }
+                    isFailing = true;
+                    environment.getEventLoop().schedule(RETRY_DELAY.toNanos(), () -> writeBatch(batch));
+                });
     }
 
     private void completeBatch(Batch batch) {

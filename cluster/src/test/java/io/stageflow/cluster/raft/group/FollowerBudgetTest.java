@@ -10,27 +10,26 @@ class FollowerBudgetTest {
     private final FollowerBudget budget = new FollowerBudget();
 
     @Test
-    void lateTicksAloneAreNoStarvation() {
+    void lateTicksAloneCauseNoThrottle() {
         runTicks(20, 4 * TICK_NANOS, /* isNodeSlow= */ false);
 
-        assertThat(budget.isStarved()).isFalse();
+        assertThat(budget.getLimits().getBytesPerSecond()).isZero();
     }
 
     @Test
-    void starvationOutlastsTheDelayAndTheThrottleOutlastsStarvation() {
+    void throttleOutlastsTheDelayAndTheSlowness() {
         runTicks(20, 4 * TICK_NANOS, /* isNodeSlow= */ true);
-        runTicks(40, TICK_NANOS, /* isNodeSlow= */ true);
-        assertThat(budget.isStarved()).isTrue();
+        runTicks(250, TICK_NANOS, /* isNodeSlow= */ false);
+        assertThat(budget.getLimits().getBytesPerSecond()).isPositive();
 
-        runTicks(30, TICK_NANOS, /* isNodeSlow= */ true);
-        assertThat(budget.isStarved()).isFalse();
-        assertThat(budget.isCongested()).isTrue();
+        runTicks(60, TICK_NANOS, /* isNodeSlow= */ false);
+        assertThat(budget.getLimits().getBytesPerSecond()).isZero();
     }
 
     private void runTicks(int tickCount, long tickNanos, boolean isNodeSlow) {
         for (int index = 0; index < tickCount; index++) {
             budget.recordMessages(1_000, 10_000_000);
-            budget.onTick(tickNanos, isNodeSlow, 10);
+            budget.onTick(tickNanos, tickNanos - TICK_NANOS, isNodeSlow, 10);
         }
     }
 }

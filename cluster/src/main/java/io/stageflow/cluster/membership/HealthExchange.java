@@ -1,0 +1,109 @@
+package io.stageflow.cluster.membership;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.membership.proto.HealthPayload;
+import io.stageflow.control.peer.HealthReport;
+import io.stageflow.control.peer.NodeCondition;
+import io.stageflow.control.peer.PeerHealth;
+import io.stageflow.control.peer.Resource;
+import io.stageflow.core.metrics.Metrics;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Carries {@link HealthReport}s in heartbeats, and measures the heartbeats' round trips. Owned by the event loop. */
+final class HealthExchange implements Membership.HeartbeatExtension {
+    private static final long STALLED_INTERVAL_NANOS = Membership.HEARTBEAT_INTERVAL.toNanos() * 5 / 2;
+
+    private final NodeEnvironment environment;
+    private final PeerHealth health;
+    /** By partner: the send time of its last heartbeat on its clock, less the arrival time on this node's. */
+    private final Map<Integer, Long> clockOffsetNanos = new HashMap<>();
+
+    private long lastTickNanos;
+
+    HealthExchange(NodeEnvironment environment, PeerHealth health) {
+        this.environment = environment;
+        this.health = health;
+        this.lastTickNanos = getNanoTime();
+        Metrics metrics = environment.getMetrics();
+        metrics.registerGauge(
+                "event_loop_delay_seconds",
+                "Recent lateness of timers on the event loop",
+                () -> (double) getLocalReport().cpuDelayNanos() / 1e9);
+        metrics.registerGauge(
+                "node_disk_delay_seconds",
+                "Recent duration of an fsync",
+                () -> (double) getLocalReport().diskDelayNanos() / 1e9);
+        metrics.registerGauge(
+                "node_network_delay_seconds",
+                "Shortest round trip to a partner",
+                () -> (double) getLocalReport().networkDelayNanos() / 1e9);
+        metrics.registerGauge(
+                "node_busy",
+                "1 while this node takes over no leadership, because its partners have more spare CPU",
+                () -> getLocalReport().condition() == NodeCondition.BUSY ? 1 : 0);
+        metrics.registerGauge(
+                "raft_node_slow",
+                "1 while this node is slow relative to its partners",
+                () -> health.isLocalNodeSlow() ? 1 : 0);
+        metrics.registerGauge(
+                "node_cpu_starved",
+                "1 while this node lacks the CPU even for the work that other nodes send it",
+                () -> environment.getLoadMonitor().getLoad().isStarved() ? 1 : 0);
+    }
+
+    /** Called before each round of heartbeats. */
+    void onTick() {
+        long nowNanos = getNanoTime();
+        health.updateLocalReport(
+                environment.getLoadMonitor().getLoad(), nowNanos - lastTickNanos > STALLED_INTERVAL_NANOS);
+        lastTickNanos = nowNanos;
+    }
+
+    @Override
+    public ByteString createPayload(int partnerNodeId) {
+        HealthReport report = getLocalReport();
+        long nowNanos = getNanoTime();
+        HealthPayload.Builder payload = HealthPayload.newBuilder()
+                .setCpuDelayNanos(report.cpuDelayNanos())
+                .setDiskDelayNanos(report.diskDelayNanos())
+                .setNetworkDelayNanos(report.networkDelayNanos())
+                .setCondition(HealthPayload.Condition.valueOf(report.condition().name()))
+                .setSendTimeNanos(nowNanos);
+        Long offsetNanos = clockOffsetNanos.remove(partnerNodeId);
+        if (offsetNanos != null) {
+            payload.setEchoTimeNanos(nowNanos + offsetNanos);
+        }
+        return payload.build().toByteString();
+    }
+
+    @Override
+    public void onPayload(int partnerNodeId, ByteString encodedPayload) throws InvalidProtocolBufferException {
+        HealthPayload payload = HealthPayload.parseFrom(encodedPayload);
+        if (payload.getCondition() == HealthPayload.Condition.UNRECOGNIZED) {
+            throw new InvalidProtocolBufferException("condition=" + payload.getConditionValue() + " is unknown");
+        }
+        long nowNanos = getNanoTime();
+        clockOffsetNanos.put(partnerNodeId, payload.getSendTimeNanos() - nowNanos);
+        if (payload.hasEchoTimeNanos()) {
+            health.recordLatency(partnerNodeId, Resource.HEARTBEAT, (double) (nowNanos - payload.getEchoTimeNanos()));
+        }
+        health.recordReport(
+                partnerNodeId,
+                new HealthReport(
+                        payload.getCpuDelayNanos(),
+                        payload.getDiskDelayNanos(),
+                        payload.getNetworkDelayNanos(),
+                        NodeCondition.valueOf(payload.getCondition().name())));
+    }
+
+    private HealthReport getLocalReport() {
+        return health.getReport(environment.getNodeId());
+    }
+
+    private long getNanoTime() {
+        return environment.getEventLoop().getNanoTime();
+    }
+}

@@ -1,0 +1,202 @@
+package io.stageflow.control.peer;
+
+import static io.stageflow.control.ControlSettings.CONDITION_HOLD_TICKS;
+import static io.stageflow.control.ControlSettings.LOOP_WAITS_PER_REQUEST;
+import static io.stageflow.control.ControlSettings.REMOTE_COST_FACTOR;
+import static io.stageflow.control.ControlSettings.SIGNIFICANT_DELAY_NANOS;
+import static io.stageflow.control.ControlSettings.SLOW_DELAY_FACTOR;
+import static io.stageflow.control.ControlSettings.UNRESPONSIVE_LATENCY_NANOS;
+
+import io.stageflow.control.load.NodeLoad;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.DoubleStream;
+
+/**
+ * All that a node knows about the speed of itself and its peers: the latencies of its requests by node and
+ * {@link Resource}, and the {@link HealthReport} of each partner. Reports keep arriving from a node that gets no work,
+ * so its recovery is seen without a probe. It affects routing only, never safety. Not thread-safe.
+ */
+public final class PeerHealth {
+    private static final int MAX_HOLD_DOUBLING_COUNT = 4;
+
+    final int localNodeId;
+    final IntPredicate isSuspected;
+    private final LongSupplier clock;
+    private final Map<Resource, Map<Integer, LatencyEstimate>> estimates = new EnumMap<>(Resource.class);
+    private final Map<Integer, HealthReport> partnerReports = new HashMap<>();
+    private final Hysteresis busyFlag = new Hysteresis(CONDITION_HOLD_TICKS << MAX_HOLD_DOUBLING_COUNT);
+    private final Hysteresis slowFlag = new Hysteresis(CONDITION_HOLD_TICKS);
+    private HealthReport localReport = HealthReport.UNKNOWN;
+
+    /** {@code clock} returns nanoseconds. {@code isSuspected} says whether a node's heartbeats have stopped. */
+    public PeerHealth(int localNodeId, LongSupplier clock, IntPredicate isSuspected) {
+        this.localNodeId = localNodeId;
+        this.clock = clock;
+        this.isSuspected = isSuspected;
+    }
+
+    public void recordLatency(int nodeId, Resource resource, double latencyNanos) {
+        getEstimate(nodeId, resource).recordSample(Math.max(0, latencyNanos), clock.getAsLong());
+    }
+
+    /** Keeps a node that fails quickly from looking fast. */
+    public void recordFailure(int nodeId, Resource resource) {
+        recordLatency(nodeId, resource, Math.max(getLatencyNanos(nodeId, resource), UNRESPONSIVE_LATENCY_NANOS));
+    }
+
+    /**
+     * Records the outcome of a request that starts now; until then, its age counts. The node must answer in order, so
+     * that an older request without a response is known to be lost.
+     */
+    public <T> CompletableFuture<T> trackRequest(int nodeId, Resource resource, CompletableFuture<T> response) {
+        LatencyEstimate estimate = getEstimate(nodeId, resource);
+        long startNanos = clock.getAsLong();
+        estimate.pendingStartNanos.add(startNanos);
+        return response.whenComplete((_, failure) -> {
+            long nowNanos = clock.getAsLong();
+            if (failure == null) {
+                estimate.pendingStartNanos.removeIf(otherNanos -> otherNanos - startNanos <= 0);
+                estimate.recordSample((double) (nowNanos - startNanos), nowNanos);
+            } else {
+                estimate.pendingStartNanos.removeFirstOccurrence(startNanos);
+                estimate.recordSample(UNRESPONSIVE_LATENCY_NANOS, nowNanos);
+            }
+        });
+    }
+
+    /** Returns the recent mean latency, which decays to 0 while there are no samples. */
+    public double getLatencyNanos(int nodeId, Resource resource) {
+        LatencyEstimate estimate = getEstimates(resource).get(nodeId);
+        return estimate == null ? 0 : estimate.getMeanNanos(clock.getAsLong());
+    }
+
+    /** Returns the median of {@link #getLatencyNanos} among the nodes that have a sample, or 0 if none has. */
+    public double getMedianLatencyNanos(Resource resource) {
+        long nowNanos = clock.getAsLong();
+        return findQuantile(
+                getEstimates(resource).values().stream().mapToDouble(estimate -> estimate.getMeanNanos(nowNanos)),
+                0.5,
+                0);
+    }
+
+    public void recordReport(int partnerId, HealthReport report) {
+        partnerReports.put(partnerId, report);
+    }
+
+    public void retainPartners(List<Integer> partnerIds) {
+        partnerReports.keySet().retainAll(partnerIds);
+    }
+
+    /** Returns the last report of this node or a partner. Any other node counts as healthy and idle. */
+    public HealthReport getReport(int nodeId) {
+        return nodeId == localNodeId ? localReport : partnerReports.getOrDefault(nodeId, HealthReport.UNKNOWN);
+    }
+
+    public NodeCondition getCondition(int nodeId) {
+        return getReport(nodeId).condition();
+    }
+
+    /** Whether the node is slow or stalled. */
+    public boolean isSlow(int nodeId) {
+        return getCondition(nodeId).compareTo(NodeCondition.SLOW) >= 0;
+    }
+
+    /** Whether the node should get no work that another node can do, or that can wait. */
+    public boolean isAvoided(int nodeId) {
+        return isSlow(nodeId) || isSuspected.test(nodeId);
+    }
+
+    /** Unlike {@link #isSlow}, ignores a single stall. */
+    public boolean isLocalNodeSlow() {
+        return slowFlag.isSet();
+    }
+
+    /** Whether this node has less spare CPU than its partners even now, after the work that it has shed so far. */
+    public boolean hasExcessLoad() {
+        return busyFlag.isCausePersistent();
+    }
+
+    /** Whether work waits so much longer for the CPU of {@code nodeId} that moving it to {@code otherId} pays. */
+    public boolean isBusier(int nodeId, int otherId) {
+        return exceedsCpuDelay(
+                getReport(nodeId).cpuDelayNanos(), (double) getReport(otherId).cpuDelayNanos());
+    }
+
+    /**
+     * Compares this node with its partners, once per heartbeat interval, and returns the report for them. All
+     * conditions but {@code isStalled} are relative, so a uniform overload moves no work.
+     */
+    public HealthReport updateLocalReport(NodeLoad load, boolean isStalled) {
+        long nowNanos = clock.getAsLong();
+        long cpuNanos = load.eventLoopDelayNanos();
+        long diskNanos =
+                subtractLoopWaits(getEstimate(localNodeId, Resource.SYNC).getMedianNanos(nowNanos), cpuNanos);
+        long networkNanos = subtractLoopWaits(
+                partnerReports.keySet().stream()
+                        .filter(partnerId -> !isAvoided(partnerId))
+                        .mapToDouble(partnerId ->
+                                getEstimate(partnerId, Resource.HEARTBEAT).getMedianNanos(nowNanos))
+                        .min()
+                        .orElse(0),
+                cpuNanos);
+        boolean isSlow = (load.isStarved() && exceedsMedian(cpuNanos, report -> (double) report.cpuDelayNanos()))
+                || exceedsMedian(diskNanos, report -> (double) report.diskDelayNanos())
+                || exceedsMedian(networkNanos, report -> (double) report.networkDelayNanos());
+        slowFlag.recordTick(isSlow);
+        // The lower quartile still finds spare CPU when half of the nodes lack it.
+        busyFlag.recordTick(isSlow
+                || exceedsCpuDelay(cpuNanos, findPartnerQuantile(report -> (double) report.cpuDelayNanos(), 0.25)));
+        NodeCondition condition = busyFlag.isSet() ? NodeCondition.BUSY : NodeCondition.HEALTHY;
+        if (isStalled || slowFlag.isSet()) {
+            condition = isStalled ? NodeCondition.STALLED : NodeCondition.SLOW;
+        }
+        localReport = new HealthReport(cpuNanos, diskNanos, networkNanos, condition);
+        return localReport;
+    }
+
+    static long subtractLoopWaits(double latencyNanos, long cpuDelayNanos) {
+        return Math.max(0, (long) latencyNanos - LOOP_WAITS_PER_REQUEST * cpuDelayNanos);
+    }
+
+    private static boolean exceedsCpuDelay(long delayNanos, double otherDelayNanos) {
+        return (double) delayNanos
+                > REMOTE_COST_FACTOR * otherDelayNanos + SIGNIFICANT_DELAY_NANOS / LOOP_WAITS_PER_REQUEST;
+    }
+
+    /** The partners' CPU delay widens the margin, because it is the error of the other delays. */
+    private boolean exceedsMedian(long delayNanos, ToDoubleFunction<HealthReport> getDelayNanos) {
+        double medianNanos = findPartnerQuantile(
+                report -> Math.max(getDelayNanos.applyAsDouble(report), (double) report.cpuDelayNanos()), 0.5);
+        return (double) delayNanos > SLOW_DELAY_FACTOR * medianNanos + SIGNIFICANT_DELAY_NANOS;
+    }
+
+    private double findPartnerQuantile(ToDoubleFunction<HealthReport> getDelayNanos, double quantile) {
+        return findQuantile(
+                partnerReports.entrySet().stream()
+                        .filter(entry -> !isSuspected.test(entry.getKey()))
+                        .map(Map.Entry::getValue)
+                        .mapToDouble(getDelayNanos),
+                quantile,
+                Double.POSITIVE_INFINITY);
+    }
+
+    private static double findQuantile(DoubleStream values, double quantile, double defaultValue) {
+        double[] sortedValues = values.sorted().toArray();
+        return sortedValues.length == 0 ? defaultValue : sortedValues[(int) (quantile * (sortedValues.length - 1))];
+    }
+
+    private Map<Integer, LatencyEstimate> getEstimates(Resource resource) {
+        return estimates.computeIfAbsent(resource, _ -> new HashMap<>());
+    }
+
+    private LatencyEstimate getEstimate(int nodeId, Resource resource) {
+        return getEstimates(resource).computeIfAbsent(nodeId, _ -> new LatencyEstimate(resource));
+    }
+}
