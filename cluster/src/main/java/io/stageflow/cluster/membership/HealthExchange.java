@@ -14,7 +14,7 @@ import java.util.Map;
 
 /** Carries {@link HealthReport}s in heartbeats, and measures the heartbeats' round trips. Owned by the event loop. */
 final class HealthExchange implements Membership.HeartbeatExtension {
-    private static final long STALLED_INTERVAL_NANOS = Membership.HEARTBEAT_INTERVAL.toNanos() * 5 / 2;
+    private static final long MIN_STALL_NANOS = Membership.HEARTBEAT_INTERVAL.toNanos() * 3 / 2;
 
     private final NodeEnvironment environment;
     private final PeerHealth health;
@@ -57,8 +57,9 @@ final class HealthExchange implements Membership.HeartbeatExtension {
     /** Called before each round of heartbeats. */
     void onTick() {
         long nowNanos = getNanoTime();
+        long latenessNanos = nowNanos - lastTickNanos - Membership.HEARTBEAT_INTERVAL.toNanos();
         health.updateLocalReport(
-                environment.getLoadMonitor().getLoad(), nowNanos - lastTickNanos > STALLED_INTERVAL_NANOS);
+                environment.getLoadMonitor().getLoad(), latenessNanos > MIN_STALL_NANOS ? latenessNanos : 0);
         lastTickNanos = nowNanos;
     }
 

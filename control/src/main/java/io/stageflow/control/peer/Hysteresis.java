@@ -19,8 +19,9 @@ final class Hysteresis {
         this.remainingTicks = -maxHoldTicks;
     }
 
-    void recordTick(boolean hasCause) {
-        causeTicks = hasCause ? Math.min(causeTicks + 1, CONDITION_ONSET_TICKS) : 0;
+    /** A tick with the cause counts {@code weight} times toward the onset. */
+    void recordTick(boolean hasCause, int weight) {
+        causeTicks = hasCause ? Math.min(causeTicks + weight, CONDITION_ONSET_TICKS) : 0;
         remainingTicks = Math.max(remainingTicks - 1, -maxHoldTicks);
         if (isCausePersistent()) {
             if (!isSet()) {

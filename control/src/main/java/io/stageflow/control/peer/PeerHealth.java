@@ -1,6 +1,7 @@
 package io.stageflow.control.peer;
 
 import static io.stageflow.control.ControlSettings.CONDITION_HOLD_TICKS;
+import static io.stageflow.control.ControlSettings.CONDITION_ONSET_TICKS;
 import static io.stageflow.control.ControlSettings.LOOP_WAITS_PER_REQUEST;
 import static io.stageflow.control.ControlSettings.REMOTE_COST_FACTOR;
 import static io.stageflow.control.ControlSettings.SIGNIFICANT_DELAY_NANOS;
@@ -130,12 +131,14 @@ public final class PeerHealth {
     }
 
     /**
-     * Compares this node with its partners, once per heartbeat interval, and returns the report for them. All
-     * conditions but {@code isStalled} are relative, so a uniform overload moves no work.
+     * Compares this node with its partners, once per heartbeat interval, and returns the report for them.
+     * {@code stallNanos} is the lateness of this call if the node has stalled, and otherwise 0. The other conditions
+     * are relative, so a uniform overload moves no work.
      */
-    public HealthReport updateLocalReport(NodeLoad load, boolean isStalled) {
+    public HealthReport updateLocalReport(NodeLoad load, long stallNanos) {
+        boolean isStalled = stallNanos > 0;
         long nowNanos = clock.getAsLong();
-        long cpuNanos = load.eventLoopDelayNanos();
+        long cpuNanos = Math.max(load.eventLoopDelayNanos(), stallNanos);
         long diskNanos =
                 subtractLoopWaits(getEstimate(localNodeId, Resource.SYNC).getMedianNanos(nowNanos), cpuNanos);
         long networkNanos = subtractLoopWaits(
@@ -146,13 +149,18 @@ public final class PeerHealth {
                         .min()
                         .orElse(0),
                 cpuNanos);
-        boolean isSlow = (load.isStarved() && exceedsMedian(cpuNanos, report -> (double) report.cpuDelayNanos()))
-                || exceedsMedian(diskNanos, report -> (double) report.diskDelayNanos())
-                || exceedsMedian(networkNanos, report -> (double) report.networkDelayNanos());
-        slowFlag.recordTick(isSlow);
+        boolean isSlow =
+                ((load.isStarved() || isStalled) && exceedsMedian(cpuNanos, report -> (double) report.cpuDelayNanos()))
+                        || exceedsMedian(diskNanos, report -> (double) report.diskDelayNanos())
+                        || exceedsMedian(networkNanos, report -> (double) report.networkDelayNanos());
+        // Starvation has persisted already. A stalled node has few ticks, so two stalls in a row suffice.
+        slowFlag.recordTick(isSlow, isStalled || load.isStarved() ? CONDITION_ONSET_TICKS / 2 : 1);
         // The lower quartile still finds spare CPU when half of the nodes lack it.
-        busyFlag.recordTick(isSlow
-                || exceedsCpuDelay(cpuNanos, findPartnerQuantile(report -> (double) report.cpuDelayNanos(), 0.25)));
+        busyFlag.recordTick(
+                isSlow
+                        || exceedsCpuDelay(
+                                cpuNanos, findPartnerQuantile(report -> (double) report.cpuDelayNanos(), 0.25)),
+                1);
         NodeCondition condition = busyFlag.isSet() ? NodeCondition.BUSY : NodeCondition.HEALTHY;
         if (isStalled || slowFlag.isSet()) {
             condition = isStalled ? NodeCondition.STALLED : NodeCondition.SLOW;

@@ -7,7 +7,7 @@ public enum Resource {
     /** The round trip of a heartbeat. */
     HEARTBEAT(Duration.ofSeconds(8)),
     /** A write and fsync of this node's Raft log. */
-    SYNC(Duration.ofSeconds(1)),
+    SYNC(Duration.ofSeconds(8)),
     APPEND(Duration.ofSeconds(1)),
     /** One record of a read queue. */
     READ(Duration.ofSeconds(1)),

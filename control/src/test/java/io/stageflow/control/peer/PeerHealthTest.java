@@ -31,7 +31,7 @@ class PeerHealthTest {
     void starvedNodeIsSlowAlthoughAnotherOneIsToo() {
         reportPartners(200, 2);
 
-        assertThat(runTicks(5, 200)).isEqualTo(NodeCondition.HEALTHY);
+        assertThat(runTicks(1, 200)).isEqualTo(NodeCondition.HEALTHY);
         assertThat(runTicks(1, 200)).isEqualTo(NodeCondition.SLOW);
         assertThat(runTicks(25, 2)).isEqualTo(NodeCondition.HEALTHY);
     }
@@ -106,8 +106,7 @@ class PeerHealthTest {
         for (int tick = 0; tick < tickCount; tick++) {
             nowNanos += 200 * MILLISECOND;
             health.updateLocalReport(
-                    new NodeLoad(cpuDelayMillis * MILLISECOND, 0, 0, 0, 0, cpuDelayMillis > 80),
-                    /* isStalled= */ false);
+                    new NodeLoad(cpuDelayMillis * MILLISECOND, 0, 0, 0, 0, cpuDelayMillis > 80), /* stallNanos= */ 0);
         }
         return health.getCondition(0);
     }

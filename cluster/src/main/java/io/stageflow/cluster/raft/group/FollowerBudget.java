@@ -58,7 +58,7 @@ public final class FollowerBudget {
         double speed = Math.min(1, handledBytes / Math.max(1, handlingNanos));
         double usage = Math.max(
                 (double) tickHandlingNanos / (double) tickNanos / EVENT_LOOP_SHARE,
-                (double) loopDelayNanos / CONGESTED_LOOP_DELAY_NANOS);
+                (double) (tickNanos - RaftContext.TICK_INTERVAL.toNanos()) / CONGESTED_LOOP_DELAY_NANOS);
         int groupCount = Math.max(1, replicaCount);
         boolean isCongested = holdNanosLeft > 0;
         minSpeed = (isNodeSlow || isCongested) && minSpeed > 0

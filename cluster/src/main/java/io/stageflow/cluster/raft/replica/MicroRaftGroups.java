@@ -243,7 +243,7 @@ public final class MicroRaftGroups implements RaftGroups {
         long nowNanos = context.environment.getEventLoop().getNanoTime();
         followerBudget.onTick(
                 nowNanos - lastTickNanos,
-                context.environment.getLoadMonitor().getLoad().eventLoopDelayNanos(),
+                context.health.getReport(context.nodeId).cpuDelayNanos(),
                 context.health.isLocalNodeSlow(),
                 replicas.size());
         lastTickNanos = nowNanos;
