@@ -35,6 +35,8 @@ public final class PeerHealth {
     private final Hysteresis busyFlag = new Hysteresis(CONDITION_HOLD_TICKS << MAX_HOLD_DOUBLING_COUNT);
     private final Hysteresis slowFlag = new Hysteresis(CONDITION_HOLD_TICKS);
     private HealthReport localReport = HealthReport.UNKNOWN;
+    /** The reports of the live partners. A node that has lost them all still compares itself with the last ones. */
+    private List<HealthReport> referenceReports = List.of();
 
     /** {@code clock} returns nanoseconds. {@code isSuspected} says whether a node's heartbeats have stopped. */
     public PeerHealth(int localNodeId, LongSupplier clock, IntPredicate isSuspected) {
@@ -136,6 +138,11 @@ public final class PeerHealth {
      * are relative, so a uniform overload moves no work.
      */
     public HealthReport updateLocalReport(NodeLoad load, long stallNanos) {
+        List<HealthReport> liveReports = partnerReports.keySet().stream()
+                .filter(partnerId -> !isSuspected.test(partnerId))
+                .map(this::getReport)
+                .toList();
+        referenceReports = liveReports.isEmpty() ? referenceReports : liveReports;
         boolean isStalled = stallNanos > 0;
         long nowNanos = clock.getAsLong();
         long cpuNanos = Math.max(load.eventLoopDelayNanos(), stallNanos);
@@ -186,13 +193,7 @@ public final class PeerHealth {
     }
 
     private double findPartnerQuantile(ToDoubleFunction<HealthReport> getDelayNanos, double quantile) {
-        return findQuantile(
-                partnerReports.entrySet().stream()
-                        .filter(entry -> !isSuspected.test(entry.getKey()))
-                        .map(Map.Entry::getValue)
-                        .mapToDouble(getDelayNanos),
-                quantile,
-                Double.POSITIVE_INFINITY);
+        return findQuantile(referenceReports.stream().mapToDouble(getDelayNanos), quantile, Double.POSITIVE_INFINITY);
     }
 
     private static double findQuantile(DoubleStream values, double quantile, double defaultValue) {

@@ -28,6 +28,7 @@ public final class FollowerBudget {
     private static final long THROTTLE_HOLD_NANOS = 30_000_000_000L;
 
     private long holdNanosLeft;
+    private boolean isCongested;
     private long tickHandlingNanos;
     private double handlingNanos;
     private double handledBytes;
@@ -60,8 +61,7 @@ public final class FollowerBudget {
                 (double) tickHandlingNanos / (double) tickNanos / EVENT_LOOP_SHARE,
                 (double) (tickNanos - RaftContext.TICK_INTERVAL.toNanos()) / CONGESTED_LOOP_DELAY_NANOS);
         int groupCount = Math.max(1, replicaCount);
-        boolean isCongested = holdNanosLeft > 0;
-        minSpeed = (isNodeSlow || isCongested) && minSpeed > 0
+        minSpeed = (isNodeSlow || holdNanosLeft > 0) && minSpeed > 0
                 ? Math.min(minSpeed * MIN_SPEED_GROWTH_PER_TICK, speed)
                 : speed;
         groupWeight = isCongested
@@ -70,12 +70,10 @@ public final class FollowerBudget {
                         MIN_GROUP_WEIGHT,
                         groupCount)
                 : 1;
-        if (isNodeSlow && (double) loopDelayNanos > CONGESTED_LOOP_DELAY_NANOS) {
-            holdNanosLeft = THROTTLE_HOLD_NANOS;
-        } else {
-            holdNanosLeft =
-                    speed < RECOVERY_SPEEDUP * minSpeed ? Math.max(0, holdNanosLeft - (isNodeSlow ? 0 : tickNanos)) : 0;
-        }
+        boolean isBehind = isNodeSlow && (double) loopDelayNanos > CONGESTED_LOOP_DELAY_NANOS;
+        holdNanosLeft =
+                isBehind || (isCongested && isNodeSlow) ? THROTTLE_HOLD_NANOS : Math.max(0, holdNanosLeft - tickNanos);
+        isCongested = isBehind || (isCongested && holdNanosLeft > 0 && speed < RECOVERY_SPEEDUP * minSpeed);
         bytesPerSecond = 1 + (long) (1e9 * EVENT_LOOP_SHARE * speed * groupWeight / groupCount);
         maxBatchSizeBytes = 1 + (int) (MAX_BATCH_NANOS * speed);
         handledBytes *= DECAY_PER_TICK;
@@ -85,7 +83,7 @@ public final class FollowerBudget {
 
     /** Returns the limits for the leaders, which are the default instance unless this node is congested. */
     public FollowerLimits getLimits() {
-        return holdNanosLeft > 0
+        return isCongested
                 ? FollowerLimits.newBuilder()
                         .setBytesPerSecond(bytesPerSecond)
                         .setMaxBatchSizeBytes(maxBatchSizeBytes)
