@@ -16,7 +16,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
-import java.util.function.Function;
 
 /** Reads the {@code directory.*} settings. */
 final class DirectoryConfiguration {
@@ -26,7 +25,7 @@ final class DirectoryConfiguration {
         SYNTHETIC
     }
 
-    private final Function<Services<?>, UserDirectory> directoryStarter;
+    private final BiFunction<Services<?>, AccountRegistry, UserDirectory> directoryStarter;
 
     DirectoryConfiguration(Settings settings, Path dataDirectory) {
         Type type = settings.require("directory.type", Settings.createEnumParser(Type.class));
@@ -35,7 +34,7 @@ final class DirectoryConfiguration {
                     settings.requireString("directory.domain"),
                     settings.require("directory.mailbox_count", Settings.createIntegerParser(1, Integer.MAX_VALUE)),
                     settings.requireString("directory.password"));
-            directoryStarter = _ -> directory;
+            directoryStarter = (_, _) -> directory;
             return;
         }
         Set<String> names = settings.require(
@@ -49,8 +48,7 @@ final class DirectoryConfiguration {
                                 settings.resolvePath(path),
                                 PrivateFiles.createDirectories(dataDirectory).resolve("users.index"),
                                 domains));
-        directoryStarter = services -> {
-            AccountRegistry registry = new AccountRegistry(services.runtime().getKeyedClient());
+        directoryStarter = (services, registry) -> {
             StoredDirectory directory = new StoredDirectory(store, domains, registry, services.metrics());
             new DirectoryRoutes(new MailboxAssignments(directory, registry)).addRoutes(services.adminServer());
             return directory;
@@ -58,8 +56,8 @@ final class DirectoryConfiguration {
     }
 
     /** Starts background work, adds the admin routes and returns the directory. */
-    UserDirectory startDirectory(Services<?> services) {
-        return directoryStarter.apply(services);
+    UserDirectory startDirectory(Services<?> services, AccountRegistry registry) {
+        return directoryStarter.apply(services, registry);
     }
 
     private static LdapUserStore createLdapStore(Settings settings) {

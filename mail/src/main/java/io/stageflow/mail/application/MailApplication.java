@@ -1,6 +1,7 @@
 package io.stageflow.mail.application;
 
 import io.stageflow.cluster.io.MemoryShare;
+import io.stageflow.cluster.partition.PartitionClient;
 import io.stageflow.core.graph.Graph;
 import io.stageflow.core.graph.StatelessStage;
 import io.stageflow.mail.MailGraph;
@@ -9,9 +10,14 @@ import io.stageflow.mail.imap.ImapResources;
 import io.stageflow.mail.imap.ImapServer;
 import io.stageflow.mail.imap.ImapSettings;
 import io.stageflow.mail.imap.LoginThrottle;
+import io.stageflow.mail.lifecycle.MailboxInventory;
+import io.stageflow.mail.lifecycle.RestoreTarget;
+import io.stageflow.mail.lifecycle.RetentionRule;
+import io.stageflow.mail.lifecycle.RetentionSweeper;
 import io.stageflow.mail.mailbox.MailboxStage;
 import io.stageflow.mail.proto.Delivery;
 import io.stageflow.mail.proto.Envelope;
+import io.stageflow.mail.registry.AccountRegistry;
 import io.stageflow.mail.search.IndexStage;
 import io.stageflow.mail.smtp.SmtpServer;
 import io.stageflow.mail.smtp.SmtpSettings;
@@ -35,6 +41,7 @@ public final class MailApplication implements Application<Envelope> {
     private final List<ImapSettings> imapListeners = new ArrayList<>();
     private final int maxImapConnectionCount;
     private final Path migrationDirectory;
+    private final List<RetentionRule> retentionRules;
     private final DirectoryConfiguration directoryConfiguration;
 
     private final StatelessStage<Envelope, Delivery> scoreAndScanStage;
@@ -54,6 +61,10 @@ public final class MailApplication implements Application<Envelope> {
                 .orElse(receiver.smtpSettings().maxConnectionCount());
         migrationDirectory = settings.find("migration.directory", settings::resolvePath)
                 .orElse(nodeSettings.dataDirectory().resolve("migration"));
+        retentionRules = settings.getList("retention", RetentionRule::parseRule);
+        if (retentionRules.stream().map(RetentionRule::folderName).distinct().count() < retentionRules.size()) {
+            throw settings.createError("retention", "a folder has two rules");
+        }
         directoryConfiguration = new DirectoryConfiguration(settings, nodeSettings.dataDirectory());
         scoreAndScanStage = ScannerConfiguration.createStage(
                 settings, receiver.smtpSettings().hostname());
@@ -88,10 +99,26 @@ public final class MailApplication implements Application<Envelope> {
     public void startFrontEnds(Services<Envelope> services) throws IOException {
         addReindexRoute(services);
         certificate.registerMetrics(services.metrics());
-        UserDirectory directory = directoryConfiguration.startDirectory(services);
+        AccountRegistry registry = new AccountRegistry(services.runtime().getKeyedClient());
+        UserDirectory directory = directoryConfiguration.startDirectory(services, registry);
         new TraceRoutes(services, directory).addRoutes();
         smtpServer = receiver.startServer(services, directory, certificate::getContext);
         new MigrationRoutes(migrationDirectory, services.runtime(), directory).addRoutes(services.adminServer());
+        MailboxInventory inventory = new MailboxInventory(
+                (PartitionClient) services.runtime().getKeyedClient(),
+                services.runtime().getBodyReader(),
+                registry);
+        new LifecycleRoutes(
+                        services.adminServer(),
+                        inventory,
+                        new RestoreTarget(inventory, services.runtime().getSource(), directory))
+                .addRoutes();
+        new RetentionSweeper(
+                        inventory,
+                        retentionRules,
+                        () -> RetentionSweeper.selectPartitions(
+                                services.runtime().getMembership().getMap(), nodeSettings.nodeId()))
+                .start();
         ImapResources imapResources = new ImapResources(
                 maxImapConnectionCount,
                 MemoryShare.CLIENT_READS.getBytes(nodeSettings.memoryBudgetBytes()),

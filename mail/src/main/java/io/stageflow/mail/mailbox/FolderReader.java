@@ -31,7 +31,7 @@ class FolderReader {
     static final long REPLAY_UID_GAP = 1 << 20;
 
     /** No gap extends beyond this UID, since some clients store UIDs as signed 32-bit integers. */
-    private static final long MAX_SKIPPED_UID = Integer.MAX_VALUE / 2;
+    static final long MAX_SKIPPED_UID = Integer.MAX_VALUE / 2;
 
     private static final int MAX_BLOCKS_PER_REPLY = 1024;
 

@@ -32,6 +32,11 @@ import java.util.stream.Stream;
  * @param uidValidity if not 0, operations on a folder's messages fail unless the folder has this UIDVALIDITY
  */
 public record MailboxClient(KeyedClient keyedClient, String mailbox, long uidValidity) {
+    /** The UIDs that a folder skips when lost operations may have assigned some. */
+    public static final long UID_GAP = FolderReader.REPLAY_UID_GAP;
+
+    public static final long MAX_SKIPPED_UID = FolderReader.MAX_SKIPPED_UID;
+
     private static final StateQuery USAGE_QUERY =
             StateQuery.newBuilder().setUsage(true).build();
 

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
 import org.apache.commons.codec.digest.DigestUtils;
 
@@ -19,6 +20,7 @@ import org.apache.commons.codec.digest.DigestUtils;
  * partition that they need is unavailable.
  */
 public final class AccountRegistry {
+    static final String NOTE_PREFIX = "Note:";
     private static final int MAX_ASSIGNMENT_COUNT = 100;
     private static final int MAX_CONCURRENT_UPDATE_COUNT = 64;
     private static final int SUFFIX_LENGTH = 12;
@@ -50,6 +52,19 @@ public final class AccountRegistry {
     /** Returns a mailbox key that differs for each {@code seed}. It is no address, because no domain has a tilde. */
     public static String createMailboxKey(String address, String seed) {
         return address + "~" + DigestUtils.sha256Hex(seed).substring(0, SUFFIX_LENGTH);
+    }
+
+    /** Returns the address for which {@code mailbox} was created. */
+    public static String getFirstAddress(String mailbox) {
+        return mailbox.replaceFirst("~[0-9a-f]+$", "");
+    }
+
+    /**
+     * Atomically changes a replicated value that no backup includes, and returns it. {@code change} may run several
+     * times.
+     */
+    public ByteString updateNote(String name, UnaryOperator<ByteString> change) {
+        return getRegister(NOTE_PREFIX + name).updateValue(change);
     }
 
     Register getRegister(String name) {

@@ -18,6 +18,7 @@ public final class LdapAccounts {
 
     private record CachedMailbox(String entryId, String mailbox) {}
 
+    static final String ENTRY_PREFIX = "Id:";
     private static final int CACHE_SLOT_COUNT = 1 << 15;
     private static final long SCAN_LEASE_MILLIS = Duration.ofMinutes(1).toMillis();
 
@@ -135,7 +136,7 @@ public final class LdapAccounts {
     }
 
     private static String getRegisterName(User user) {
-        return "Id:" + user.entryId();
+        return ENTRY_PREFIX + user.entryId();
     }
 
     private static int getSlotIndex(User user) {

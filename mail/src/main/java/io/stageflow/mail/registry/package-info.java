@@ -10,6 +10,7 @@
  *                       index 1.. pages of RecordedNames: hashes of 4 bytes, big-endian
  * Registry:ADDRESS      index 0   AddressHistory
  * Registry:Id:ENTRY_ID  index 0   the mailbox of an LDAP entry, in UTF-8
+ * Registry:Note:NAME    index 0   the progress of a restore, or the ArrivalMarks of a mailbox
  * }</pre>
  *
  * <p>Invariant: an address is in {@code RecordedNames} before its history has a removal or names another mailbox than

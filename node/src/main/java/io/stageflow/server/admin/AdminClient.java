@@ -26,6 +26,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A client for the admin API. It tries its nodes in turn; all routes are idempotent. */
 public final class AdminClient implements AutoCloseable {
+    /** One attempt of a request. */
+    public interface Call<T> {
+        T sendRequest() throws InterruptedException;
+    }
+
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
@@ -105,10 +110,20 @@ public final class AdminClient implements AutoCloseable {
     /** Repeats a POST request while it fails temporarily, for at most {@code timeout}. Reports each new failure. */
     public <T> T repeatRequest(String path, Class<T> responseType, Duration timeout, Consumer<String> onFailure)
             throws InterruptedException {
+        return repeatCall(() -> sendRequest("POST", path, Map.of(), responseType), timeout, onFailure);
+    }
+
+    public boolean hasReachedNode() {
+        return lastAnsweredUrl != null;
+    }
+
+    /** Like {@link #repeatRequest}, for any request. */
+    public static <T> T repeatCall(Call<T> call, Duration timeout, Consumer<String> onFailure)
+            throws InterruptedException {
         Instant deadline = Instant.now().plus(timeout);
         for (String lastMessage = ""; ; Thread.sleep(RETRY_INTERVAL)) {
             try {
-                return sendRequest("POST", path, Map.of(), responseType);
+                return call.sendRequest();
             } catch (UserError error) {
                 if (!error.isTemporary() || Instant.now().isAfter(deadline)) {
                     throw error;

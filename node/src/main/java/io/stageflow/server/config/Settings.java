@@ -8,6 +8,7 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -147,6 +148,14 @@ public final class Settings {
             }
             return Integer.parseInt(value);
         };
+    }
+
+    /** Parses a positive number of seconds, minutes, hours or days, such as {@code 30d}. */
+    public static Duration parseDuration(String value) {
+        if (!value.matches("(?i)[1-9][0-9]{0,4}[smhd]")) {
+            throw new IllegalArgumentException("expected a number from 1 to 99999 followed by s, m, h or d");
+        }
+        return Duration.parse((value.matches(".*[dD]") ? "P" : "PT") + value);
     }
 
     public static boolean parseBoolean(String value) {

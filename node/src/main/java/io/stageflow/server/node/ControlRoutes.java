@@ -2,9 +2,11 @@ package io.stageflow.server.node;
 
 import com.sun.net.httpserver.HttpExchange;
 import io.stageflow.cluster.ClusterNode;
+import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.MapCodec;
 import io.stageflow.cluster.membership.NodeInfo;
+import io.stageflow.cluster.partition.PartitionClient;
 import io.stageflow.cluster.topology.ClusterAdministration;
 import io.stageflow.server.admin.AdminServer;
 import io.stageflow.server.config.Json;
@@ -16,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** The routes of the admin API that change the cluster's membership or reload files. */
 public final class ControlRoutes {
@@ -47,6 +50,7 @@ public final class ControlRoutes {
         addMapRoute("remove", this::removeNode);
         addMapRoute("declare-lost", node -> administration.declareLost(node.nodeId()));
         server.addRoute("POST", "/nodes/update", this::updateNode);
+        server.addRoute("POST", "/declare-restore", _ -> declareRestore());
         server.addRoute(
                 "POST",
                 ClusterSize.CREATION_PATH,
@@ -126,6 +130,15 @@ public final class ControlRoutes {
     private static AdminServer.Response awaitEpoch(CompletableFuture<ClusterMap> change) {
         return AdminServer.Response.createJson(
                 200, Map.of("map_epoch", change.join().epoch()));
+    }
+
+    private AdminServer.Response declareRestore() {
+        PartitionClient partitions = (PartitionClient) services.runtime().getKeyedClient();
+        Futures.awaitAll(IntStream.range(0, partitions.getPartitionCount())
+                        .mapToObj(partitions::declareRestore)
+                        .toList())
+                .join();
+        return AdminServer.Response.createJson(200, partitions.getPartitionCount());
     }
 
     private AdminServer.Response updateNode(HttpExchange exchange) {

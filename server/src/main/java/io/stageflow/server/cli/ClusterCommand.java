@@ -157,6 +157,17 @@ final class ClusterCommand {
         return items.isEmpty() && ranges.isEmpty() ? 0 : 1;
     }
 
+    @Command(
+            name = "declare-restore",
+            description =
+                    "Declare that the data directories were rolled back. Every folder gets a greater UIDVALIDITY.")
+    void declareRestore(@Mixin AdminOptions admin) throws IOException, InterruptedException {
+        int partitionCount = admin.sendRequest("POST", "/declare-restore", Map.of(), Integer.class);
+        admin.printResult(
+                Map.of("partition_count", partitionCount),
+                () -> System.out.printf("Declared the restore in %d partitions.%n", partitionCount));
+    }
+
     @Command(name = "stop", description = "Stop all nodes. Their data stays.")
     void stopCluster(@Mixin DirectoryOption option) throws IOException, InterruptedException {
         System.out.printf("Stopped %d nodes.%n", new LocalCluster(option.directory).stop());

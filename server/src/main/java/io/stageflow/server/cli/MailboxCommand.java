@@ -1,13 +1,22 @@
 package io.stageflow.server.cli;
 
+import io.stageflow.mail.backup.StoredMailClient;
 import io.stageflow.mail.maildir.ImportOptions;
+import io.stageflow.mail.proto.MailboxImage;
+import io.stageflow.server.admin.AdminClient;
 import io.stageflow.server.config.Settings;
+import io.stageflow.server.config.UserError;
 import java.io.IOException;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 @Command(name = "mailbox", description = "Operate on stored mail.")
 final class MailboxCommand {
@@ -16,6 +25,72 @@ final class MailboxCommand {
         public ImportOptions.UidValidity convert(String text) throws Exception {
             return Settings.createEnumParser(ImportOptions.UidValidity.class).parseValue(text);
         }
+    }
+
+    private static final String KEY_DESCRIPTION =
+            "The name is one from `mailbox list`, even if a user with another mailbox has that address.";
+
+    @Command(name = "list", description = "List all mailboxes with their size, also those of removed users.")
+    void listMailboxes(@Mixin AdminOptions admin) throws IOException {
+        try (AdminClient client = admin.createClient()) {
+            streamMailboxes(client)
+                    .forEach(mailbox ->
+                            MailUsage.sumFolders(mailbox.getMailbox(), mailbox).printLine(admin));
+        }
+    }
+
+    @Command(name = "usage", description = "Show the size of each domain, or of each folder of one mailbox.")
+    void showUsage(
+            @Mixin AdminOptions admin,
+            @Parameters(arity = "0..1", paramLabel = "ADDRESS", description = "A user, or a mailbox without one.")
+                    @Nullable
+                    String name,
+            @Option(names = "--key", description = KEY_DESCRIPTION) boolean isKey)
+            throws IOException {
+        try (AdminClient client = admin.createClient()) {
+            Stream<MailUsage> lines = name == null
+                    ? MailUsage.sumDomains(streamMailboxes(client)).stream()
+                    : MailUsage.streamFolders(summarizeMailbox(new StoredMailClient(client), name, isKey));
+            lines.forEach(usage -> usage.printLine(admin));
+        }
+    }
+
+    @Command(name = "delete", description = "Erase all messages and folders of a mailbox. This is final.")
+    void deleteMailbox(
+            @Mixin AdminOptions admin,
+            @Parameters(paramLabel = "ADDRESS", description = "A user, or a mailbox without one.") String name,
+            @Option(names = "--key", description = KEY_DESCRIPTION) boolean isKey,
+            @Option(names = "--yes", description = "Without it, the command only says what it would erase.")
+                    boolean isConfirmed)
+            throws IOException {
+        try (AdminClient adminClient = admin.createClient()) {
+            StoredMailClient client = new StoredMailClient(adminClient);
+            MailboxImage mailbox = summarizeMailbox(client, name, isKey);
+            MailUsage usage = MailUsage.sumFolders(mailbox.getMailbox(), mailbox);
+            if (!isConfirmed) {
+                throw new UserError("mailbox=%s has %d messages. Pass --yes to erase them."
+                        .formatted(usage.name(), usage.messageCount()));
+            }
+            client.eraseMailbox(usage.name());
+            admin.printResult(
+                    usage,
+                    () -> System.out.printf(
+                            "Erased %d messages of mailbox=%s. They leave the disks within erasure_period.%n",
+                            usage.messageCount(), usage.name()));
+        }
+    }
+
+    private static Stream<MailboxImage> streamMailboxes(AdminClient client) {
+        return new StoredMailClient(client).streamPages().flatMap(page -> page.getMailboxesList().stream());
+    }
+
+    private static MailboxImage summarizeMailbox(StoredMailClient client, String name, boolean isKey) {
+        Optional<String> userMailbox = isKey ? Optional.empty() : client.findMailbox(name);
+        MailboxImage mailbox = client.summarizeMailbox(userMailbox.orElse(name.toLowerCase(Locale.ROOT)));
+        if (userMailbox.isEmpty() && mailbox.getFoldersCount() == 0) {
+            throw new UserError("there is no user or mailbox " + name);
+        }
+        return mailbox;
     }
 
     @Command(

@@ -16,6 +16,7 @@ import picocli.CommandLine.Command;
         version = "stageflow 0.1.0",
         scope = CommandLine.ScopeType.INHERIT,
         subcommands = {
+            BackupCommand.class,
             CertificatesCommand.class,
             ClusterCommand.class,
             DirectoryCommand.class,
@@ -24,8 +25,10 @@ import picocli.CommandLine.Command;
             MailboxCommand.class,
             NodeCommand.class,
             QueueCommand.class,
+            RestoreCommand.class,
             TraceCommand.class,
-            TrainCommand.class
+            TrainCommand.class,
+            VerifyBackupCommand.class
         })
 public final class StageflowCommand {
     private StageflowCommand() {}

@@ -1,22 +1,14 @@
 package io.stageflow.server.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.security.auth.module.UnixSystem;
-import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.InputStreamReader;
-import java.io.OutputStream;
-import java.net.InetAddress;
-import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Assumptions;
@@ -54,14 +46,14 @@ class MailboxToolsTest {
         cluster.runCommand("trace " + queueId)
                 .assertResult(0, "node 2 at", "<a@example.org> to [user1@example.test]", "INBOX, UID 1", "score");
 
-        runStageflowImap("user1", "CREATE Kept", "SELECT INBOX", "MOVE 1 Kept");
+        cluster.runImap("user1", "CREATE Kept", "SELECT INBOX", "MOVE 1 Kept");
         cluster.runCommand("mailbox reindex --id 1").assertResult(0, "discarded its index");
         cluster.runCommand("trace --recipient User1+tag@example.test --message-id user1@example.org")
                 .assertResult(0, queueId, "Kept, UID 1");
         cluster.runCommand("trace --recipient user1@example.test --message-id ser1@example.org")
                 .assertResult(1, "no such message");
 
-        runStageflowImap("user1", "DELETE Kept");
+        cluster.runImap("user1", "DELETE Kept");
         cluster.waitUntil("trace " + queueId, result -> result.output().contains("no such message"));
     }
 
@@ -109,7 +101,7 @@ class MailboxToolsTest {
 
         cluster.runCommand("mailbox import user2@example.test source").assertResult(0, "124 messages imported");
         cluster.runCommand("mailbox import user2@example.test source --json").assertResult(0, "\"message_count\" : 0");
-        assertThat(runStageflowImap("user2", reads)).containsExactlyElementsOf(expected);
+        assertThat(cluster.runImap("user2", reads)).containsExactlyElementsOf(expected);
 
         runDovecotImap(
                 root.resolve("source"),
@@ -119,9 +111,9 @@ class MailboxToolsTest {
                 "EXPUNGE");
         expected = runDovecotImap(root.resolve("source"), reads);
         cluster.runCommand("mailbox import user2@example.test source").assertResult(0, "expunged 1 messages");
-        assertThat(runStageflowImap("user2", reads)).containsExactlyElementsOf(expected);
+        assertThat(cluster.runImap("user2", reads)).containsExactlyElementsOf(expected);
 
-        runStageflowImap("user2", "CREATE v1.2", "SELECT INBOX", "COPY 3 v1.2");
+        cluster.runImap("user2", "CREATE v1.2", "SELECT INBOX", "COPY 3 v1.2");
         cluster.runCommand("mailbox export user2@example.test exported").assertResult(0, "124 messages exported");
         assertThat(runDovecotImap(root.resolve("exported"), reads)).containsExactlyElementsOf(expected);
         assertThat(runDovecotImap(root.resolve("exported"), "STATUS v1.2 (MESSAGES)"))
@@ -142,16 +134,6 @@ class MailboxToolsTest {
         cluster.runCommand("mailbox import --list " + Files.writeString(list, ""))
                 .assertResult(1, "names no mailbox");
         cluster.runCommand("mailbox import user0@example.test").assertResult(2, "MAILDIR");
-    }
-
-    private static List<String> runStageflowImap(String user, String... commands) throws IOException {
-        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), cluster.getPort(1, "imap"))) {
-            return runImapCommands(
-                    socket.getInputStream(),
-                    socket.getOutputStream(),
-                    Stream.concat(Stream.of("LOGIN " + user + "@example.test secret"), Stream.of(commands))
-                            .toList());
-        }
     }
 
     /** Runs Dovecot's IMAP process on pipes, without a server. */
@@ -192,29 +174,10 @@ class MailboxToolsTest {
                 .putAll(Map.of("USER", System.getProperty("user.name"), "HOME", directory.toString(), "TZ", "UTC"));
         Process process = builder.start();
         try {
-            return runImapCommands(process.getInputStream(), process.getOutputStream(), List.of(commands));
+            return ImapScript.runCommands(process.getInputStream(), process.getOutputStream(), List.of(commands));
         } finally {
             process.getOutputStream().close();
             process.onExit().join();
         }
-    }
-
-    /** Returns the response lines that do not depend on the server or the session. */
-    private static List<String> runImapCommands(InputStream input, OutputStream output, List<String> commands)
-            throws IOException {
-        var reader = new BufferedReader(new InputStreamReader(input, UTF_8));
-        List<String> lines = new ArrayList<>();
-        for (String command : commands) {
-            output.write(("tag " + command + "\r\n").getBytes(UTF_8));
-            output.flush();
-            do {
-                lines.add(Objects.requireNonNull(reader.readLine(), lines::toString));
-            } while (!lines.getLast().startsWith("tag "));
-            assertThat(lines.removeLast()).as(command).startsWith("tag OK");
-        }
-        return lines.stream()
-                .filter(line -> !line.matches("\\* (OK|PREAUTH|FLAGS|CAPABILITY|\\d+ RECENT).*"))
-                .map(line -> line.replaceAll("\"|\\\\Recent | ?\\\\Recent(?=\\))", ""))
-                .toList();
     }
 }

@@ -9,7 +9,9 @@ import jakarta.mail.Session;
 import jakarta.mail.internet.MimeMessage;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -37,13 +39,25 @@ final class ProductionCluster implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
     private final Path directory;
+    private final String sharedSettings;
     private final Map<String, Integer> ports = new HashMap<>();
     private final Map<Integer, Process> processes = new TreeMap<>();
     // Below the ephemeral range, where an outgoing connection could take a port before its node binds it.
     private int nextPort = new SplittableRandom().nextInt(20_000, 30_000);
 
     ProductionCluster(Path directory) throws IOException {
+        this(directory, """
+                directory.type = synthetic
+                directory.domain = example.test
+                directory.mailbox_count = 100
+                directory.password = secret
+                """);
+    }
+
+    /** {@code sharedSettings} includes those of the user directory. */
+    ProductionCluster(Path directory, String sharedSettings) throws IOException {
         this.directory = directory;
+        this.sharedSettings = sharedSettings;
         Files.createFile(directory.resolve("signatures.ndb"));
         Certificates.createLoopbackCertificate(directory.resolve("public.pem"), directory.resolve("public.key"));
         issueCredentials();
@@ -74,12 +88,9 @@ final class ProductionCluster implements AutoCloseable {
                 tls.certificate_file = public.pem
                 tls.key_file = public.key
                 score.signature_files = signatures.ndb
-                directory.type = synthetic
-                directory.domain = example.test
-                directory.mailbox_count = 100
-                directory.password = secret
                 http.listen = 0.0.0.0:%d
                 """.formatted(nodeId, getPort(nodeId, "http")));
+        configuration.append(sharedSettings);
         for (String listener : List.of("smtp", "imap", "transport", "agent_check")) {
             configuration.append("%s.listen = 127.0.0.1:%d\n".formatted(listener, getPort(nodeId, listener)));
         }
@@ -161,6 +172,16 @@ final class ProductionCluster implements AutoCloseable {
                             .header("Authorization", "Bearer " + token)
                             .build(),
                     HttpResponse.BodyHandlers.ofString());
+        }
+    }
+
+    List<String> runImap(String user, String... commands) throws IOException {
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), getPort(1, "imap"))) {
+            return ImapScript.runCommands(
+                    socket.getInputStream(),
+                    socket.getOutputStream(),
+                    Stream.concat(Stream.of("LOGIN " + user + "@example.test secret"), Stream.of(commands))
+                            .toList());
         }
     }
 

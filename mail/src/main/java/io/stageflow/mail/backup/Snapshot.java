@@ -1,0 +1,106 @@
+package io.stageflow.mail.backup;
+
+import io.stageflow.mail.proto.MailboxImage;
+import io.stageflow.server.config.Json;
+import io.stageflow.server.config.UserError;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.apache.commons.codec.digest.DigestUtils;
+import tools.jackson.core.JacksonException;
+
+/** One complete backup of a cluster. */
+public record Snapshot(Path directory, Header header) {
+    /** The content of {@code snapshot.json}. {@code epochSeconds} is the start of the backup. */
+    public record Header(int formatVersion, String id, long epochSeconds, long mailboxCount, String registrySha256) {}
+
+    static final int FORMAT_VERSION = 1;
+    static final String HEADER_NAME = "snapshot.json";
+    static final String REGISTRY_NAME = "registry";
+    private static final DateTimeFormatter NAME_FORMAT =
+            DateTimeFormatter.ofPattern("yyyyMMdd'T'HHmmss'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
+
+    /** Opens the snapshot {@code path}, or the newest one in it. */
+    public static Snapshot openSnapshot(Path path) throws IOException {
+        Path directory = Files.exists(path.resolve(HEADER_NAME))
+                ? path
+                : findNewest(path).orElseThrow(() -> new UserError("directory=" + path + " holds no complete backup"));
+        Path file = directory.resolve(HEADER_NAME);
+        try {
+            Header header = Json.MAPPER.readValue(Files.readAllBytes(file), Header.class);
+            if (header.formatVersion() != FORMAT_VERSION) {
+                throw new UserError(
+                        "file=%s has the unsupported format_version=%d".formatted(file, header.formatVersion()));
+            }
+            return new Snapshot(directory, header);
+        } catch (JacksonException failure) {
+            throw new UserError("file=" + file + " is damaged", failure);
+        }
+    }
+
+    static Optional<Path> findNewest(Path root) throws IOException {
+        try (Stream<Path> children = Files.list(root)) {
+            return children.filter(child -> String.valueOf(child.getFileName()).matches("[0-9]{8}T[0-9]{6}Z"))
+                    .max(Comparator.naturalOrder());
+        }
+    }
+
+    static String formatName(long epochSeconds) {
+        return NAME_FORMAT.format(Instant.ofEpochSecond(epochSeconds));
+    }
+
+    /** Reads every file. */
+    public void verifyFiles(TransferJobs jobs) throws IOException, InterruptedException {
+        getVerifiedRegistryFile();
+        visitMailboxes(jobs, files -> {
+            MailboxImage image = files.readManifest();
+            if (!files.findIntactPacks(image, /* readsContent= */ true).equals(MailboxFiles.listPacks(image))) {
+                throw new IOException("mailbox=" + image.getMailbox() + " has a missing or damaged pack");
+            }
+            MailboxFiles.streamMessages(image).forEach(jobs::countMessage);
+        });
+    }
+
+    Path getVerifiedRegistryFile() throws IOException {
+        Path file = directory.resolve(REGISTRY_NAME);
+        if (!computeDigest(file).equals(header.registrySha256())) {
+            throw new IOException("file=" + file + " is damaged");
+        }
+        return file;
+    }
+
+    static String computeDigest(Path file) throws IOException {
+        return new DigestUtils(DigestUtils.getSha256Digest()).digestAsHex(file);
+    }
+
+    interface MailboxVisitor {
+        void visitMailbox(MailboxFiles files) throws IOException;
+    }
+
+    /** Runs one job per mailbox, and reports missing mailboxes as an error. */
+    void visitMailboxes(TransferJobs jobs, MailboxVisitor visitor) throws IOException, InterruptedException {
+        long mailboxCount = 0;
+        try (Stream<Path> paths = Files.find(
+                directory,
+                MailboxFiles.DEPTH,
+                (path, attributes) ->
+                        attributes.isDirectory() && directory.relativize(path).getNameCount() == MailboxFiles.DEPTH)) {
+            for (Iterator<Path> iterator = paths.iterator(); iterator.hasNext(); mailboxCount++) {
+                Path path = iterator.next();
+                jobs.startJob(path.toString(), () -> visitor.visitMailbox(new MailboxFiles(path)));
+            }
+        }
+        jobs.awaitJobs();
+        if (mailboxCount != header.mailboxCount()) {
+            jobs.reportError("the snapshot has %d of its %d mailboxes".formatted(mailboxCount, header.mailboxCount()));
+        }
+    }
+}

@@ -1,0 +1,164 @@
+package io.stageflow.mail.backup;
+
+import com.github.luben.zstd.Zstd;
+import com.google.protobuf.ByteString;
+import io.stageflow.mail.mailbox.MailboxClient;
+import io.stageflow.mail.proto.FolderImage;
+import io.stageflow.mail.proto.FolderSummary;
+import io.stageflow.mail.proto.MailboxImage;
+import io.stageflow.mail.proto.MessageImage;
+import io.stageflow.mail.proto.RegisterImages;
+import io.stageflow.mail.proto.RestoreBatch;
+import io.stageflow.mail.proto.RestoreProgress;
+import io.stageflow.mail.proto.SubscriptionImage;
+import io.stageflow.mail.registry.AccountRegistry;
+import io.stageflow.server.config.UserError;
+import java.io.BufferedInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Set;
+import org.apache.commons.codec.digest.DigestUtils;
+
+/** Restores a snapshot, or resumes that. */
+public record SnapshotRestore(StoredMailClient client, TransferJobs jobs, Snapshot snapshot, boolean keepsUidValidity) {
+    private static final int MAX_BATCH_BYTES = 1 << 20;
+    private static final int MAX_BATCH_LENGTH = 1024;
+
+    /** The gap grows with the snapshot's age, so that a second restore also skips the UIDs that followed the first. */
+    private static final long SKIPPED_UIDS_PER_SECOND = 16;
+
+    /** Each node reads the registry's changes once a second. */
+    private static final Duration REGISTRY_PROPAGATION_DELAY = Duration.ofSeconds(2);
+
+    /** Restores the registry, and then every mailbox under its own key. */
+    public void restoreCluster() throws IOException, InterruptedException {
+        Path registryFile = snapshot.getVerifiedRegistryFile();
+        if (!client.sendName("/restore/start", snapshot.header().id(), Boolean.class)) {
+            try (InputStream input = new BufferedInputStream(Files.newInputStream(registryFile))) {
+                for (RegisterImages page = RegisterImages.parseDelimitedFrom(input);
+                        page != null;
+                        page = RegisterImages.parseDelimitedFrom(input)) {
+                    client.sendMessage("/restore/registers", page);
+                }
+            }
+            client.sendName("/restore/registry-end", snapshot.header().id(), Boolean.class);
+            Thread.sleep(REGISTRY_PROPAGATION_DELAY);
+        }
+        snapshot.visitMailboxes(jobs, files -> {
+            MailboxImage image = files.readManifest();
+            String address = AccountRegistry.getFirstAddress(image.getMailbox());
+            if (!client.sendName("/restore/user", address, Boolean.class)) {
+                jobs.reportWarning("the directory has no user %s. A later user of that address will not get mailbox=%s."
+                        .formatted(address, image.getMailbox()));
+            }
+            long ageSeconds = Math.max(
+                    0, Instant.now().getEpochSecond() - snapshot.header().epochSeconds());
+            restoreMailbox(
+                    files, image, image.getMailbox(), "", MailboxClient.UID_GAP + SKIPPED_UIDS_PER_SECOND * ageSeconds);
+        });
+    }
+
+    /**
+     * Restores the folders of {@code sourceMailbox} below a new folder of {@code targetMailbox}, and returns that
+     * folder's name.
+     */
+    public String restoreBeside(String sourceMailbox, String targetMailbox) throws InterruptedException {
+        MailboxFiles files = MailboxFiles.locateMailbox(snapshot.directory(), sourceMailbox);
+        if (!Files.exists(files.directory())) {
+            throw new UserError("the snapshot %s has no mailbox=%s".formatted(snapshot.directory(), sourceMailbox));
+        }
+        String parentName = "Restored-" + Snapshot.formatName(snapshot.header().epochSeconds());
+        jobs.startJob(
+                "mailbox=" + sourceMailbox,
+                () -> restoreMailbox(files, files.readManifest(), targetMailbox, parentName + "/", 1));
+        jobs.awaitJobs();
+        return parentName;
+    }
+
+    private void restoreMailbox(
+            MailboxFiles files, MailboxImage image, String targetMailbox, String namePrefix, long uidGap) {
+        Set<ByteString> intactPacks = files.findIntactPacks(image, /* readsContent= */ true);
+        for (FolderImage folder : image.getFoldersList()) {
+            FolderSummary summary = folder.getSummary();
+            String description = "mailbox=%s folder=%s".formatted(image.getMailbox(), summary.getName());
+            List<MessageImage> messages = folder.getMessagesList().stream()
+                    .filter(message -> intactPacks.contains(message.getExtent().getPackSha256()))
+                    .toList();
+            if (messages.size() < folder.getMessagesCount()) {
+                jobs.reportError("%s: %d messages are in damaged packs"
+                        .formatted(description, folder.getMessagesCount() - messages.size()));
+            }
+            boolean hasRoomForGap = summary.getLastUid() + uidGap <= MailboxClient.MAX_SKIPPED_UID;
+            RestoreBatch.Builder batch = RestoreBatch.newBuilder()
+                    .setSnapshotId(DigestUtils.sha256Hex(snapshot.header().id() + image.getMailbox())
+                            .substring(0, 16))
+                    .setMailbox(targetMailbox)
+                    .setKeepsUidValidity(keepsUidValidity && hasRoomForGap);
+            batch.getFolderBuilder().setSummary(summary.toBuilder().setName(namePrefix + summary.getName()));
+            try {
+                restoreFolder(
+                        files, batch, new ArrayDeque<>(messages), summary.getLastUid() + (hasRoomForGap ? uidGap : 1));
+                messages.forEach(jobs::countMessage);
+            } catch (IOException | UserError failure) {
+                jobs.reportFailure(description, failure);
+            }
+        }
+        client.sendMessage(
+                "/restore/subscriptions",
+                SubscriptionImage.newBuilder()
+                        .setMailbox(targetMailbox)
+                        .setNamePrefix(namePrefix)
+                        .addAllSubscriptions(image.getSubscriptionsList().stream()
+                                .map(namePrefix::concat)
+                                .toList())
+                        .build());
+    }
+
+    /** The first batch is empty, and returns the progress of earlier runs. */
+    private void restoreFolder(
+            MailboxFiles files, RestoreBatch.Builder batch, ArrayDeque<MessageImage> messages, long lastUsedUid)
+            throws IOException {
+        for (long restoredUid = sendBatch(files, batch.build());
+                restoredUid <= batch.getFolder().getSummary().getLastUid();
+                restoredUid = sendBatch(files, batch.build())) {
+            while (!messages.isEmpty() && messages.element().getUid() <= restoredUid) {
+                messages.remove();
+            }
+            FolderImage.Builder folder =
+                    batch.setPreviousUid(restoredUid).getFolderBuilder().clearMessages();
+            long sizeBytes = 0;
+            for (MessageImage message : messages) {
+                sizeBytes += message.getContent().getSizeBytes();
+                if (folder.getMessagesCount() == MAX_BATCH_LENGTH
+                        || (folder.getMessagesCount() > 0 && sizeBytes > MAX_BATCH_BYTES)) {
+                    break;
+                }
+                folder.addMessages(message);
+            }
+            batch.setLastUsedUid(folder.getMessagesCount() == messages.size() ? lastUsedUid : 0);
+        }
+    }
+
+    private long sendBatch(MailboxFiles files, RestoreBatch batch) throws IOException {
+        ByteArrayOutputStream request = new ByteArrayOutputStream();
+        batch.writeDelimitedTo(request);
+        for (MessageImage message : batch.getFolder().getMessagesList()) {
+            request.write(Zstd.decompress(
+                    files.readFrame(message.getExtent()),
+                    Math.toIntExact(message.getContent().getSizeBytes())));
+        }
+        long restoredUid = RestoreProgress.parseFrom(client.sendBytes("/restore/batch", request.toByteArray()))
+                .getLastRestoredUid();
+        jobs.countTransfers(batch.getFolder().getMessagesList().stream()
+                .filter(message -> message.getUid() <= restoredUid)
+                .count());
+        return restoredUid;
+    }
+}

@@ -1,0 +1,16 @@
+/**
+ * Backup and restore, which run in the {@code stageflow} command and reach the cluster through its admin API.
+ *
+ * <p>Format version 1. {@code backup.proto} defines the messages. KEY is the SHA-256 of a mailbox's key.
+ *
+ * <pre>{@code
+ * TIME/snapshot.json                     Snapshot.Header, written last
+ * TIME/registry                          length-delimited RegisterImages
+ * TIME/mailboxes/KEY[0..3]/KEY/manifest  sha256(32) MailboxImage
+ * TIME/mailboxes/KEY[0..3]/KEY/SHA256    a pack: one zstd frame per message
+ * }</pre>
+ *
+ * <p>Invariants: a directory gets the name TIME only when it is verified and durable. No file changes afterwards, so
+ * snapshots share files by hard links. Every frame of a pack belongs to a message of its snapshot.
+ */
+package io.stageflow.mail.backup;

@@ -1,0 +1,169 @@
+package io.stageflow.mail.lifecycle;
+
+import com.google.protobuf.ByteString;
+import io.stageflow.cluster.partition.PartitionClient;
+import io.stageflow.core.graph.BodyReader;
+import io.stageflow.core.graph.BodyReclaimedException;
+import io.stageflow.core.graph.BodyReference;
+import io.stageflow.core.graph.UnavailableException;
+import io.stageflow.core.scheduler.Priority;
+import io.stageflow.core.util.SequenceSet;
+import io.stageflow.core.util.SequenceSets;
+import io.stageflow.mail.mailbox.Folders;
+import io.stageflow.mail.mailbox.Keywords;
+import io.stageflow.mail.mailbox.MailboxClient;
+import io.stageflow.mail.mailbox.MailboxException;
+import io.stageflow.mail.proto.BodyRanges;
+import io.stageflow.mail.proto.ContentId;
+import io.stageflow.mail.proto.FlagSet;
+import io.stageflow.mail.proto.FolderCatalog;
+import io.stageflow.mail.proto.FolderEntry;
+import io.stageflow.mail.proto.FolderImage;
+import io.stageflow.mail.proto.FolderState;
+import io.stageflow.mail.proto.KeyCursor;
+import io.stageflow.mail.proto.KeyPage;
+import io.stageflow.mail.proto.MailboxImage;
+import io.stageflow.mail.proto.MailboxReply;
+import io.stageflow.mail.proto.MessageImage;
+import io.stageflow.mail.proto.MessagePageRequest;
+import io.stageflow.mail.proto.StoredMessage;
+import io.stageflow.mail.registry.AccountRegistry;
+import io.stageflow.mail.registry.RegistryTransfer;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import java.util.stream.Gatherers;
+
+/** Lists the mailboxes of the cluster and reads their messages. Methods block. Thread-safe. */
+public record MailboxInventory(PartitionClient partitions, BodyReader bodyReader, AccountRegistry registry) {
+    private static final int MAX_CONCURRENT_READ_COUNT = 16;
+    private static final int BATCHES_PER_PAGE = 16;
+
+    public KeyPage readPage(KeyCursor cursor) {
+        List<String> keys = partitions
+                .listKeys(cursor.getPartitionId(), cursor.hasPreviousKey() ? cursor.getPreviousKey() : null)
+                .join();
+        KeyPage.Builder page = KeyPage.newBuilder();
+        keys.stream()
+                .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_READ_COUNT, this::readKey))
+                .forEach(page::mergeFrom);
+        if (!keys.isEmpty()) {
+            page.setNext(cursor.toBuilder().setPreviousKey(keys.getLast()));
+        } else if (cursor.getPartitionId() + 1 < partitions.getPartitionCount()) {
+            page.getNextBuilder().setPartitionId(cursor.getPartitionId() + 1);
+        }
+        return page.build();
+    }
+
+    private KeyPage readKey(String key) {
+        KeyPage.Builder page = KeyPage.newBuilder();
+        if (RegistryTransfer.isRegistryKey(key)) {
+            new RegistryTransfer(registry).readRegister(key).ifPresent(page::addRegisters);
+        } else {
+            page.addMailboxes(summarizeMailbox(key));
+        }
+        return page.build();
+    }
+
+    /** Returns the folders that have a UIDVALIDITY, without their messages. The folders are read one after another. */
+    public MailboxImage summarizeMailbox(String mailbox) {
+        MailboxClient client = createClient(mailbox);
+        FolderCatalog catalog = client.readCatalog();
+        MailboxImage.Builder image =
+                MailboxImage.newBuilder().setMailbox(mailbox).addAllSubscriptions(Folders.listSubscriptions(catalog));
+        for (FolderEntry folder : Folders.listFolders(catalog)) {
+            try {
+                MailboxReply reply = client.peekState(folder.getFolderId());
+                if (!reply.getLacksUidValidity()) {
+                    image.addFoldersBuilder()
+                            .getSummaryBuilder()
+                            .setName(folder.getName())
+                            .setFolderId(folder.getFolderId())
+                            .setUidValidity(reply.getUidValidity())
+                            .setLastUid(reply.getState().getLastUid())
+                            .setChangeNumber(reply.getState().getChangeNumber())
+                            .setMessageCount(reply.getState().getMessageCount())
+                            .setSizeBytes(reply.getState().getSizeBytes())
+                            .setReplayCount(reply.getReplayCount());
+                }
+            } catch (MailboxException rejection) {
+                requireDeletedFolder(rejection);
+                return summarizeMailbox(mailbox);
+            }
+        }
+        return image.build();
+    }
+
+    /** The caller compares summaries to learn whether the folder has changed meanwhile. */
+    public FolderImage listMessages(MessagePageRequest request) {
+        MailboxClient client = createClient(request.getMailbox());
+        int folderId = request.getFolder().getFolderId();
+        FolderImage.Builder page = FolderImage.newBuilder();
+        try {
+            SequenceSet uids = SequenceSets.computeIntersection(
+                    client.readUids(folderId),
+                    SequenceSets.createRange(
+                            request.getPreviousUid() + 1, request.getFolder().getLastUid() + 1));
+            MailboxClient.splitBatches(uids)
+                    .limit(BATCHES_PER_PAGE)
+                    .map(batch -> client.readMessages(folderId, batch))
+                    .forEach(reply -> reply.getMessagesList()
+                            .forEach(message -> page.addMessages(createImage(reply.getState(), message))));
+        } catch (MailboxException rejection) {
+            requireDeletedFolder(rejection);
+        }
+        return page.build();
+    }
+
+    /** Reads at the lowest priority. */
+    public BodyRanges readBodies(BodyRanges request) {
+        return BodyRanges.newBuilder()
+                .addAllRanges(request.getRangesList().stream()
+                        .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_READ_COUNT, this::readRange))
+                        .toList())
+                .build();
+    }
+
+    MailboxClient createClient(String mailbox) {
+        return new MailboxClient(partitions, mailbox);
+    }
+
+    private BodyRanges.Range readRange(BodyRanges.Range range) {
+        BodyRanges.Range.Builder result = BodyRanges.Range.newBuilder();
+        try {
+            result.setContent(ByteString.copyFrom(bodyReader
+                    .openBody(new BodyReference(range.getBodyReference().toByteArray()), Priority.REPAIR)
+                    .join()
+                    .readRange(range.getOffset(), range.getLength())
+                    .join()));
+        } catch (CompletionException failure) {
+            if (failure.getCause() instanceof BodyReclaimedException) {
+                result.setIsExpunged(true);
+            } else if (UnavailableException.isPermanentLoss(failure)) {
+                result.setIsLost(true);
+            } else {
+                throw failure;
+            }
+        }
+        return result.build();
+    }
+
+    private static void requireDeletedFolder(MailboxException rejection) {
+        if (rejection.getStatus() != MailboxReply.Status.NO_SUCH_FOLDER) {
+            throw rejection;
+        }
+    }
+
+    private static MessageImage.Builder createImage(FolderState folder, StoredMessage message) {
+        return MessageImage.newBuilder()
+                .setUid(message.getUid())
+                .setFlags(FlagSet.newBuilder()
+                        .setFlagMask(message.getFlagMask())
+                        .addAllKeywords(Keywords.listKeywords(folder, message.getKeywordMask())))
+                .setReceivedEpochSeconds(message.getReceivedEpochSeconds())
+                .setUtcOffsetSeconds(message.getUtcOffsetSeconds())
+                .setContent(ContentId.newBuilder()
+                        .setBodyReference(message.getBodyReference())
+                        .setHeaderPrefix(message.getHeaderPrefix())
+                        .setSizeBytes(message.getSizeBytes()));
+    }
+}

@@ -1,0 +1,178 @@
+package io.stageflow.mail.lifecycle;
+
+import com.google.protobuf.ByteString;
+import io.stageflow.core.graph.Body;
+import io.stageflow.core.graph.Source;
+import io.stageflow.core.graph.Upload;
+import io.stageflow.mail.directory.UserDirectory;
+import io.stageflow.mail.mailbox.Folders;
+import io.stageflow.mail.mailbox.ImportSession;
+import io.stageflow.mail.mailbox.MailboxClient;
+import io.stageflow.mail.mailbox.MailboxException;
+import io.stageflow.mail.mailbox.MessageUploads;
+import io.stageflow.mail.proto.Envelope;
+import io.stageflow.mail.proto.FolderSummary;
+import io.stageflow.mail.proto.MailboxCommand;
+import io.stageflow.mail.proto.MailboxReply;
+import io.stageflow.mail.proto.MessageImage;
+import io.stageflow.mail.proto.RegisterImage;
+import io.stageflow.mail.proto.RegisterImages;
+import io.stageflow.mail.proto.RestoreBatch;
+import io.stageflow.mail.proto.RestoreProgress;
+import io.stageflow.mail.proto.StoredMessage;
+import io.stageflow.mail.proto.SubscriptionImage;
+import io.stageflow.mail.registry.RegistryTransfer;
+import io.stageflow.server.config.UserError;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+
+/** Writes the content of a backup into this cluster. Methods block and are idempotent. */
+public record RestoreTarget(MailboxInventory inventory, Source<Envelope> source, UserDirectory directory) {
+    private static final String PROGRESS_NOTE = "restore";
+
+    /** Shorter than the client's timeout. */
+    private static final long REQUEST_NANOS = Duration.ofSeconds(45).toNanos();
+
+    /**
+     * Returns whether the registry of the snapshot is in place. If not, the cluster must have no mail, because other
+     * accounts could own it.
+     */
+    public boolean startRestore(String snapshotId) {
+        if (inventory
+                .registry()
+                .updateNote(PROGRESS_NOTE, value -> value)
+                .toStringUtf8()
+                .equals(snapshotId)) {
+            return true;
+        }
+        KeyPages.streamPages(inventory::readPage)
+                .flatMap(page -> page.getMailboxesList().stream())
+                .forEach(mailbox -> {
+                    if (mailbox.getFoldersList().stream()
+                            .anyMatch(folder -> folder.getSummary().getMessageCount() > 0)) {
+                        throw new UserError(
+                                "A whole backup needs a cluster without mail, but mailbox=%s has some. Restore single mailboxes with --mailbox, or erase that mail with `mailbox delete`."
+                                        .formatted(mailbox.getMailbox()));
+                    }
+                });
+        return false;
+    }
+
+    public void restoreRegisters(RegisterImages images) throws IOException {
+        for (RegisterImage image : images.getRegistersList()) {
+            new RegistryTransfer(inventory.registry()).restoreRegister(image);
+        }
+    }
+
+    public void completeRegistry(String snapshotId) {
+        inventory.registry().updateNote(PROGRESS_NOTE, _ -> ByteString.copyFromUtf8(snapshotId));
+    }
+
+    /**
+     * Returns whether {@code address} has a user. If that was removed after the backup, the next one must not get the
+     * mail (I15).
+     */
+    public boolean checkUser(String address) {
+        boolean hasUser = directory.findMailbox(address).join().isPresent();
+        if (!hasUser) {
+            new RegistryTransfer(inventory.registry()).recordMissingUser(address);
+        }
+        return hasUser;
+    }
+
+    public void restoreSubscriptions(SubscriptionImage image) {
+        MailboxClient client = inventory.createClient(image.getMailbox());
+        List<String> currentNames = Folders.listSubscriptions(client.readCatalog());
+        image.getSubscriptionsList().stream()
+                .filter(name -> !currentNames.contains(name))
+                .forEach(name ->
+                        client.executeCommand(MailboxCommand.newBuilder().setSubscribe(name)));
+        currentNames.stream()
+                .filter(name -> name.startsWith(image.getNamePrefix())
+                        && !image.getSubscriptionsList().contains(name))
+                .forEach(name ->
+                        client.executeCommand(MailboxCommand.newBuilder().setUnsubscribe(name)));
+    }
+
+    /** {@code request} holds a {@link RestoreBatch}. */
+    public RestoreProgress restoreBatch(InputStream request) throws IOException, InterruptedException {
+        RestoreBatch batch = RestoreBatch.parseDelimitedFrom(request);
+        MailboxClient client = inventory.createClient(batch.getMailbox());
+        try {
+            MailboxCommand.Builder command = prepareFolder(client, batch);
+            if (command.getImportMessages().getPreviousSourceUid() >= batch.getPreviousUid()
+                    && uploadMessages(batch, request, command)
+                    && batch.getLastUsedUid() > 0) {
+                command.getImportMessagesBuilder().setLastSourceUid(batch.getLastUsedUid());
+                client.executeCommand(command);
+            }
+            long lastUid = client.peekState(command.getFolderId()).getState().getLastSourceUid();
+            if (lastUid < command.getImportMessages().getPreviousSourceUid()) {
+                throw new MailboxException(MailboxReply.Status.LIMIT_EXCEEDED);
+            }
+            return RestoreProgress.newBuilder().setLastRestoredUid(lastUid).build();
+        } catch (MailboxException rejection) {
+            throw new UserError("the folder was rejected with " + rejection.getMessage(), rejection);
+        }
+    }
+
+    private static MailboxCommand.Builder prepareFolder(MailboxClient client, RestoreBatch batch) {
+        FolderSummary folder = batch.getFolder().getSummary();
+        if (client.findFolder(folder.getName()).isEmpty()) {
+            client.executeCommand(MailboxCommand.newBuilder()
+                    .setCreateFolder(folder.getName())
+                    .setProposedUidValidity(batch.getKeepsUidValidity() ? folder.getUidValidity() : 0));
+        }
+        int folderId = client.findFolderId(folder.getName(), MailboxReply.Status.NO_SUCH_TARGET);
+        MailboxReply target = client.peekState(folderId);
+        if (target.getState().getSourceUidValidity() != 0
+                && !target.getState().getSourceId().equals(batch.getSnapshotId())) {
+            throw new UserError("the folder was imported or restored from another source");
+        }
+        return MessageUploads.createCommand(folderId, folder.getName(), target)
+                .setImportMessages(MailboxCommand.Import.newBuilder()
+                        .setSourceUidValidity(folder.getUidValidity())
+                        .setSourceId(batch.getSnapshotId())
+                        .setRenewsUidValidity(!batch.getKeepsUidValidity())
+                        .setPreviousSourceUid(target.getState().getLastSourceUid()));
+    }
+
+    /** Returns false if the node was too busy to admit all messages in time. */
+    private boolean uploadMessages(RestoreBatch batch, InputStream contents, MailboxCommand.Builder command)
+            throws IOException, InterruptedException {
+        long startNanos = System.nanoTime();
+        ImportSession session =
+                new ImportSession(source, batch.getMailbox(), () -> System.nanoTime() - startNanos < REQUEST_NANOS);
+        boolean isAdmitted = true;
+        for (MessageImage image : batch.getFolder().getMessagesList()) {
+            long sizeBytes = image.getContent().getSizeBytes();
+            if (image.getUid() <= command.getImportMessages().getPreviousSourceUid()) {
+                contents.skipNBytes(sizeBytes);
+            } else if (isAdmitted) {
+                StoredMessage message = StoredMessage.newBuilder()
+                        .setUid(image.getUid())
+                        .setReceivedEpochSeconds(image.getReceivedEpochSeconds())
+                        .setUtcOffsetSeconds(image.getUtcOffsetSeconds())
+                        .setSizeBytes(sizeBytes)
+                        .build();
+                isAdmitted = session.commitMessage(
+                        command, message, image.getFlags(), upload -> copyContent(contents, sizeBytes, upload));
+            }
+        }
+        session.awaitCommits();
+        return isAdmitted;
+    }
+
+    private static long copyContent(InputStream contents, long sizeBytes, Upload<Envelope> upload) throws IOException {
+        for (long offset = 0; offset < sizeBytes; offset += Body.CHUNK_SIZE_BYTES) {
+            byte[] chunk = new byte[(int) Math.min(Body.CHUNK_SIZE_BYTES, sizeBytes - offset)];
+            new DataInputStream(contents).readFully(chunk);
+            MessageUploads.awaitCompletion(upload.writeBody(ByteBuffer.wrap(chunk)));
+        }
+        return sizeBytes;
+    }
+}

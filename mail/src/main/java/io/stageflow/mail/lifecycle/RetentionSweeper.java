@@ -1,0 +1,139 @@
+package io.stageflow.mail.lifecycle;
+
+import io.stageflow.cluster.membership.ClusterMap;
+import io.stageflow.cluster.membership.Placement;
+import io.stageflow.core.graph.Codec;
+import io.stageflow.core.util.SequenceSets;
+import io.stageflow.mail.mailbox.MailboxClient;
+import io.stageflow.mail.mailbox.MailboxException;
+import io.stageflow.mail.proto.ArrivalMarks;
+import io.stageflow.mail.proto.MailboxReply;
+import io.stageflow.mail.registry.RegistryTransfer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Applies the retention rules to the partitions that {@code partitionIds} returns.
+ *
+ * <p>A message keeps its date when it moves, so that date would expire old mail as soon as it enters Trash. Instead
+ * each sweep records the folder's last UID with the time.
+ */
+public record RetentionSweeper(
+        MailboxInventory inventory, List<RetentionRule> rules, Supplier<List<Integer>> partitionIds) {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RetentionSweeper.class);
+    private static final int MARKS_PER_PERIOD = 30;
+    private static final long MIN_INTERVAL_MILLIS = 1000;
+    private static final long MAX_START_DELAY_MILLIS = Duration.ofMinutes(10).toMillis();
+
+    @SuppressWarnings("FutureReturnValueIgnored") // A sweep catches its failures.
+    public void start() {
+        rules.stream().map(RetentionRule::period).min(Comparator.naturalOrder()).ifPresent(period -> {
+            long intervalMillis = Math.max(MIN_INTERVAL_MILLIS, period.toMillis() / MARKS_PER_PERIOD);
+            Executors.newSingleThreadScheduledExecutor(
+                            Thread.ofPlatform().name("retention").daemon().factory())
+                    .scheduleWithFixedDelay(
+                            this::sweepPartitions,
+                            Math.min(intervalMillis, MAX_START_DELAY_MILLIS),
+                            intervalMillis,
+                            TimeUnit.MILLISECONDS);
+        });
+    }
+
+    /** Assigns each partition to one of its members. */
+    public static List<Integer> selectPartitions(ClusterMap map, int nodeId) {
+        return IntStream.range(0, map.getPartitionCount())
+                .filter(partitionId ->
+                        map.getGroupCopyset(partitionId).nodeIds().get(partitionId % Placement.COPYSET_SIZE) == nodeId)
+                .boxed()
+                .toList();
+    }
+
+    private void sweepPartitions() {
+        for (int partitionId : partitionIds.get()) {
+            try {
+                for (List<String> keys = inventory
+                                .partitions()
+                                .listKeys(partitionId, null)
+                                .join();
+                        !keys.isEmpty();
+                        keys = inventory
+                                .partitions()
+                                .listKeys(partitionId, keys.getLast())
+                                .join()) {
+                    keys.stream()
+                            .filter(key -> !RegistryTransfer.isRegistryKey(key))
+                            .forEach(this::sweepMailbox);
+                }
+            } catch (RuntimeException failure) {
+                LOGGER.warn(
+                        "Retention in partitionId={} waits for the next sweep: {}", partitionId, failure.toString());
+            }
+        }
+    }
+
+    private void sweepMailbox(String mailbox) {
+        try {
+            inventory.registry().updateNote("retention:" + mailbox, value -> {
+                ArrivalMarks previous = Codec.decodeTrusted(ArrivalMarks::parseFrom, value.toByteArray());
+                ArrivalMarks.Builder current = ArrivalMarks.newBuilder();
+                for (RetentionRule rule : rules) {
+                    inventory
+                            .createClient(mailbox)
+                            .findFolder(rule.folderName())
+                            .ifPresent(folder -> current.addAllMarks(
+                                    sweepFolder(mailbox, folder.getFolderId(), rule.period(), previous)));
+                }
+                return current.build().toByteString();
+            });
+        } catch (MailboxException _) {
+            // A client has deleted or renamed a folder meanwhile.
+        }
+    }
+
+    /** Returns the marks that the folder still needs. */
+    private List<ArrivalMarks.Mark> sweepFolder(String mailbox, int folderId, Duration period, ArrivalMarks previous) {
+        MailboxReply folder = inventory.createClient(mailbox).peekState(folderId);
+        long nowMillis = System.currentTimeMillis();
+        List<ArrivalMarks.Mark> marks = new ArrayList<>();
+        long lastExpiredUid = 0;
+        for (ArrivalMarks.Mark mark : previous.getMarksList()) {
+            if (mark.getFolderId() == folderId && mark.getUidValidity() == folder.getUidValidity()) {
+                if (nowMillis - mark.getEpochMillis() >= period.toMillis()) {
+                    lastExpiredUid = mark.getLastUid();
+                } else {
+                    marks.add(mark);
+                }
+            }
+        }
+        if (lastExpiredUid > 0) {
+            MailboxClient client = new MailboxClient(inventory.partitions(), mailbox, folder.getUidValidity());
+            client.expungeMessages(
+                    folderId,
+                    SequenceSets.computeIntersection(
+                            client.readUids(folderId), SequenceSets.createRange(1, lastExpiredUid + 1)),
+                    /* requiresDeletedFlag= */ false);
+        }
+        ArrivalMarks.Mark lastMark = marks.isEmpty()
+                ? ArrivalMarks.Mark.newBuilder().setLastUid(lastExpiredUid).build()
+                : marks.getLast();
+        if (folder.getState().getMessageCount() > 0
+                && folder.getState().getLastUid() > lastMark.getLastUid()
+                && nowMillis - lastMark.getEpochMillis() >= period.toMillis() / MARKS_PER_PERIOD) {
+            marks.add(ArrivalMarks.Mark.newBuilder()
+                    .setFolderId(folderId)
+                    .setUidValidity(folder.getUidValidity())
+                    .setLastUid(folder.getState().getLastUid())
+                    .setEpochMillis(nowMillis)
+                    .build());
+        }
+        return marks;
+    }
+}

@@ -1,0 +1,70 @@
+package io.stageflow.mail.registry;
+
+import io.stageflow.mail.proto.AddressHistory;
+import io.stageflow.mail.proto.Assignment;
+import io.stageflow.mail.proto.RegisterImage;
+import io.stageflow.mail.proto.RegistryRoot;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+
+/** Copies the registry to a backup and from it. Methods block. */
+public record RegistryTransfer(AccountRegistry registry) {
+    /**
+     * Precedes every epoch of the new cluster, whose nodes therefore never serve a removed user's version of the file.
+     */
+    private static final long RESTORED_REMOVAL_EPOCH = -1;
+
+    public static boolean isRegistryKey(String key) {
+        return key.startsWith(RegistryStage.KEY_PREFIX);
+    }
+
+    /** Returns the register of a registry key, unless it is a note. */
+    public Optional<RegisterImage> readRegister(String key) {
+        String name = key.substring(RegistryStage.KEY_PREFIX.length());
+        return name.startsWith(AccountRegistry.NOTE_PREFIX)
+                ? Optional.empty()
+                : Optional.of(RegisterImage.newBuilder()
+                        .setName(name)
+                        .setValue(registry.getRegister(name).readValue())
+                        .build());
+    }
+
+    /** Replaces a register of a cluster that has no mail. */
+    public void restoreRegister(RegisterImage image) throws IOException {
+        if (image.getName().isEmpty()) {
+            RegistryRoot restored = RegistryRoot.parseFrom(image.getValue());
+            registry.updateRoot(root -> root.setHasUnrecordedRemovals(restored.getHasUnrecordedRemovals())
+                    .setLdapStartEpochMillis(restored.getLdapStartEpochMillis())
+                    .setIsLdapScanComplete(restored.getIsLdapScanComplete()));
+        } else if (image.getName().startsWith(LdapAccounts.ENTRY_PREFIX)) {
+            registry.getRegister(image.getName()).updateValue(value -> {
+                if (!value.isEmpty() && !value.equals(image.getValue())) {
+                    // Nodes may have cached the value.
+                    registry.recordedNames.addNames(List.of(image.getName()));
+                }
+                return image.getValue();
+            });
+        } else {
+            List<Assignment> restored = AddressHistory.parseFrom(image.getValue()).getAssignmentsList().stream()
+                    .map(assignment -> assignment.getRemovalEpoch() == 0
+                            ? assignment
+                            : assignment.toBuilder()
+                                    .setRemovalEpoch(RESTORED_REMOVAL_EPOCH)
+                                    .build())
+                    .toList();
+            if (restored.size() > 1 || !AccountRegistry.hasCurrentAssignment(restored)) {
+                registry.recordedNames.addNames(List.of(image.getName()));
+            }
+            registry.updateHistory(image.getName(), history -> {
+                history.clear();
+                history.addAll(restored);
+            });
+        }
+    }
+
+    /** Records that {@code address} has no user, so that its next user gets an empty mailbox. */
+    public void recordMissingUser(String address) {
+        new FileAccounts(registry).recordRemovals(List.of(new FileAccounts.User(address, "", Long.MAX_VALUE)));
+    }
+}

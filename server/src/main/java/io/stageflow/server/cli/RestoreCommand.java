@@ -1,0 +1,82 @@
+package io.stageflow.server.cli;
+
+import io.stageflow.mail.backup.Snapshot;
+import io.stageflow.mail.backup.SnapshotRestore;
+import io.stageflow.mail.backup.StoredMailClient;
+import io.stageflow.mail.backup.TransferJobs;
+import io.stageflow.server.admin.AdminClient;
+import io.stageflow.server.config.UserError;
+import java.io.IOException;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "restore",
+        description =
+                "Restore a snapshot, or the newest one in a directory, into a cluster without mail; or one mailbox beside live mail. Run it again to resume.")
+final class RestoreCommand implements Callable<Integer> {
+    static final class Selection {
+        @Option(
+                names = "--mailbox",
+                required = true,
+                paramLabel = "ADDRESS",
+                description = "Restore only this user's mail, below the folder Restored-TIME.")
+        String address = "";
+
+        @Option(
+                names = "--from",
+                paramLabel = "MAILBOX",
+                description = "The mailbox in the backup, as `mailbox list` names it. Default: the user's own.")
+        @Nullable
+        String sourceMailbox;
+    }
+
+    @Mixin
+    private AdminOptions admin = new AdminOptions();
+
+    @Mixin
+    private TransferOptions options = new TransferOptions();
+
+    @ArgGroup(exclusive = false)
+    private @Nullable Selection selection;
+
+    @Option(
+            names = "--keep-uid-validity",
+            description =
+                    "Clients keep their caches, and delete the messages that the backup lacks. Right only for the first restore of a cluster's backups.")
+    private boolean keepsUidValidity;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        if (selection != null && keepsUidValidity) {
+            throw new UserError("--keep-uid-validity does not apply to --mailbox");
+        }
+        TransferJobs jobs = options.createJobs();
+        Snapshot snapshot = Snapshot.openSnapshot(options.directory);
+        try (AdminClient adminClient = admin.createClient()) {
+            StoredMailClient client = new StoredMailClient(adminClient);
+            SnapshotRestore restore = new SnapshotRestore(client, jobs, snapshot, keepsUidValidity);
+            if (selection == null) {
+                restore.restoreCluster();
+            } else {
+                String address = selection.address;
+                String mailbox = client.findMailbox(address)
+                        .orElseThrow(() -> new UserError("the directory has no user " + address));
+                String folderName = restore.restoreBeside(
+                        Objects.requireNonNullElse(selection.sourceMailbox, mailbox)
+                                .toLowerCase(Locale.ROOT),
+                        mailbox);
+                System.err.printf("The mail is below the folder %s of %s.%n", folderName, address);
+            }
+        }
+        var result = new TransferOptions.Result(snapshot.directory().toString(), jobs.getTotals());
+        admin.printResult(result, result::printText);
+        return result.getExitCode();
+    }
+}
