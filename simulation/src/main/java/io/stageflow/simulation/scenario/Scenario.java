@@ -40,7 +40,7 @@ public final class Scenario {
         this(seed, List.of(), trace);
     }
 
-    /** With {@code faultNames}, injects only those kinds instead of the ones that the seed selects. */
+    /** With {@code faultNames}, injects only those kinds, for the longest fault phase. */
     public Scenario(long seed, List<String> faultNames, Consumer<String> trace) {
         this.faults = faultNames.stream().map(FaultInjector.Fault::valueOf).toList();
         this.cluster = new ScenarioCluster(seed, /* hasRandomSettings= */ true, trace);
@@ -63,8 +63,10 @@ public final class Scenario {
         ClusterMap map = SimulatedCluster.createMap(nodeCount);
         map.nodes().forEach((_, _) -> cluster.addMachine(map));
         cluster.createCluster();
-        Duration faultPhaseDuration =
-                Duration.ofSeconds(FAULT_PHASE_SECONDS[simulation.getRandom().nextInt(FAULT_PHASE_SECONDS.length)]);
+        Duration faultPhaseDuration = Duration.ofSeconds(FAULT_PHASE_SECONDS[
+                !faults.isEmpty()
+                        ? FAULT_PHASE_SECONDS.length - 1
+                        : simulation.getRandom().nextInt(FAULT_PHASE_SECONDS.length)]);
         Workload workload = new Workload(cluster, faultPhaseDuration.dividedBy(80));
         Operator operator = new Operator(cluster);
         FaultInjector injector = new FaultInjector(cluster, workload, operator, faults);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.io.RestartRequiredException;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.Copyset;
 import io.stageflow.cluster.membership.Membership;
@@ -17,10 +18,13 @@ import io.stageflow.cluster.topology.MapStateMachine;
 import io.stageflow.cluster.topology.StopCheck;
 import io.stageflow.simulation.SimulatedCluster;
 import io.stageflow.simulation.Simulation;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class MembershipTest {
@@ -86,6 +90,23 @@ class MembershipTest {
         cluster.startNodes();
         assertThat(getMap(1)).isEqualTo(getMap(0));
         simulation.runUntil(() -> getMap(2).equals(getMap(0)), Duration.ofSeconds(1));
+    }
+
+    @Test
+    void readErrorInAMapListenerRestartsTheNodeInsteadOfSkippingTheOtherListeners() {
+        startCluster();
+        int leaderId = IntStream.range(0, 6)
+                .filter(nodeId -> cluster.getNode(nodeId).groups.isLocalLeader(ClusterMap.MAP_GROUP_ID))
+                .findFirst()
+                .orElseThrow();
+        List<Throwable> haltCauses = new ArrayList<>();
+        cluster.getMachine(leaderId).setHaltHandler(haltCauses::add);
+        cluster.getNode(leaderId).membership.addMapListener(_ -> {
+            throw new UncheckedIOException(new IOException("Input/output error"));
+        });
+        var _ = getAdministration(leaderId).drainNode(5);
+        simulation.advanceTime(Duration.ofSeconds(1));
+        assertThat(haltCauses).singleElement().matches(RestartRequiredException::isResolvedByRestart);
     }
 
     @Test
