@@ -86,3 +86,21 @@ delivery therefore rise from 4.36 at 10 nodes to 6.62 at 300, and only to 6.66 a
 - The first version of "acknowledge after one copy" was caught only because nothing was acknowledged at all: the
   incarnation check rejected the faked second response. The first version of "seal without fencing" removed only the
   replica's check and lost nothing in 300 seeds, probably because writers also stop when a heartbeat tells them of the fence.
+
+## File damage, store errors and check-stop
+
+The first 100,000 seeds with these faults had three failures, and another run a fourth. Each was a defect:
+
+| Defect | Fix |
+|---|---|
+| A node skipped the one map in which its slot belonged to another node. It then reported the returning slot complete without copying it, which left bodies with one copy | A move to the node always starts a new repair |
+| A replay delivered the successor of an unacknowledged record whose only copy was damaged | It reads unfinished single copies first, and treats a corrupt one as a gap |
+| The source of a move restarted without a WAL record of one group, so it opened no replica, although the group needed its vote | Sources open their groups and probe |
+| A read error in one map listener counted as temporary, and the later listeners never got that map | The node restarts |
+
+Four failures in an earlier run of about 5,000 seeds came from the new faults themselves. One wiped a disk while a partner was
+about to be declared lost. Three had restored the state store of an earlier disk before a second node lost data. That index names
+segments which exist with other content, so it now counts as latent damage; a start also verifies one batch per segment.
+
+Seven mixes of the existing faults found the fencing bug in 1 of 448 seeds. The directed fault `ReplacedWriter` found it in 4 of 100,
+because most fault phases ended before the stream was sealed, and in 12 of 100 with the longest phase.

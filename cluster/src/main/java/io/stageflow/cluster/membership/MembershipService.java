@@ -197,7 +197,12 @@ public final class MembershipService implements Membership {
         partnerIds = map.listPartners(environment.getNodeId());
         failureDetector.setPartners(partnerIds);
         peerHealth.retainPartners(partnerIds);
-        List.copyOf(listeners).forEach(listener -> listener.accept(map));
+        try {
+            List.copyOf(listeners).forEach(listener -> listener.accept(map));
+        } catch (RuntimeException failure) {
+            // A caller would take an I/O error for temporary, but no listener gets this map again.
+            environment.halt(failure);
+        }
     }
 
     private void haltIfExcluded(ClusterMap newMap) {

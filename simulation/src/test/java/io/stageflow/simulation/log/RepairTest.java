@@ -3,6 +3,8 @@ package io.stageflow.simulation.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.cluster.ClusterNode;
+import io.stageflow.core.graph.SourceSession;
+import io.stageflow.core.graph.Upload;
 import io.stageflow.simulation.SimulatedMachine;
 import io.stageflow.simulation.log.ReferenceStage.Element;
 import java.time.Duration;
@@ -81,5 +83,27 @@ class RepairTest {
         machine.getDisk().deleteFile("log/00000001.segment");
         cluster.simulation.advanceTime(Duration.ofSeconds(30));
         cluster.assertTwoCopies(elements);
+    }
+
+    @Test
+    void replayDoesNotPassAnUnacknowledgedRecordWhoseOnlyCopyIsCorrupt() {
+        SourceSession<Integer> session = machine.getNode().getSource().openSession();
+        for (int requestId : List.of(0, 1)) {
+            List.of(0, 1).forEach(nodeId -> cluster.machines.getNetwork().setLinkBlocked(2, nodeId, requestId == 0));
+            Upload<Integer> upload = cluster.uploadBody(2, session, 10_000);
+            var _ = cluster.startCall(2, _ -> upload.commit(List.of("a"), requestId));
+            cluster.simulation.advanceTime(Duration.ofMillis(8));
+        }
+        int lostId = cluster.hasBodyBytes(0, 1) ? 1 : 0;
+        assertThat(cluster.hasBodyBytes(1 - lostId, 1)).isTrue();
+        machine.getProcess().getKeyValueStore().flush();
+        cluster.machines.listMachines().forEach(SimulatedMachine::cutPower);
+        machine.getDisk().flipBit("log/00000001.segment", 5_000);
+        machine.start();
+        cluster.machines.getMachine(1 - lostId).start();
+        cluster.clientNodeId = 2;
+        cluster.declareLost(lostId);
+        assertThat(cluster.queryKey("a").replayCount()).isPositive();
+        assertThat(cluster.queryKey("a").elements()).isEmpty();
     }
 }

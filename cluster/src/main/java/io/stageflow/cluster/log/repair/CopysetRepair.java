@@ -16,6 +16,7 @@ import io.stageflow.cluster.log.store.LogReplica;
 import io.stageflow.cluster.log.store.PeerTable;
 import io.stageflow.cluster.log.store.Releases;
 import io.stageflow.cluster.log.store.StreamTable;
+import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.Copyset;
 import io.stageflow.cluster.membership.Placement;
 import io.stageflow.control.batch.BatchController;
@@ -58,6 +59,7 @@ final class CopysetRepair {
     private final int ownSlot;
     private final PeerTable.Peer self;
     private final Set<Integer> awaitedNodeIds = new TreeSet<>();
+    private ClusterMap previousMap;
     private boolean isStopped;
     private boolean isRepairRequested;
     private boolean isIdle;
@@ -69,6 +71,7 @@ final class CopysetRepair {
         this.context = context;
         this.maintenance = maintenance;
         this.copysetId = copysetId;
+        this.previousMap = context.getMap();
         this.ownSlot = listMembers().indexOf(context.getNodeId());
         this.self = context.peers().getPeer(context.getNodeId());
         context.peers().completeSourceCopysetIds.remove(copysetId);
@@ -78,12 +81,16 @@ final class CopysetRepair {
         return awaitedNodeIds;
     }
 
-    /** Stops, and returns true, if the map has given this node's slot to another node. */
+    /**
+     * Stops, and returns true, if the map has given this node's slot to another node, even if it has since returned.
+     */
     boolean stopIfReplaced() {
-        isStopped = listMembers().get(ownSlot) != context.getNodeId();
+        boolean isReplaced = listMembers().get(ownSlot) != context.getNodeId();
+        isStopped = isReplaced || hasRegainedSlot();
+        previousMap = context.getMap();
         if (isStopped) {
             self.readyCopysetIds.remove(copysetId);
-            if (self.repairedCopysetIds.remove(copysetId)) {
+            if (self.repairedCopysetIds.remove(copysetId) && isReplaced) {
                 context.peers().completeSourceCopysetIds.add(copysetId);
             }
         }
@@ -116,6 +123,17 @@ final class CopysetRepair {
                 scheduleRepair();
             }
         }
+    }
+
+    /**
+     * Whether the slot may have left and returned in maps that this node skipped. A move cannot end before its target
+     * is repaired.
+     */
+    private boolean hasRegainedSlot() {
+        return getCopyset().isMoveTarget(context.getNodeId())
+                && (!getCopyset().equals(previousMap.copysets().get(copysetId))
+                        || (context.getMap().epoch() > previousMap.epoch() + 1
+                                && self.repairedCopysetIds.contains(copysetId)));
     }
 
     private void scheduleRepair() {

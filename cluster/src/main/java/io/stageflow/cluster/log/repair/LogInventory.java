@@ -1,6 +1,7 @@
 package io.stageflow.cluster.log.repair;
 
 import com.google.protobuf.MessageLite;
+import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.log.LogMethods;
 import io.stageflow.cluster.log.RecordLocation;
 import io.stageflow.cluster.log.StreamGaps;
@@ -157,7 +158,7 @@ public final class LogInventory {
                 .setStartSequence(startSequence)
                 .setEndSequence(endSequence)
                 .build();
-        return callEveryNode(stream.holderNodeIds, LogMethods.WINDOW, request).thenApply(responses -> {
+        return callEveryNode(stream.holderNodeIds, LogMethods.WINDOW, request).thenCompose(responses -> {
             TreeMap<Long, StoredRecord> records = new TreeMap<>();
             SequenceSet storedOrCovered = covered.copy();
             checkMapEpoch(stream.mapEpoch, context.getMap().epoch());
@@ -176,30 +177,61 @@ public final class LogInventory {
             responses
                     .values()
                     .forEach(response -> response.getUnrelatedSequencesList().forEach(unrelated::add));
-            List<StoredRecord> listed = new ArrayList<>();
-            records.subMap(startSequence, Math.max(startSequence, endSequence)).forEach((sequence, record) -> {
-                if (stream.allowsGaps
-                        || record.predecessorDistance == 0
-                        || stream.deliverable.contains(sequence - record.predecessorDistance)) {
-                    stream.deliverable.add(sequence);
-                }
-                if (stream.deliverable.contains(sequence)
-                        && !covered.contains(sequence)
-                        && !unrelated.contains(sequence)
-                        && !record.isReleased) {
-                    listed.add(record);
-                }
-            });
+            Map<Long, StoredRecord> windowRecords = records.subMap(startSequence, Math.max(startSequence, endSequence));
+            SequenceSet unneeded = covered.copy();
+            unneeded.addAll(unrelated);
 
             boolean isLast = endSequence == stream.endSequence
                     || responses.values().stream().noneMatch(WindowResponse::getHasLaterRecords);
-            return new Window(
-                    listed,
-                    unrelated,
-                    stream.findMissingSequences(startSequence, endSequence, isLast, storedOrCovered),
-                    endSequence,
-                    isLast);
+            return removeCorruptSingleCopies(stream, windowRecords, unneeded)
+                    .thenApply(_ -> new Window(
+                            listDeliverableRecords(stream, windowRecords, unneeded),
+                            unrelated,
+                            stream.findMissingSequences(startSequence, endSequence, isLast, storedOrCovered),
+                            endSequence,
+                            isLast));
         });
+    }
+
+    /**
+     * An unfinished record that no pair holds was never acknowledged. Without an intact copy it is a gap, as for a
+     * takeover (I9).
+     */
+    private CompletableFuture<Void> removeCorruptSingleCopies(
+            StoredStream stream, Map<Long, StoredRecord> records, SequenceSet unneeded) {
+        List<StoredRecord> singleCopies = new ArrayList<>();
+        records.forEach((sequence, record) -> {
+            if (!record.hasCompletePair
+                    && !stream.allowsGaps
+                    && !stream.isFinished(sequence)
+                    && !unneeded.contains(sequence)) {
+                singleCopies.add(record);
+            }
+        });
+        return Futures.runSequentially(
+                context.environment(),
+                singleCopies,
+                record -> record.isCorrupt().thenAccept(isCorrupt -> {
+                    if (isCorrupt) {
+                        records.remove(record.getMessageId().sequence());
+                    }
+                }));
+    }
+
+    private static List<StoredRecord> listDeliverableRecords(
+            StoredStream stream, Map<Long, StoredRecord> records, SequenceSet unneeded) {
+        List<StoredRecord> listed = new ArrayList<>();
+        records.forEach((sequence, record) -> {
+            if (stream.allowsGaps
+                    || record.predecessorDistance == 0
+                    || stream.deliverable.contains(sequence - record.predecessorDistance)) {
+                stream.deliverable.add(sequence);
+            }
+            if (stream.deliverable.contains(sequence) && !unneeded.contains(sequence) && !record.isReleased) {
+                listed.add(record);
+            }
+        });
+        return listed;
     }
 
     /**

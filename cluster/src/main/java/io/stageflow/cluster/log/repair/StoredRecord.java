@@ -1,9 +1,11 @@
 package io.stageflow.cluster.log.repair;
 
+import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.log.MessageId;
 import io.stageflow.cluster.log.RecordCodec;
 import io.stageflow.cluster.log.RecordContent;
 import io.stageflow.cluster.log.RecordLocation;
+import io.stageflow.cluster.log.RecordLostException;
 import io.stageflow.cluster.log.StreamRecovery;
 import io.stageflow.cluster.log.append.PairAppender;
 import io.stageflow.cluster.log.proto.BatchHeader;
@@ -11,6 +13,7 @@ import io.stageflow.cluster.log.proto.RecordReleases;
 import io.stageflow.cluster.log.read.CopyFinder;
 import io.stageflow.cluster.log.store.LogContext;
 import io.stageflow.cluster.log.store.Releases;
+import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.Priority;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -30,6 +33,7 @@ public final class StoredRecord {
     private final Set<RecordLocation> locations = new LinkedHashSet<>();
     private final Set<String> releasedKeys = new HashSet<>();
     boolean isReleased;
+    boolean hasCompletePair;
     long predecessorDistance = Long.MAX_VALUE;
 
     StoredRecord(LogContext context, CopyFinder copyFinder, PairAppender appender, MessageId messageId) {
@@ -42,7 +46,7 @@ public final class StoredRecord {
 
     void addCopy(RecordLocation location, BatchHeader batch, int index) {
         RecordReleases releases = Releases.getReleases(batch, index);
-        locations.add(location);
+        hasCompletePair |= !locations.add(location);
         predecessorDistance = Math.min(predecessorDistance, batch.getPredecessorDistances(index));
         releasedKeys.addAll(releases.getKeysList());
         isReleased |= releases.getIsReleased();
@@ -60,13 +64,24 @@ public final class StoredRecord {
      * empty if there is no such key. Fails with {@link RecordLostException} if no copy is intact.
      */
     public CompletableFuture<Optional<StreamRecovery.RecoveredRecord>> recover(Predicate<String> keyFilter) {
-        return copyFinder
-                .readAnyCopy(List.copyOf(locations), Priority.CATCH_UP)
-                .exceptionallyCompose(failure -> {
-                    LogInventory.checkMapEpoch(mapEpoch, context.getMap().epoch());
-                    return CompletableFuture.failedFuture(failure);
-                })
-                .thenCompose(copy -> recoverFrom(copy.location(), copy.record(), keyFilter));
+        return readAnyCopy().thenCompose(copy -> recoverFrom(copy.location(), copy.record(), keyFilter));
+    }
+
+    /** Whether no copy is intact, although none was reclaimed. */
+    CompletableFuture<Boolean> isCorrupt() {
+        return readAnyCopy()
+                .thenApply(_ -> false)
+                .exceptionallyCompose(failure -> UnavailableException.isPermanentLoss(failure)
+                        ? CompletableFuture.completedFuture(
+                                Futures.unwrapFailure(failure) instanceof RecordLostException lost && !lost.isDiscarded)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    private CompletableFuture<CopyFinder.Copy> readAnyCopy() {
+        return copyFinder.readAnyCopy(List.copyOf(locations), Priority.CATCH_UP).exceptionallyCompose(failure -> {
+            LogInventory.checkMapEpoch(mapEpoch, context.getMap().epoch());
+            return CompletableFuture.failedFuture(failure);
+        });
     }
 
     private CompletableFuture<Optional<StreamRecovery.RecoveredRecord>> recoverFrom(

@@ -55,6 +55,7 @@ public final class MicroRaftGroups implements RaftGroups {
     private final FollowerBudget followerBudget = new FollowerBudget();
     private final NavigableMap<Integer, Replica> replicas = new TreeMap<>();
     private List<Integer> partnerIds = List.of();
+    private List<Integer> sourceGroupIds = List.of();
     private long lastTickNanos;
 
     public MicroRaftGroups(
@@ -199,6 +200,16 @@ public final class MicroRaftGroups implements RaftGroups {
         partnerIds = map.listPartners(context.nodeId);
         IntStream.range(ClusterMap.MAP_GROUP_ID, map.getPartitionCount())
                 .filter(groupId -> map.getGroupCopyset(groupId).nodeIds().contains(context.nodeId))
+                .forEach(this::openReplica);
+        // The source of a move may still be a voter, even if no stored record names the group. One probe tells.
+        List<Integer> previousIds = sourceGroupIds;
+        sourceGroupIds = IntStream.range(ClusterMap.MAP_GROUP_ID, map.getPartitionCount())
+                .filter(groupId ->
+                        map.getGroupCopyset(groupId).listMoveSources().contains(context.nodeId))
+                .boxed()
+                .toList();
+        sourceGroupIds.stream()
+                .filter(groupId -> !previousIds.contains(groupId))
                 .forEach(this::openReplica);
         context.setReplicaCount(replicas.size());
     }
