@@ -1,7 +1,5 @@
 package io.stageflow.cluster.io;
 
-import com.github.luben.zstd.ZstdCompressCtx;
-import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -24,9 +22,7 @@ public enum Compression {
 
     public static final Compression DEFAULT = ZSTD;
 
-    private static final ContextPool<ZstdCompressCtx> ZSTD_COMPRESSOR =
-            new ContextPool<>(() -> new ZstdCompressCtx().setLevel(1));
-    private static final ContextPool<ZstdDecompressCtx> ZSTD_DECOMPRESSOR = new ContextPool<>(ZstdDecompressCtx::new);
+    private static final ContextPool<ZstdCodec> ZSTD_CODECS = new ContextPool<>(ZstdCodec::new);
 
     /** Returns a size that holds the result of {@link #compressBytes} for any source of {@code sizeBytes}. */
     public static int getMaxCompressedSizeBytes(int sizeBytes) {
@@ -37,9 +33,7 @@ public enum Compression {
     public int compressBytes(byte[] source, byte[] target) {
         return switch (this) {
             case NONE -> ByteBuffer.wrap(target).put(source).position();
-            case ZSTD ->
-                ZSTD_COMPRESSOR.callWithContext(
-                        context -> context.compressByteArray(target, 0, target.length, source, 0, source.length));
+            case ZSTD -> ZSTD_CODECS.callWithContext(codec -> codec.compressBytes(source, target));
             case LZ4 -> LZ4Factory.nativeInstance().fastCompressor().compress(source, target);
         };
     }
@@ -54,9 +48,7 @@ public enum Compression {
                     System.arraycopy(source, offset, target, 0, Math.min(length, sizeBytes));
                     yield length;
                 }
-                case ZSTD ->
-                    ZSTD_DECOMPRESSOR.callWithContext(
-                            context -> context.decompressByteArray(target, 0, sizeBytes, source, offset, length));
+                case ZSTD -> ZSTD_CODECS.callWithContext(codec -> codec.decompressBytes(source, offset, target));
                 case LZ4 ->
                     LZ4Factory.nativeInstance().safeDecompressor().decompress(source, offset, length, target, 0);
             };
@@ -64,7 +56,7 @@ public enum Compression {
                 throw new IOException("decompressed sizeBytes=%d, expected %d".formatted(actualSizeBytes, sizeBytes));
             }
             return target;
-        } catch (ZstdException | LZ4Exception exception) {
+        } catch (ZstdException | LZ4Exception | IllegalArgumentException exception) {
             throw new IOException("the input is not " + this, exception);
         }
     }

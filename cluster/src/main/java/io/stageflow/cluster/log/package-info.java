@@ -1,7 +1,7 @@
 /**
  * The message log: request bodies on replica pairs. {@code docs/message-log.md} describes its behaviour.
  *
- * <p>Format version 2. Integers are big-endian; messages are defined in {@code log.proto}.
+ * <p>Format version 3. Integers are big-endian; messages are defined in {@code log.proto}.
  *
  * <pre>{@code
  * log/XXXXXXXX.segment  magic(4) formatVersion(4) ~formatVersion(4) entry*

@@ -63,6 +63,21 @@ public final class ByteSearch {
         return count;
     }
 
+    public static boolean isAscii(byte[] bytes, int start, int end) {
+        long union = 0;
+        int index = start;
+        for (; index <= end - 4 * Long.BYTES && (union & HIGH_BITS) == 0; index += 4 * Long.BYTES) {
+            union = readWord(bytes, index)
+                    | readWord(bytes, index + 8)
+                    | readWord(bytes, index + 16)
+                    | readWord(bytes, index + 24);
+        }
+        for (; index < end && (union & HIGH_BITS) == 0; index++) {
+            union = bytes[index];
+        }
+        return (union & HIGH_BITS) == 0;
+    }
+
     /** Whether there are at least 9 bytes, no 8-bit byte and no {@code =?}. */
     static boolean isPlainAscii(byte[] bytes, int start, int end) {
         int lastIndex = end - 1 - Long.BYTES;

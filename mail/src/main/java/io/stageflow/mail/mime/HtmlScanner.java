@@ -31,6 +31,13 @@ final class HtmlScanner implements MimeHandler {
     private char lastFlushedCharacter;
     private boolean followsTag;
 
+    /** The current chunk, with the indexes of its array. The JDK vectorizes the search of a string only. */
+    private String chunk = "";
+
+    // The results of the last searches in the chunk.
+    private int ampersandIndex;
+    private int apostropheIndex;
+
     HtmlScanner(MimeHandler handler) {
         this.handler = handler;
     }
@@ -46,6 +53,9 @@ final class HtmlScanner implements MimeHandler {
     public void onText(char[] text, int offset, int length) {
         int end = offset + length;
         int index = offset;
+        chunk = new String(text, 0, end);
+        ampersandIndex = -1;
+        apostropheIndex = -1;
         while (index < end) {
             index = switch (state) {
                 case TEXT -> scanText(text, index, end);
@@ -68,10 +78,10 @@ final class HtmlScanner implements MimeHandler {
     }
 
     private int scanText(char[] text, int start, int end) {
-        int index = start;
-        while (index < end && text[index] != '<' && text[index] != '&') {
-            index++;
+        if (ampersandIndex < start) {
+            ampersandIndex = findCharacter('&', start);
         }
+        int index = text[start] == '<' ? start : HtmlTag.findCharacter(chunk, start, ampersandIndex, '<');
         if (followsTag && index > start) {
             reportBoundary(text[start]);
         }
@@ -81,11 +91,13 @@ final class HtmlScanner implements MimeHandler {
             return end;
         }
         if (text[index] == '<' && index + 1 < end && (isAsciiLetter(text[index + 1]) || text[index + 1] == '/')) {
-            // Most tags are complete in their chunk and have no attribute of interest, so they need no state and no
-            // copy.
+            // Most tags are complete in their chunk, so they need no state and no copy.
             HtmlTag tag = HtmlTag.classifyTag(text, index + 1, end);
-            int tagEnd = needsMarkup(tag) ? end : findTagEnd(text, index + 2, end);
+            int tagEnd = tag == HtmlTag.SCRIPT || tag == HtmlTag.STYLE ? end : findTagEnd(text, index + 2, end);
             if (tagEnd < end) {
+                if (tag == HtmlTag.LINK || tag == HtmlTag.IMAGE) {
+                    reportLink(tag, chunk, index + 1, Math.min(tagEnd, index + 1 + MAX_MARKUP_LENGTH));
+                }
                 output[outputLength] = '\n';
                 outputLength += tag == HtmlTag.BLOCK ? 1 : 0;
                 followsTag = tag != HtmlTag.BLOCK;
@@ -109,16 +121,42 @@ final class HtmlScanner implements MimeHandler {
         }
     }
 
-    private boolean needsMarkup(HtmlTag tag) {
-        return switch (tag) {
-            case BLOCK, INLINE -> false;
-            case LINK, IMAGE -> !handler.usesOnlyText();
-            case SCRIPT, STYLE -> true;
-        };
+    private void reportLink(HtmlTag tag, String source, int start, int end) {
+        String url = handler.usesOnlyText()
+                ? ""
+                : HtmlTag.findAttribute(source, start, end, tag == HtmlTag.LINK ? "href" : "src");
+        if (!url.isEmpty()) {
+            flushOutput();
+            handler.onLink(url.replace("&amp;", "&"));
+        }
+    }
+
+    private int findCharacter(char character, int start) {
+        return HtmlTag.findCharacter(chunk, start, chunk.length(), character);
     }
 
     /** Returns the index of the first {@code >} outside a quoted value, or at least {@code end}. */
-    private static int findTagEnd(char[] text, int start, int end) {
+    private int findTagEnd(char[] text, int start, int end) {
+        int bracketIndex = findCharacter('>', start);
+        if (apostropheIndex < start) {
+            apostropheIndex = findCharacter('\'', start);
+        }
+        boolean mayBeQuoted = mayEndInValue(text, start, bracketIndex, '"')
+                || (apostropheIndex < bracketIndex && mayEndInValue(text, start, bracketIndex, '\''));
+        return mayBeQuoted ? skipAttributes(text, start, end) : bracketIndex;
+    }
+
+    /** Whether the last {@code quote} in {@code text[start, end)} can open a value. */
+    private static boolean mayEndInValue(char[] text, int start, int end, char quote) {
+        int index = end - 1;
+        while (index >= start && text[index] != quote) {
+            index--;
+        }
+        return index >= start && (text[index - 1] == '=' || text[index - 1] <= ' ');
+    }
+
+    /** Like {@link #findTagEnd}, but reads every attribute. */
+    private int skipAttributes(char[] text, int start, int end) {
         int index = start;
         while (true) {
             while (index < end && (char) (text[index] - '=') > '>' - '=') {
@@ -131,7 +169,7 @@ final class HtmlScanner implements MimeHandler {
                 index++;
             } while (index < end && text[index] <= ' ');
             if (index < end && (text[index] == '"' || text[index] == '\'')) {
-                index = HtmlTag.findCharacter(text, index + 1, end, text[index]);
+                index = findCharacter(text[index], index + 1);
             }
         }
     }
@@ -173,7 +211,7 @@ final class HtmlScanner implements MimeHandler {
     }
 
     private int scanQuotedValue(char[] text, int start, int end) {
-        int index = HtmlTag.findCharacter(text, start, end, lastTagCharacter);
+        int index = findCharacter(lastTagCharacter, start);
         appendMarkup(text, start, index);
         state = index < end ? State.TAG : State.QUOTED_VALUE;
         return index;
@@ -186,15 +224,7 @@ final class HtmlScanner implements MimeHandler {
         switch (tag) {
             case INLINE -> {}
             case BLOCK -> output[outputLength++] = '\n';
-            case LINK, IMAGE -> {
-                String url = handler.usesOnlyText()
-                        ? ""
-                        : HtmlTag.findAttribute(markup, markupLength, tag == HtmlTag.LINK ? "href" : "src");
-                if (!url.isEmpty()) {
-                    flushOutput();
-                    handler.onLink(url.replace("&amp;", "&"));
-                }
-            }
+            case LINK, IMAGE -> reportLink(tag, new String(markup, 0, markupLength), 0, markupLength);
             case SCRIPT, STYLE -> {
                 if (markup[0] != '/') {
                     rawTextEnd = tag == HtmlTag.SCRIPT ? "</script" : "</style";

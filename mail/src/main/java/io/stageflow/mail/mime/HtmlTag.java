@@ -32,45 +32,41 @@ enum HtmlTag {
         return TAGS_BY_NAME.getOrDefault(packName(markup, offset, end), BLOCK);
     }
 
-    /** Returns the value of the attribute {@code name}, or an empty string. */
-    static String findAttribute(char[] markup, int length, String name) {
-        int equalsIndex = findCharacter(markup, 0, length, '=');
-        while (equalsIndex < length) {
+    /** Returns the value of the attribute {@code name} in {@code markup[tagStart, tagEnd)}, or an empty string. */
+    static String findAttribute(String markup, int tagStart, int tagEnd, String name) {
+        int equalsIndex = findCharacter(markup, tagStart, tagEnd, '=');
+        while (equalsIndex < tagEnd) {
             int nameEnd = equalsIndex;
-            while (nameEnd > 0 && markup[nameEnd - 1] <= ' ') {
+            while (nameEnd > tagStart && markup.charAt(nameEnd - 1) <= ' ') {
                 nameEnd--;
             }
             int start = equalsIndex + 1;
-            while (start < length && markup[start] <= ' ') {
+            while (start < tagEnd && markup.charAt(start) <= ' ') {
                 start++;
             }
-            boolean isQuoted = start < length && (markup[start] == '"' || markup[start] == '\'');
-            int end = isQuoted ? findCharacter(markup, start + 1, length, markup[start]) : start;
-            while (!isQuoted && end < length && markup[end] > ' ') {
+            boolean isQuoted = start < tagEnd && (markup.charAt(start) == '"' || markup.charAt(start) == '\'');
+            int end = isQuoted ? findCharacter(markup, start + 1, tagEnd, markup.charAt(start)) : start;
+            while (!isQuoted && end < tagEnd && markup.charAt(end) > ' ') {
                 end++;
             }
-
             int nameStart = nameEnd - name.length();
-            if (nameStart > 0 && markup[nameStart - 1] <= '\'' && matchesName(markup, nameStart, name)) {
-                int valueStart = isQuoted ? start + 1 : start;
-                return new String(markup, valueStart, end - valueStart).strip();
+            if (nameStart > tagStart && markup.charAt(nameStart - 1) <= '\'' && matchesName(markup, nameStart, name)) {
+                return markup.substring(isQuoted ? start + 1 : start, end).strip();
             }
-            equalsIndex = findCharacter(markup, end, length, '=');
+            equalsIndex = findCharacter(markup, end, tagEnd, '=');
         }
         return "";
     }
 
-    static int findCharacter(char[] text, int start, int end, char character) {
-        int index = start;
-        while (index < end && text[index] != character) {
-            index++;
-        }
-        return index;
+    /** Returns the index of the first {@code character} in {@code text[start, end)}, or {@code end}. */
+    static int findCharacter(String text, int start, int end, char character) {
+        int index = text.indexOf(character, start, end);
+        return index < 0 ? end : index;
     }
 
-    private static boolean matchesName(char[] markup, int start, String lowerCaseName) {
+    private static boolean matchesName(String markup, int start, String lowerCaseName) {
         for (int index = 0; index < lowerCaseName.length(); index++) {
-            if ((markup[start + index] | 0x20) != lowerCaseName.charAt(index)) {
+            if ((markup.charAt(start + index) | 0x20) != lowerCaseName.charAt(index)) {
                 return false;
             }
         }

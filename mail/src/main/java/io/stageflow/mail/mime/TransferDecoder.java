@@ -1,7 +1,7 @@
 package io.stageflow.mail.mime;
 
+import io.stageflow.core.util.Base64Block;
 import java.util.HexFormat;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,23 +25,42 @@ sealed interface TransferDecoder {
 
     /** Ignores bytes outside the alphabet, and continues after padding. */
     final class Base64Decoder implements TransferDecoder {
-        private static final int[] DIGITS = IntStream.range(0, 256)
-                .map("ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/"::indexOf)
-                .toArray();
-
         private int pendingBits;
         private int pendingBitCount;
+
+        /** For the length of the first regular line. */
+        private @Nullable Base64Block block;
 
         @Override
         public int decodeChunk(byte[] input, int start, int end, byte[] output) {
             int length = 0;
             int index = start;
             while (index < end) {
+                int lineEnd = ByteSearch.findLineEnd(input, index, end);
+                length = decodeDigits(input, index, lineEnd, output, length);
+                index = lineEnd;
+                if (block == null) {
+                    int lineLength = Base64Block.measureLine(input, index, end);
+                    block = lineLength == 0 ? null : new Base64Block(lineLength);
+                }
+                while (block != null && pendingBitCount == 0 && block.decodeLines(input, index, end, output, length)) {
+                    index += block.getEncodedSizeBytes();
+                    length += block.getDecodedSizeBytes();
+                }
+            }
+            return length;
+        }
+
+        /** Decodes {@code input[start, end)} to {@code outputOffset}, and returns the offset after the result. */
+        private int decodeDigits(byte[] input, int start, int end, byte[] output, int outputOffset) {
+            int length = outputOffset;
+            int index = start;
+            while (index < end) {
                 for (; pendingBitCount == 0 && index + 4 < end; index += 4) {
-                    int group = (DIGITS[input[index] & 0xff] << 18)
-                            | (DIGITS[input[index + 1] & 0xff] << 12)
-                            | (DIGITS[input[index + 2] & 0xff] << 6)
-                            | DIGITS[input[index + 3] & 0xff];
+                    int group = (Base64Block.getDigitValue(input[index]) << 18)
+                            | (Base64Block.getDigitValue(input[index + 1]) << 12)
+                            | (Base64Block.getDigitValue(input[index + 2]) << 6)
+                            | Base64Block.getDigitValue(input[index + 3]);
                     if (group < 0) {
                         break;
                     }
@@ -49,15 +68,16 @@ sealed interface TransferDecoder {
                     output[length++] = (byte) (group >> 8);
                     output[length++] = (byte) group;
                 }
-                int value = input[index++] & 0xff;
-                if (DIGITS[value] >= 0) {
-                    pendingBits = (pendingBits << 6) | DIGITS[value];
+                byte digit = input[index++];
+                int value = Base64Block.getDigitValue(digit);
+                if (value >= 0) {
+                    pendingBits = (pendingBits << 6) | value;
                     pendingBitCount += 6;
                     if (pendingBitCount >= Byte.SIZE) {
                         pendingBitCount -= Byte.SIZE;
                         output[length++] = (byte) (pendingBits >> pendingBitCount);
                     }
-                } else if (value == '=') {
+                } else if (digit == '=') {
                     pendingBitCount = 0;
                 }
             }
@@ -79,10 +99,11 @@ sealed interface TransferDecoder {
                     length = continueEscape(input[index++], output, length);
                     continue;
                 }
-                while (index < end && input[index] != '=') {
-                    output[length++] = input[index++];
-                }
-                escapeLength = index++ < end ? 1 : 0;
+                int literalEnd = ByteSearch.findByte(input, index, end, '=');
+                System.arraycopy(input, index, output, length, literalEnd - index);
+                length += literalEnd - index;
+                escapeLength = literalEnd < end ? 1 : 0;
+                index = literalEnd + 1;
             }
             return length;
         }

@@ -23,12 +23,16 @@ final class FeatureExtractor implements MimeHandler {
     private int remainingTextLength;
     private boolean hasPlainText;
 
+    /** The last link up to the delimiter after its authority. Most links repeat it, and so add no feature. */
+    private String lastLinkPrefix = "";
+
     /** Returns the empty set that the events of the next message fill. */
     FeatureSet startMessage() {
         words.endText(TEXT_NAMESPACE);
         features.clear();
         remainingTextLength = MAX_TEXT_LENGTH;
         hasPlainText = false;
+        lastLinkPrefix = "";
         return features;
     }
 
@@ -67,7 +71,12 @@ final class FeatureExtractor implements MimeHandler {
 
     @Override
     public void onLink(String url) {
-        words.addString(LINK_NAMESPACE, Rule.checkUrl(url, ruleMatches));
+        if (lastLinkPrefix.isEmpty() || !url.startsWith(lastLinkPrefix)) {
+            String authority = Rule.checkUrl(url, ruleMatches);
+            words.addString(LINK_NAMESPACE, authority);
+            int prefixLength = url.indexOf("://") + "://".length() + authority.length() + 1;
+            lastLinkPrefix = authority.isEmpty() || prefixLength > url.length() ? "" : url.substring(0, prefixLength);
+        }
     }
 
     @Override

@@ -16,6 +16,15 @@ final class FeatureSet {
         addIndex((hash * 0x9e3779b1) >>> (Integer.SIZE - INDEX_BITS));
     }
 
+    /** Adds the first {@code wordCount} of {@code wordHashes}, of which 0 stands for no word. */
+    void addWords(int namespace, int[] wordHashes, int wordCount) {
+        for (int position = 0; position < wordCount; position++) {
+            if (wordHashes[position] != 0) {
+                addFeature(wordHashes[position] + namespace);
+            }
+        }
+    }
+
     void addIndex(int index) {
         if (count < CAPACITY) {
             long word = presenceBits[index >>> 6];

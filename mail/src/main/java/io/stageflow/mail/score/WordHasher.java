@@ -1,15 +1,22 @@
 package io.stageflow.mail.score;
 
+import io.stageflow.mail.mime.AsciiSplitter;
+import io.stageflow.mail.mime.ByteSearch;
 import java.util.stream.IntStream;
 
 /** Splits text into case-folded words and adds the hash of each to a feature set. An ideograph is a word. */
 final class WordHasher {
-    private static final int BLOCK_LENGTH = 1024;
-    private static final int[] FOLDED_ASCII =
-            IntStream.range(0, 128).map(WordHasher::foldCharacter).toArray();
+    /** A word's hash is the number whose digits in this base are its characters. */
+    private static final int BASE = 129;
+
+    private static final int[] BASE_POWERS =
+            IntStream.iterate(1, power -> power * BASE).limit(Long.BYTES + 1).toArray();
 
     private final FeatureSet features;
-    private final int[] wordHashes = new int[BLOCK_LENGTH + 1];
+    private final byte[] block = new byte[AsciiSplitter.BLOCK_LENGTH + Long.BYTES];
+    private final AsciiSplitter splitter = new AsciiSplitter(block, true);
+    private final int[] wordBounds = new int[AsciiSplitter.BLOCK_LENGTH + 2];
+    private final int[] wordHashes = new int[wordBounds.length / 2];
     private int pendingHash;
 
     WordHasher(FeatureSet features) {
@@ -18,10 +25,14 @@ final class WordHasher {
 
     /** Adds the complete words of a chunk. One word in two values of {@code namespace} is two features. */
     void addText(int namespace, char[] text, int start, int end) {
-        for (int blockStart = start; blockStart < end; blockStart += BLOCK_LENGTH) {
-            int wordCount = hashBlock(text, blockStart, Math.min(end, blockStart + BLOCK_LENGTH));
-            for (int index = 0; index < wordCount; index++) {
-                features.addFeature(wordHashes[index] + namespace);
+        int index = start;
+        while (index < end) {
+            if (index + 2 < end && (text[index] | text[index + 1] | text[index + 2]) < 0x80) {
+                int length = splitter.loadBlock(text, index, end, 0);
+                addBlock(namespace, length);
+                index += length;
+            } else {
+                addCharacter(namespace, text[index++]);
             }
         }
     }
@@ -42,34 +53,50 @@ final class WordHasher {
         pendingHash = interruptedHash;
     }
 
-    /** Has no branch at the end of a word, which a processor cannot predict. */
-    private int hashBlock(char[] text, int start, int end) {
-        int hash = pendingHash;
-        int wordCount = 0;
-        for (int index = start; index < end; index++) {
-            char character = text[index];
-            int folded;
-            if (character < FOLDED_ASCII.length) {
-                folded = FOLDED_ASCII[character];
-            } else if (Character.isIdeographic(character)) {
-                hash += character;
-                folded = 0;
-            } else {
-                folded = foldCharacter(character);
-            }
-            int wordMask = -folded >> 31;
-            wordHashes[wordCount] = hash;
-            wordCount += ((hash | -hash) & ~wordMask) >>> 31;
-            hash = (hash * 129 + folded) & wordMask;
+    private void addBlock(int namespace, int length) {
+        int boundCount = splitter.splitBlock(0, length, wordBounds);
+        wordBounds[boundCount] = length;
+        if (wordBounds[0] > 0) {
+            endText(namespace);
         }
-        pendingHash = hash;
-        return wordCount;
+        int wordCount = (boundCount + 1) / 2;
+        wordHashes[0] = wordCount == 0 ? 0 : extendHash(pendingHash, wordBounds[0], wordBounds[1]);
+        for (int index = 1; index < wordCount; index++) {
+            int start = wordBounds[2 * index];
+            int end = wordBounds[2 * index + 1];
+            wordHashes[index] = end - start <= Long.BYTES ? hashBytes(start, end - start) : extendHash(0, start, end);
+        }
+        features.addWords(namespace, wordHashes, boundCount / 2);
+        pendingHash = boundCount % 2 == 0 ? 0 : wordHashes[wordCount - 1];
     }
 
-    /** Returns the lower case of a word character, and 0 for a separator. */
-    private static int foldCharacter(int character) {
-        return Character.isLetterOrDigit(character) || "$%!'".indexOf(character) >= 0
-                ? Character.toLowerCase(character)
-                : 0;
+    private int extendHash(int prefixHash, int start, int end) {
+        int hash = prefixHash;
+        int offset = start;
+        while (offset < end) {
+            int length = Math.min(Long.BYTES, end - offset);
+            hash = hash * BASE_POWERS[length] + hashBytes(offset, length);
+            offset += length;
+        }
+        return hash;
+    }
+
+    /** Hashes one to eight bytes of the block by combining adjacent bytes, then pairs, then halves. */
+    private int hashBytes(int offset, int length) {
+        long bytes = ByteSearch.readWord(block, offset) << (Long.SIZE - Byte.SIZE * length);
+        long pairs = (bytes & 0x00ff00ff00ff00ffL) * BASE + ((bytes >>> 8) & 0x00ff00ff00ff00ffL);
+        long halves = (pairs & 0x0000ffff0000ffffL) * (BASE * BASE) + ((pairs >>> 16) & 0x0000ffff0000ffffL);
+        return (int) halves * (BASE * BASE * BASE * BASE) + (int) (halves >>> 32);
+    }
+
+    private void addCharacter(int namespace, char character) {
+        if (Character.isIdeographic(character)) {
+            pendingHash += character;
+            endText(namespace);
+        } else if (Character.isLetterOrDigit(character) || "$%!'".indexOf(character) >= 0) {
+            pendingHash = pendingHash * BASE + Character.toLowerCase(character);
+        } else {
+            endText(namespace);
+        }
     }
 }

@@ -1,5 +1,6 @@
 package io.stageflow.mail.search;
 
+import io.stageflow.mail.mime.AsciiSplitter;
 import io.stageflow.mail.mime.ByteSearch;
 
 /** In the body, a further word starts at each digit that follows a letter, so that 0042 finds INV0042. */
@@ -33,7 +34,7 @@ final class EmbeddedNumbers {
         int bound = 0;
         for (int offset = bounds[0] + 1; offset < end; offset += Long.BYTES) {
             long previous = ByteSearch.readWord(text, offset - 1);
-            long digits = WordTokenizer.markRange(ByteSearch.readWord(text, offset) & (0x7f * LOW_BITS), '0', '9');
+            long digits = AsciiSplitter.markRange(ByteSearch.readWord(text, offset) & (0x7f * LOW_BITS), '0', '9');
             long marks = (previous | (previous >>> 1)) & (digits >>> 1) & LETTER_BITS;
             for (; marks != 0; marks &= marks - 1) {
                 int index = offset + Long.numberOfTrailingZeros(marks) / Byte.SIZE;

@@ -1,12 +1,6 @@
 package io.stageflow.mail.search;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.nio.CharBuffer;
-import java.nio.charset.CharsetEncoder;
-import java.nio.charset.StandardCharsets;
+import io.stageflow.mail.mime.AsciiSplitter;
 
 /**
  * Splits a stream of text into folded words in UTF-8, without allocation.
@@ -20,7 +14,7 @@ abstract class WordTokenizer {
     /** The remainder of a longer word is ignored. */
     static final int MAX_WORD_BYTES = 256;
 
-    static final int BLOCK_LENGTH = 2048;
+    static final int BLOCK_LENGTH = AsciiSplitter.BLOCK_LENGTH;
 
     /** Further optional breaks in a word are ignored. */
     static final int MAX_FRAGMENT_COUNT = 32;
@@ -28,19 +22,10 @@ abstract class WordTokenizer {
     /** A compound with more fragments counts only if it starts with the first one. */
     private static final int MAX_INNER_COMPOUND_FRAGMENTS = 3;
 
-    private static final VarHandle LONG_VIEW =
-            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-    private static final long LOW_BITS = 0x0101010101010101L;
-
     /** The unfinished word, and behind it room for one block of text. */
     private final byte[] word = new byte[MAX_WORD_BYTES + BLOCK_LENGTH + TermBytes.PADDING_BYTES];
 
-    private final ByteBuffer wordView = ByteBuffer.wrap(word);
-    private final CharsetEncoder asciiEncoder = StandardCharsets.US_ASCII.newEncoder();
-
-    /** Bit n is set if byte n of the block is a letter or digit. */
-    private final byte[] letterBits = new byte[BLOCK_LENGTH / Byte.SIZE];
-
+    private final AsciiSplitter splitter = new AsciiSplitter(word, false);
     private final int[] wordBounds = new int[BLOCK_LENGTH + 2];
     private int wordLength;
     private boolean isUnspaced;
@@ -89,13 +74,9 @@ abstract class WordTokenizer {
         int index = offset;
         while (index < end) {
             if (!isUnspaced && fragmentCount == 0 && index + 1 < end && (text[index] | text[index + 1]) < 0x80) {
-                // The encoder is vectorized, and stops at the first character that is not ASCII.
-                asciiEncoder.encode(
-                        CharBuffer.wrap(text, index, Math.min(end - index, BLOCK_LENGTH)),
-                        wordView.position(wordLength),
-                        false);
-                index += wordView.position() - wordLength;
-                splitBlock(wordView.position() - wordLength);
+                int blockLength = splitter.loadBlock(text, index, end, wordLength);
+                index += blockLength;
+                splitBlock(blockLength);
             } else {
                 int codePoint = Character.codePointAt(text, index, end);
                 index += Character.charCount(codePoint);
@@ -147,47 +128,10 @@ abstract class WordTokenizer {
         wordLength = 0;
     }
 
-    /**
-     * Splits the {@code length} ASCII bytes after the unfinished word. No branch depends on a byte, because the
-     * processor would mispredict one for each word.
-     */
+    /** Emits the complete words of the {@code length} ASCII bytes after the unfinished word, and keeps the rest. */
     private void splitBlock(int length) {
-        int start = wordLength;
-        foldBlock(start, length);
-        long previousBit = Integer.signum(start);
-        int boundCount = (int) previousBit;
-        wordBounds[0] = 0;
-        for (int offset = 0; offset < length; offset += Long.SIZE) {
-            long letters = (long) LONG_VIEW.get(letterBits, offset >>> 3);
-            long changes =
-                    (letters ^ ((letters << 1) | previousBit)) & (-1L >>> Math.max(0, offset + Long.SIZE - length));
-            previousBit = letters >>> 63;
-            for (; changes != 0; changes &= changes - 1) {
-                wordBounds[boundCount++] = start + offset + Long.numberOfTrailingZeros(changes);
-            }
-        }
-        emitWords(boundCount, start + length);
-    }
-
-    /** Converts a block to lower case and fills {@link #letterBits}, eight bytes per step. */
-    private void foldBlock(int start, int length) {
-        for (int index = 0; index < (length + 7) >>> 3; index++) {
-            long bytes = (long) LONG_VIEW.get(word, start + Long.BYTES * index);
-            long lowerCase = bytes | (0x20 * LOW_BITS);
-            LONG_VIEW.set(word, start + Long.BYTES * index, lowerCase);
-            long marks = (markRange(lowerCase, 'a', 'z') | markRange(bytes, '0', '9')) & (LOW_BITS << 7);
-            // The product gathers the eight high bits in its highest byte.
-            letterBits[index] = (byte) ((marks * 0x0002040810204081L) >>> 56);
-        }
-    }
-
-    /** Sets the high bit of exactly those ASCII {@code bytes} that are in {@code [first, last]}. */
-    static long markRange(long bytes, int first, int last) {
-        return (bytes + (0x80 - first) * LOW_BITS) & ~(bytes + (0x7f - last) * LOW_BITS);
-    }
-
-    /** Emits the complete words of a block that ends at {@code blockEnd}, and keeps the unfinished one. */
-    private void emitWords(int boundCount, int blockEnd) {
+        int blockEnd = wordLength + length;
+        int boundCount = splitter.splitBlock(wordLength, length, wordBounds);
         onWords(word, wordBounds, boundCount / 2);
         int unfinishedStart = boundCount % 2 == 1 ? wordBounds[boundCount - 1] : blockEnd;
         wordLength = Math.min(blockEnd - unfinishedStart, MAX_WORD_BYTES);

@@ -14,6 +14,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import net.jqwik.api.*;
@@ -281,6 +282,37 @@ class MimeExtractorTest {
                         .content
                         .toByteArray())
                 .isEqualTo(content);
+    }
+
+    @Property(tries = 100, seed = "4")
+    void decodesLongBase64WithAnIrregularByte(@ForAll long seed) throws IOException {
+        SplittableRandom random = new SplittableRandom(seed);
+        byte[] content = new byte[random.nextInt(1, 30_000)];
+        random.nextBytes(content);
+        StringBuilder encoded = new StringBuilder(Base64.getMimeEncoder().encodeToString(content));
+        encoded.insert(random.nextInt(encoded.length()), " *\r\n".charAt(random.nextInt(4)));
+        assertThat(extractMessage("Content-Transfer-Encoding: base64\n\n" + encoded)
+                        .content
+                        .toByteArray())
+                .isEqualTo(content);
+
+        encoded.setCharAt(random.nextInt(encoded.length()), "=*".charAt(random.nextInt(2)));
+        byte[] message = ("Content-Transfer-Encoding: base64\n\n" + encoded).getBytes(UTF_8);
+        assertThat(extractMessage(message).content.toByteArray())
+                .isEqualTo(extractInReads(message, 30).content.toByteArray());
+    }
+
+    @Property(tries = 500, seed = "5")
+    void scansHtmlInOneChunkAsInSingleCharacters(@ForAll long seed) throws IOException {
+        List<String> fragments =
+                List.of("<a", "<img", "<p", "</b", " href=", " src=", "=", "\"", "'", " ", ">", ">", "x", "я", "&amp;");
+        byte[] message = new SplittableRandom(seed)
+                .ints(300, 0, fragments.size())
+                .mapToObj(fragments::get)
+                .collect(Collectors.joining("", "Content-Type: text/html; charset=utf-8\n\n", ""))
+                .getBytes(UTF_8);
+        assertThat(extractMessage(message).listEvents())
+                .isEqualTo(extractInReads(message, 1).listEvents());
     }
 
     @Property(tries = 150, seed = "2")

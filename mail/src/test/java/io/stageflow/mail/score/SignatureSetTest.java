@@ -34,6 +34,20 @@ class SignatureSetTest {
     }
 
     @Test
+    void findsAsciiAndBinarySignaturesAtAnyOffsetInText() {
+        List<Signature> signatures =
+                List.of(Signature.TEST_SIGNATURES.getFirst(), new Signature("binary", "ends with ä".getBytes(UTF_8)));
+        SignatureSet set = new SignatureSet(signatures);
+        for (Signature expected : signatures) {
+            for (int offset = 0; offset <= 200 - expected.pattern().length; offset++) {
+                byte[] content = "text ".repeat(40).getBytes(UTF_8);
+                System.arraycopy(expected.pattern(), 0, content, offset, expected.pattern().length);
+                assertThat(scanContent(set, content, content.length)).isSameAs(expected);
+            }
+        }
+    }
+
+    @Test
     void loadsLiteralSignaturesAndSkipsOthers(@TempDir Path directory) throws IOException {
         Path file = Files.writeString(
                 directory.resolve("a.ndb"),

@@ -38,7 +38,11 @@ final class SegmentFiles {
 
     private static final String DIRECTORY = "log";
     private static final int MAGIC = 0x53464C47;
-    private static final int FORMAT_VERSION = 2;
+    private static final int FORMAT_VERSION = 3;
+
+    /** This version only lacks records with decoded base64. */
+    private static final int MIN_FORMAT_VERSION = 2;
+
     static final int PREFIX_SIZE_BYTES = 12;
     private static final int MAX_HEADER_SIZE_BYTES = 16 << 20;
     private static final int SEGMENT_SIZE_BYTES = 128 << 20;
@@ -256,9 +260,10 @@ final class SegmentFiles {
     /** Stops at a torn or corrupt entry. Catch-up and repair restore whatever follows it. */
     private static void replaySegment(DiskFile file, long startPosition, EntryVisitor visitor) throws IOException {
         ByteBuffer fileHeader = ByteBuffer.wrap(readBytes(file, 0, PREFIX_SIZE_BYTES));
-        if (fileHeader.getInt(4) != FORMAT_VERSION && fileHeader.getInt(4) == ~fileHeader.getInt(8)) {
-            throw new IllegalStateException("segmentId=%d has the unsupported formatVersion=%d"
-                    .formatted(startPosition >>> 32, fileHeader.getInt(4)));
+        int version = fileHeader.getInt(4);
+        if ((version < MIN_FORMAT_VERSION || version > FORMAT_VERSION) && version == ~fileHeader.getInt(8)) {
+            throw new IllegalStateException(
+                    "segmentId=%d has the unsupported formatVersion=%d".formatted(startPosition >>> 32, version));
         }
         long position = startPosition;
         while (true) {
