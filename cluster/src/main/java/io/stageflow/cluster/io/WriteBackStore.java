@@ -8,12 +8,14 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A write-back cache in front of a {@link KeyValueStore}. Every Raft operation reads and rewrites the same few entries,
- * which then never leave the heap, and RocksDB inserts one large sorted batch faster than many small ones.
+ * which then never leave the heap, and RocksDB inserts one large sorted batch faster than many small ones. The commands
+ * of a session repeat the same scans, which the {@link ScanCache} answers.
  *
  * <p>All dirty entries go to the target in one batch, so a crash still leaves a prefix of the batches. A read never
  * writes, so it works on a full disk. Callers do not modify the arrays that they pass or receive.
@@ -35,6 +37,7 @@ public final class WriteBackStore implements KeyValueStore {
     private final Object2ObjectLinkedOpenCustomHashMap<byte[], Mutation> cachedEntries =
             new Object2ObjectLinkedOpenCustomHashMap<>(ByteArrays.HASH_STRATEGY);
 
+    private final ScanCache scanCache = new ScanCache();
     private long dirtyBytes;
     private long cachedBytes;
     private long changeCount;
@@ -56,6 +59,10 @@ public final class WriteBackStore implements KeyValueStore {
             if (dirtyEntries.containsKey(entryKey)) {
                 return dirtyEntries.get(entryKey);
             }
+            Mutation scanned = scanCache.findEntry(entryKey);
+            if (scanned != null) {
+                return scanned.value();
+            }
             startChangeCount = changeCount;
         }
         // Without the lock, so that one thread's disk read does not block another thread.
@@ -70,6 +77,41 @@ public final class WriteBackStore implements KeyValueStore {
 
     @Override
     public void scan(byte[] startKey, byte[] endKey, EntryVisitor visitor) {
+        if (Arrays.compareUnsigned(startKey, endKey) >= 0) {
+            return;
+        }
+        List<Mutation> entries;
+        long startChangeCount;
+        synchronized (this) {
+            entries = scanCache.findEntries(startKey, endKey);
+            startChangeCount = changeCount;
+        }
+        if (entries != null) {
+            for (Mutation entry : entries) {
+                if (!visitor.visitEntry(entry.key(), Objects.requireNonNull(entry.value()))) {
+                    return;
+                }
+            }
+            return;
+        }
+        ScanCache.Range range = new ScanCache.Range(startKey, endKey);
+        scanTarget(startKey, endKey, (entryKey, value) -> {
+            range.applyMutation(new Mutation(entryKey, value));
+            boolean continues = visitor.visitEntry(entryKey, value);
+            if (!continues) {
+                range.markIncomplete();
+            }
+            return continues;
+        });
+        synchronized (this) {
+            if (changeCount == startChangeCount) {
+                scanCache.addRange(range);
+                evictEntries();
+            }
+        }
+    }
+
+    private void scanTarget(byte[] startKey, byte[] endKey, EntryVisitor visitor) {
         if (!isDirty(startKey, endKey)) {
             target.scan(startKey, endKey, visitor);
             return;
@@ -89,6 +131,7 @@ public final class WriteBackStore implements KeyValueStore {
         for (Mutation mutation : batch) {
             dirtyEntries.put(mutation.key(), mutation.value());
             dirtyBytes += computeSizeBytes(mutation);
+            scanCache.applyMutation(mutation);
             if (cachedEntries.containsKey(mutation.key())) {
                 cacheEntry(mutation);
             }
@@ -102,6 +145,7 @@ public final class WriteBackStore implements KeyValueStore {
         changeCount++;
         cachedEntries.clear();
         cachedBytes = 0;
+        scanCache.evictRanges(0);
         target.deleteRange(startKey, endKey);
     }
 
@@ -134,7 +178,9 @@ public final class WriteBackStore implements KeyValueStore {
 
     /** During a stall of the target, dirty entries take the memory of the cached ones. */
     private void evictEntries() {
-        while (cachedBytes > Math.max(0, memoryBytes - Math.max(maxDirtyBytes, dirtyBytes))) {
+        long availableBytes = Math.max(0, memoryBytes - Math.max(maxDirtyBytes, dirtyBytes));
+        scanCache.evictRanges(availableBytes / 4);
+        while (cachedBytes > availableBytes - scanCache.getSizeBytes()) {
             cachedBytes -= computeSizeBytes(cachedEntries.removeFirst());
         }
     }
@@ -182,7 +228,7 @@ public final class WriteBackStore implements KeyValueStore {
         }
     }
 
-    private static long computeSizeBytes(Mutation entry) {
+    static long computeSizeBytes(Mutation entry) {
         return ENTRY_OVERHEAD_BYTES + 2L * entry.key().length + (entry.value() == null ? 0 : entry.value().length);
     }
 }

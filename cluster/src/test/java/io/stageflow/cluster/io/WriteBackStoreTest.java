@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.core.graph.KeyValueReader;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,6 +56,46 @@ class WriteBackStoreTest {
                 assertThat(statesSinceFlush).contains(listEntries(target, 0, KEY_COUNT));
             }
         }
+    }
+
+    @Test
+    void cachedScansFollowEveryWrite() throws IOException {
+        try (RocksDbStore target = RocksDbStore.open(directory.resolve("target"), 16 << 20);
+                RocksDbStore expected = RocksDbStore.open(directory.resolve("expected"), 16 << 20)) {
+            WriteBackStore store = new WriteBackStore(target, 1 << 20);
+            Random random = new Random(1);
+            for (int step = 1; step <= 20_000; step++) {
+                int start = 256 * random.nextInt(3) + random.nextInt(20);
+                byte[] startKey = createLongKey(start);
+                byte[] endKey = createLongKey(start + (random.nextInt(9) == 0 ? 256 : random.nextInt(20) - 1));
+                if (step % 5000 == 0) {
+                    List.of(store, expected).forEach(each -> each.deleteRange(startKey, createLongKey(start + 9)));
+                } else if (random.nextBoolean()) {
+                    byte[] value = random.nextInt(3) == 0 ? null : new byte[random.nextInt(9000)];
+                    List.of(store, expected)
+                            .forEach(each -> each.write(List.of(new KeyValueStore.Mutation(startKey, value))));
+                } else {
+                    int maxCount = 1 + random.nextInt(20);
+                    assertThat(store.get(startKey)).isEqualTo(expected.get(startKey));
+                    assertThat(listLengths(store, startKey, endKey, maxCount))
+                            .isEqualTo(listLengths(expected, startKey, endKey, maxCount));
+                }
+            }
+        }
+    }
+
+    /** Returns a key whose filtered prefix ends before the last byte of {@code number}. */
+    private static byte[] createLongKey(int number) {
+        int sizeBytes = RocksDbStore.FILTERED_PREFIX_BYTES + 1;
+        return ByteBuffer.allocate(sizeBytes)
+                .putInt(sizeBytes - Integer.BYTES, number)
+                .array();
+    }
+
+    private static List<Integer> listLengths(KeyValueReader reader, byte[] startKey, byte[] endKey, int maxCount) {
+        List<Integer> lengths = new ArrayList<>();
+        reader.scan(startKey, endKey, (_, value) -> lengths.add(value.length) && lengths.size() < maxCount);
+        return lengths;
     }
 
     @Test

@@ -186,7 +186,7 @@ final class FetchCommand {
     private @Nullable Response prepareResponse(MessageContent content, boolean readsBody) throws IOException {
         try {
             if (readsBody) {
-                content.openBody().join();
+                TimeSlice.awaitResult(content.openBody());
             }
             int sizeBytes = parseFields(content).map(Structure::sizeBytes).orElse(0);
             if (sizeBytes > structureBytes) {

@@ -14,6 +14,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -49,7 +50,7 @@ final class ImapSession implements Runnable {
             connection.writeLine("* OK [CAPABILITY " + listCapabilities() + "] Stageflow is ready");
             runCommands();
             connection.flushOutput();
-        } catch (IOException failure) {
+        } catch (IOException | RejectedExecutionException failure) {
             LOGGER.debug("An IMAP connection failed: {}", failure.getMessage());
         } catch (RuntimeException defect) {
             LOGGER.error("An IMAP session ended with an exception", defect);

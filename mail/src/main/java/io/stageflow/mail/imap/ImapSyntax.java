@@ -27,9 +27,15 @@ final class ImapSyntax {
         if (text == null) {
             return "NIL";
         }
-        return text.chars().allMatch(character -> character >= ' ' && character < 127)
-                ? '"' + text.replace("\\", "\\\\").replace("\"", "\\\"") + '"'
-                : "{" + text.length() + "}\r\n" + text.replace('\0', ' ');
+        boolean needsEscapes = false;
+        for (int index = 0; index < text.length(); index++) {
+            char character = text.charAt(index);
+            if (character < ' ' || character >= 127) {
+                return "{" + text.length() + "}\r\n" + text.replace('\0', ' ');
+            }
+            needsEscapes |= character == '\\' || character == '"';
+        }
+        return '"' + (needsEscapes ? text.replace("\\", "\\\\").replace("\"", "\\\"") : text) + '"';
     }
 
     static String formatList(Stream<String> elements) {

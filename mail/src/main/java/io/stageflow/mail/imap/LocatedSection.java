@@ -4,12 +4,17 @@ import io.stageflow.core.util.SequenceSet.Range;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A section of one message, as offsets. It holds no content, so its size does not depend on the message. */
 final class LocatedSection {
     /** Selected header fields are located and written in pages of this many ranges. */
     private static final int PAGE_RANGE_COUNT = 256;
 
+    /** Up to this many ranges of selected fields are kept from the pass that finds their length. */
+    private static final int MAX_RETAINED_RANGE_COUNT = 12;
+
+    private final List<Range> firstRanges = new ArrayList<>();
     private final BodySection section;
     private final MessageContent content;
     private final Range extent;
@@ -27,6 +32,10 @@ final class LocatedSection {
         if (section.filtersFields()) {
             content.locateFields(extent.start(), extent.end(), (name, start, end) -> {
                 length += section.selectsField(name) ? end - start : 0;
+                if (firstRanges.size() < MAX_RETAINED_RANGE_COUNT) {
+                    addField(firstRanges, name, start, end);
+                    locatedEnd = end;
+                }
                 return true;
             });
         } else {
@@ -39,14 +48,29 @@ final class LocatedSection {
     void writeTo(ImapConnection connection) throws IOException {
         Range partial = section.applyPartial(length);
         connection.writeText(section.label() + " {" + (partial.end() - partial.start()) + "}\r\n");
-        for (long offset = 0; offset < partial.end() && locatedEnd < extent.end(); ) {
-            for (Range range : locateNextRanges()) {
-                connection.writeRange(
-                        range.start() + Math.max(0, partial.start() - offset),
-                        Math.min(range.end(), range.start() + partial.end() - offset),
-                        content::readRange);
-                offset += range.end() - range.start();
-            }
+        long offset = writeRanges(connection, firstRanges, 0, partial);
+        while (offset < partial.end() && locatedEnd < extent.end()) {
+            offset = writeRanges(connection, locateNextRanges(), offset, partial);
+        }
+    }
+
+    /** Returns the offset in the section after {@code ranges}, which start at {@code offset}. */
+    private long writeRanges(ImapConnection connection, List<Range> ranges, long offset, Range partial)
+            throws IOException {
+        for (Range range : ranges) {
+            connection.writeRange(
+                    range.start() + Math.max(0, partial.start() - offset),
+                    Math.min(range.end(), range.start() + partial.end() - offset),
+                    content::readRange);
+            offset += range.end() - range.start();
+        }
+        return offset;
+    }
+
+    private void addField(List<Range> ranges, @Nullable String name, long start, long end) {
+        if (section.selectsField(name)) {
+            boolean isAdjacent = !ranges.isEmpty() && ranges.getLast().end() == start;
+            ranges.add(new Range(isAdjacent ? ranges.removeLast().start() : start, end));
         }
     }
 
@@ -58,10 +82,7 @@ final class LocatedSection {
         }
         List<Range> ranges = new ArrayList<>();
         content.locateFields(pageStart, extent.end(), (name, start, end) -> {
-            if (section.selectsField(name)) {
-                boolean isAdjacent = !ranges.isEmpty() && ranges.getLast().end() == start;
-                ranges.add(new Range(isAdjacent ? ranges.removeLast().start() : start, end));
-            }
+            addField(ranges, name, start, end);
             if (ranges.size() == PAGE_RANGE_COUNT) {
                 locatedEnd = end;
             }

@@ -11,6 +11,7 @@ import io.stageflow.mail.mime.ByteSearch;
 import io.stageflow.mail.mime.HeaderParser;
 import io.stageflow.mail.mime.StructureParser;
 import io.stageflow.mail.mime.StructureParser.Structure;
+import io.stageflow.mail.net.TimeSlice;
 import io.stageflow.mail.proto.StoredMessage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -124,7 +125,7 @@ final class MessageContent {
             endIndex = firstIndex + CachingBody.CHUNK_COUNT;
         }
         for (long index = firstIndex; index < endIndex; index++) {
-            readChunk(index, index + 1 < endIndex).join();
+            TimeSlice.awaitResult(readChunk(index, index + 1 < endIndex));
         }
     }
 
@@ -138,7 +139,7 @@ final class MessageContent {
             return sliceLiteral(message.getHeaderPrefix().toByteArray(), (int) (start - getStart()), end - start);
         }
         long index = start / CHUNK_SIZE_BYTES;
-        Body chunk = readChunk(index, (index + 1) * CHUNK_SIZE_BYTES < end).join();
+        Body chunk = TimeSlice.awaitResult(readChunk(index, (index + 1) * CHUNK_SIZE_BYTES < end));
         return sliceLiteral(
                 Objects.requireNonNull(chunk.getBytesIfInMemory()), (int) (start % CHUNK_SIZE_BYTES), end - start);
     }

@@ -65,9 +65,9 @@ public final class MailboxStage implements KeyedStage<Delivery> {
     public byte[] applyCommand(KeyedState state, byte[] encodedCommand) {
         MailboxCommand command = Codec.decodeTrusted(MailboxCommand::parseFrom, encodedCommand);
         PendingDeliveries.applyDeliveries(state);
-        CatalogStore.migrateHeader(state);
         return buildReply(reply -> {
             if (command.getFolderId() == 0) {
+                CatalogStore.migrateHeader(state);
                 new CatalogWriter(state, command.getEpochSeconds()).applyCommand(command);
             } else {
                 changeFolder(state, command, reply);

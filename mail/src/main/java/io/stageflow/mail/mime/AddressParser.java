@@ -45,9 +45,7 @@ public final class AddressParser {
         switch (character) {
             case '"' -> phrase.append(reader.readEnclosed('"', '"'));
             case '(' -> comment = reader.readEnclosed('(', ')');
-            case '<' ->
-                angleAddress =
-                        COMMENT_OR_QUOTE.matcher(reader.readEnclosed('<', '>')).replaceAll("");
+            case '<' -> angleAddress = removeCommentsAndQuotes(reader.readEnclosed('<', '>'));
             case '[' -> {
                 boolean isDomainLiteral = !phrase.isEmpty() && phrase.charAt(phrase.length() - 1) == '@';
                 phrase.append(character).append(isDomainLiteral ? reader.readEnclosed('[', ']') + ']' : "");
@@ -63,6 +61,12 @@ public final class AddressParser {
             case ' ', '\t' -> phrase.append(phrase.isEmpty() || phrase.charAt(phrase.length() - 1) == ' ' ? "" : " ");
             default -> phrase.append(character);
         }
+    }
+
+    private static String removeCommentsAndQuotes(String text) {
+        return text.indexOf('(') < 0 && text.indexOf('"') < 0
+                ? text
+                : COMMENT_OR_QUOTE.matcher(text).replaceAll("");
     }
 
     private void endAddress() {

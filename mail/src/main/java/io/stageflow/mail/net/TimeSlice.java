@@ -1,5 +1,6 @@
 package io.stageflow.mail.net;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 
 /** Cooperative preemption for the virtual threads of sessions, whose scheduler has none. */
@@ -14,6 +15,16 @@ public final class TimeSlice {
     /** Starts a new slice for the current thread, which has just waited. */
     public static void startSlice() {
         CURRENT.get().startNanos = System.nanoTime();
+    }
+
+    /** Joins {@code future}. The wait does not count toward the slice, because a needless yield costs a timer. */
+    public static <T> T awaitResult(CompletableFuture<T> future) {
+        boolean waits = !future.isDone();
+        T result = future.join();
+        if (waits) {
+            startSlice();
+        }
+        return result;
     }
 
     /** Lets other virtual threads run if the current one has used its slice. A long computation calls it regularly. */
