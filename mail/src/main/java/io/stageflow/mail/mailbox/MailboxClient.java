@@ -6,6 +6,7 @@ import io.stageflow.core.graph.KeyedClient;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
+import io.stageflow.mail.net.TimeSlice;
 import io.stageflow.mail.proto.FolderCatalog;
 import io.stageflow.mail.proto.FolderEntry;
 import io.stageflow.mail.proto.FolderState;
@@ -46,9 +47,8 @@ public record MailboxClient(KeyedClient keyedClient, String mailbox, long uidVal
 
     public MailboxReply executeCommand(MailboxCommand.Builder command) {
         command.setUidValidity(uidValidity).setEpochSeconds(Instant.now().getEpochSecond());
-        return decodeReply(keyedClient
-                .executeCommand(mailbox, command.build().toByteArray())
-                .join());
+        return decodeReply(TimeSlice.awaitResult(
+                keyedClient.executeCommand(mailbox, command.build().toByteArray())));
     }
 
     /** The first query of an unused INBOX or Junk assigns its UIDVALIDITY. */
@@ -78,8 +78,8 @@ public record MailboxClient(KeyedClient keyedClient, String mailbox, long uidVal
     }
 
     private MailboxReply sendQuery(StateQuery.Builder query) {
-        return decodeReply(
-                keyedClient.runQuery(mailbox, query.build().toByteArray()).join());
+        return decodeReply(TimeSlice.awaitResult(
+                keyedClient.runQuery(mailbox, query.build().toByteArray())));
     }
 
     public Optional<FolderEntry> findFolder(String name) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.stageflow.core.graph.KeyValueReader;
 import java.nio.ByteBuffer;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 
 /** The kinds of entries of a mailbox. */
@@ -60,6 +61,11 @@ enum MailboxLayout {
 
     /** Visits the entries whose names are in {@code [start, end)}. */
     void scanNames(KeyValueReader state, String start, String end, BiConsumer<String, byte[]> visitor) {
+        if (end.equals(start + '\0')) {
+            // A lookup costs a fraction of a scan.
+            Optional.ofNullable(state.get(createNameKey(start))).ifPresent(value -> visitor.accept(start, value));
+            return;
+        }
         state.scan(createNameKey(start), createNameKey(end), (entryKey, value) -> {
             visitor.accept(new String(entryKey, 1, entryKey.length - 1, UTF_8), value);
             return true;

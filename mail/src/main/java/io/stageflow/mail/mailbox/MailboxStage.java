@@ -76,15 +76,19 @@ public final class MailboxStage implements KeyedStage<Delivery> {
     }
 
     @Override
-    public byte[] runQuery(KeyedView storedState, byte[] encodedQuery) {
-        KeyedView state = PendingDeliveries.createAppliedView(storedState);
+    public byte[] runQuery(KeyedView state, byte[] encodedQuery) {
         StateQuery query = Codec.decodeTrusted(StateQuery::parseFrom, encodedQuery);
         return buildReply(reply -> {
             switch (query.getSubjectCase()) {
                 case CATALOG -> reply.setCatalog(CatalogStore.readExcerpt(state, NameRange.ALL));
                 case FOLDER_NAME -> reply.setCatalog(CatalogStore.readFolder(state, query.getFolderName()));
-                case USAGE -> reply.setState(sumFolders(state));
-                default -> readFolder(new FolderReader(state, query.getFolderId(), NO_SUCH_FOLDER), query, reply);
+                case USAGE -> reply.setState(sumFolders(PendingDeliveries.createAppliedView(state)));
+                default ->
+                    readFolder(
+                            new FolderReader(
+                                    PendingDeliveries.createAppliedView(state), query.getFolderId(), NO_SUCH_FOLDER),
+                            query,
+                            reply);
             }
         });
     }

@@ -10,14 +10,21 @@ final class EntryCursor extends TermEntry {
 
     private final IndexInput input;
     private final long endOffset;
+    private final int windowBytes;
     private long windowOffset;
     private int position;
     /** An entry that starts before this position is completely in the window. */
     private int refillPosition;
 
     EntryCursor(IndexInput input, PostingsTrailer.Field layout) {
-        super((int) Math.min(WINDOW_BYTES, layout.getSeekTableOffset() - layout.getEntriesOffset()));
+        this(input, layout, WINDOW_BYTES);
+    }
+
+    /** {@code windowBytes} must exceed {@link PostingsWriter#MAX_ENTRY_BYTES}. */
+    EntryCursor(IndexInput input, PostingsTrailer.Field layout, int windowBytes) {
+        super((int) Math.min(windowBytes, layout.getSeekTableOffset() - layout.getEntriesOffset()));
         this.input = input.clone();
+        this.windowBytes = windowBytes;
         this.endOffset = layout.getSeekTableOffset();
         this.windowOffset = layout.getEntriesOffset();
     }
@@ -66,9 +73,9 @@ final class EntryCursor extends TermEntry {
         position = 0;
         long remainingBytes = endOffset - windowOffset;
         input.seek(windowOffset);
-        input.readBytes(bytes, 0, (int) Math.min(WINDOW_BYTES, remainingBytes));
+        input.readBytes(bytes, 0, (int) Math.min(windowBytes, remainingBytes));
         refillPosition =
-                remainingBytes <= WINDOW_BYTES ? (int) remainingBytes : WINDOW_BYTES - PostingsWriter.MAX_ENTRY_BYTES;
+                remainingBytes <= windowBytes ? (int) remainingBytes : windowBytes - PostingsWriter.MAX_ENTRY_BYTES;
         return remainingBytes > 0;
     }
 }

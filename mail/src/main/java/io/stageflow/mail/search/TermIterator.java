@@ -26,7 +26,8 @@ final class TermIterator extends BaseTermsEnum {
     TermIterator(IndexInput input, PostingsTrailer.Field layout) {
         this.input = input.clone();
         this.layout = layout;
-        this.cursor = new EntryCursor(input, layout);
+        // A lookup reads about 1 KiB, and each further page would cost a system call.
+        this.cursor = new EntryCursor(input, layout, 2 * PostingsWriter.MAX_ENTRY_BYTES);
     }
 
     @Override
