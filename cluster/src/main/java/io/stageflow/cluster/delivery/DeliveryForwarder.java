@@ -103,9 +103,7 @@ public final class DeliveryForwarder {
         Metrics metrics = environment.getMetrics();
         metrics.registerCounter("delivery_requests", "Raft operations with deliveries that this node submitted", () ->
                 (double) operationCount);
-        metrics.registerCounter(
-                "delivery_hop_retries", "Batches that a relay or a presumed leader did not deliver", () ->
-                        (double) retryCount);
+        metrics.registerCounter("delivery_hop_retries", "Batches that this node sent again", () -> (double) retryCount);
     }
 
     /** Sets the number of active nodes for which this node's grid gains a row. */
@@ -135,6 +133,7 @@ public final class DeliveryForwarder {
      * leader after the first. It may then be cut off from the partition, so the next column gets two.
      */
     void submitBatch(PendingBatch batch, int failureCount) {
+        retryCount += failureCount > 0 ? 1 : 0;
         int relayId =
                 grid.selectRelayId(channel.getLeaderId(batch.getPartitionId()), failureCount / 2 % 2, this::isAvoided);
         if (relayId == environment.getNodeId()) {

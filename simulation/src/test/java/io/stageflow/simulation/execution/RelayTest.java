@@ -40,6 +40,7 @@ class RelayTest {
 
         fixture.cluster.getMachine(FAULTY_NODE_ID).pause();
         assertThat(Collections.max(fixture.runLoad(RATE, 2).deliveryMillis)).isBetween(500L, 1000L);
+        assertThat(fixture.sumMetric("delivery_hop_retries", _ -> true)).isPositive();
         // This period includes a probe of the paused relay.
         assertThat(Collections.max(fixture.runLoad(RATE / 8.0, 12).deliveryMillis))
                 .isLessThan(300);
