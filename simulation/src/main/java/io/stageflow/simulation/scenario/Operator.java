@@ -5,6 +5,8 @@ import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.NodeInfo;
 import io.stageflow.simulation.SimulatedMachine;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -17,8 +19,10 @@ final class Operator {
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(1500);
 
     private final ScenarioCluster cluster;
+    private final List<SimulatedMachine<Client>> declaredMachines = new ArrayList<>();
     private int pendingCommandCount;
     private int changeCount;
+    private boolean hasDrainedMachine;
 
     Operator(ScenarioCluster cluster) {
         this.cluster = cluster;
@@ -55,6 +59,7 @@ final class Operator {
                 map -> !map.holdsData(nodeId),
                 _ -> {
                     cluster.retireMachine(machine);
+                    hasDrainedMachine = true;
                     repeatCommand(
                             "remove nodeId=" + nodeId,
                             node -> node.getAdministration().removeNode(nodeId),
@@ -71,11 +76,7 @@ final class Operator {
 
         machine.wipeStorage();
         cluster.retireMachine(machine);
-        return () -> repeatCommand(
-                "declare-lost nodeId=" + machine.getNodeId(),
-                node -> node.getAdministration().declareLost(machine.getNodeId()),
-                _ -> true,
-                _ -> requestJoin());
+        return () -> declareLost(machine, this::requestJoin);
     }
 
     /** Declares {@code machine} lost while it is only paused, and resumes it when its stream may have been sealed. */
@@ -84,6 +85,32 @@ final class Operator {
             return;
         }
         cluster.retireMachine(machine);
+        declareLost(machine, () -> {
+            requestJoin();
+            cluster.simulation.schedule(cluster.drawDuration(RETRY_INTERVAL), machine::resume);
+        });
+    }
+
+    /**
+     * An isolated node cannot tell itself from a sole survivor, so it accepts a declaration. That ends with the node's
+     * removal.
+     */
+    void repeatUnknownDeclarations() {
+        for (SimulatedMachine<Client> declared : declaredMachines) {
+            if (cluster.listMachines().stream()
+                            .allMatch(machine -> machine.isRunning()
+                                    && !machine.getNode()
+                                            .node
+                                            .getMembership()
+                                            .getMap()
+                                            .isLost(declared.getNodeId()))
+                    && hasDrainedMachine) {
+                declareLost(declared, declared::resume);
+            }
+        }
+    }
+
+    private void declareLost(SimulatedMachine<Client> machine, Runnable onDeclared) {
         repeatCommand(
                 "declare-lost nodeId=" + machine.getNodeId(),
                 node -> {
@@ -92,8 +119,8 @@ final class Operator {
                 },
                 _ -> true,
                 _ -> {
-                    requestJoin();
-                    cluster.simulation.schedule(cluster.drawDuration(RETRY_INTERVAL), machine::resume);
+                    declaredMachines.add(machine);
+                    onDeclared.run();
                 });
     }
 
