@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.file.NoSuchFileException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,7 @@ public final class SimulatedDisk implements Disk {
     private long capacityBytes = DEFAULT_CAPACITY_BYTES;
     private long reservedBytes;
     private double slowdown = 1;
+    private long slowdownEndNanos = Long.MAX_VALUE;
     private double syncFailureProbability;
     private long syncCount;
     private boolean isWritable = true;
@@ -144,6 +146,13 @@ public final class SimulatedDisk implements Disk {
     /** Multiplies the duration of all operations by {@code factor}. */
     public void setSlowdown(double factor) {
         slowdown = factor;
+        slowdownEndNanos = Long.MAX_VALUE;
+    }
+
+    /** Ends the slowdown after {@code duration}, even within a task, which no event can interrupt. */
+    public void setSlowdown(double factor, Duration duration) {
+        slowdown = factor;
+        slowdownEndNanos = simulation.getNanoTime() + duration.toNanos();
     }
 
     public void setSyncFailureProbability(double probability) {
@@ -260,7 +269,8 @@ public final class SimulatedDisk implements Disk {
     }
 
     private void consumeTime(long durationNanos) {
-        simulation.consumeTime((long) (durationNanos * slowdown));
+        simulation.consumeTime(
+                simulation.getNanoTime() < slowdownEndNanos ? (long) (durationNanos * slowdown) : durationNanos);
     }
 
     private void changeDirectory(String path, Consumer<Map<String, FileContent>> action) {

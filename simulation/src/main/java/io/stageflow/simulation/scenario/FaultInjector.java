@@ -140,7 +140,7 @@ final class FaultInjector {
         Duration duration = cluster.drawDuration(MAX_FAULT_DURATION.dividedBy(1L << random.nextInt(8)));
         cluster.traceEvent(fault + " nodeId=" + machine.getNodeId() + " durationMillis=" + duration.toMillis());
         faultCount++;
-        Runnable recovery = beginFault(fault, machine);
+        Runnable recovery = beginFault(fault, machine, duration);
         pendingRecoveries.add(recovery);
         simulation.schedule(duration, () -> {
             if (pendingRecoveries.remove(recovery)) {
@@ -150,7 +150,7 @@ final class FaultInjector {
     }
 
     /** Returns the action that ends the fault. */
-    private Runnable beginFault(Fault fault, SimulatedMachine<Client> machine) {
+    private Runnable beginFault(Fault fault, SimulatedMachine<Client> machine, Duration duration) {
         int nodeId = machine.getNodeId();
         SimulatedDisk disk = machine.getDisk();
         if (fault == Fault.BIT_FLIP || fault == Fault.FAILED_SYNC) {
@@ -175,7 +175,8 @@ final class FaultInjector {
             case PAUSE -> applyFault(machine::pause, machine::resume);
             case SLOW_CPU ->
                 applyFault(() -> machine.setCpuSlowdown(random.nextInt(10, 500)), () -> machine.setCpuSlowdown(1));
-            case SLOW_DISK -> applyFault(() -> disk.setSlowdown(random.nextInt(10, 2000)), () -> disk.setSlowdown(1));
+            case SLOW_DISK ->
+                applyFault(() -> disk.setSlowdown(random.nextInt(10, 2000), duration), () -> disk.setSlowdown(1));
             case STALLED_DISK -> applyFault(() -> machine.setDiskStalled(true), () -> machine.setDiskStalled(false));
             case FULL_DISK ->
                 applyFault(
