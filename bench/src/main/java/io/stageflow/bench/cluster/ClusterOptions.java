@@ -65,6 +65,14 @@ public final class ClusterOptions {
     @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting of the nodes.")
     List<String> nodeSettings = new ArrayList<>();
 
+    @Option(
+            names = "--users",
+            paramLabel = "COUNT",
+            description =
+                    "Use a user file with this many users and quotas, instead of the synthetic directory (needs openssl).")
+    @Nullable
+    Integer userCount;
+
     public int getNodeCount() {
         return Objects.requireNonNullElse(nodeCount, hosts.isEmpty() ? 5 : hosts.size());
     }

@@ -9,12 +9,13 @@ import java.util.List;
 final class Commands {
     private Commands() {}
 
-    /** Waits for {@code command}, and throws with its output if it fails. */
-    static void runCommand(List<String> command) throws IOException {
+    /** Returns the output of {@code command}, or throws with it if the command fails. */
+    static String runCommand(List<String> command) throws IOException {
         Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
         String output = new String(process.getInputStream().readAllBytes(), UTF_8);
         if (process.onExit().join().exitValue() != 0) {
             throw new IOException(String.join(" ", command) + " failed: " + output.strip());
         }
+        return output;
     }
 }

@@ -15,7 +15,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
  * machine's generator can use many source addresses.
  */
 final class HostLauncher implements NodeLauncher {
-    private static final String DOMAIN = "carabao.test";
+    static final String DOMAIN = "carabao.test";
     private static final int MAILBOX_COUNT = 40_000_000;
 
     private enum Service {
@@ -104,10 +104,6 @@ final class HostLauncher implements NodeLauncher {
                 "node_id=" + nodeId,
                 "data_directory=node-" + nodeId,
                 "hostname=mx" + nodeId + "." + DOMAIN,
-                "directory.type=synthetic",
-                "directory.domain=" + DOMAIN,
-                "directory.mailbox_count=" + MAILBOX_COUNT,
-                "directory.password=" + password,
                 "security.allow_plaintext=true",
                 "tls.certificate_file=certificate.pem",
                 "tls.key_file=key.pem",
@@ -118,6 +114,13 @@ final class HostLauncher implements NodeLauncher {
         for (int memberId = 0; memberId < options.getNodeCount(); memberId++) {
             lines.add("nodes." + memberId + "=" + options.hosts.get(memberId % options.hosts.size()) + ":"
                     + getPort(memberId, Service.TRANSPORT));
+        }
+        if (options.userCount == null) {
+            lines.addAll(List.of(
+                    "directory.type=synthetic",
+                    "directory.domain=" + DOMAIN,
+                    "directory.mailbox_count=" + MAILBOX_COUNT,
+                    "directory.password=" + password));
         }
         lines.addAll(settings);
         return lines;

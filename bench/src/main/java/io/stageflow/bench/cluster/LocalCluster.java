@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The node processes of this machine, in a temporary directory. Methods ignore the ids of nodes on other machines.
@@ -23,6 +24,7 @@ public final class LocalCluster implements AutoCloseable {
     private final ClusterOptions options;
     private final Path directory;
     private final NodeLauncher launcher;
+    private final @Nullable UserFile userFile;
     private final Thread shutdownHook = new Thread(this::stopNodes, "stop-cluster");
     private final Set<Integer> lostNodeIds = new HashSet<>();
     private boolean keepsDirectory;
@@ -44,6 +46,10 @@ public final class LocalCluster implements AutoCloseable {
                         })
                         .toList());
         List<String> settings = new ArrayList<>(List.of("score.signature_files=" + signatureFile));
+        userFile = options.userCount == null ? null : new UserFile(options.userCount, "benchmark");
+        if (userFile != null) {
+            settings.addAll(userFile.writeFile(directory));
+        }
         settings.addAll(options.nodeSettings);
         launcher = options.hosts.isEmpty()
                 ? new LoopbackLauncher(options, settings, directory)
@@ -92,7 +98,8 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public ClusterMonitor openMonitor() throws IOException {
-        return ClusterMonitor.open(directory.resolve("cluster.json"));
+        ClusterMonitor monitor = ClusterMonitor.open(directory.resolve("cluster.json"));
+        return userFile == null ? monitor : new ClusterMonitor(userFile.applyTo(monitor.cluster()));
     }
 
     /** Keeps the nodes' data and logs after {@link #close}, and returns their directory. */
