@@ -28,7 +28,6 @@ import io.stageflow.cluster.rpc.Rpc;
 import io.stageflow.cluster.topology.ClusterAdministration;
 import io.stageflow.cluster.topology.MapStateMachine;
 import io.stageflow.cluster.topology.StopCheck;
-import io.stageflow.control.load.LoadMonitor;
 import io.stageflow.core.graph.BodyReader;
 import io.stageflow.core.graph.DeferredClient;
 import io.stageflow.core.graph.Graph;
@@ -100,7 +99,7 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
                 log,
                 log.getRecordPush(),
                 log::isDiskExhausted,
-                executor::getOfferedLoad,
+                executor::isOverloaded,
                 graph.deferredVertices());
         administration =
                 new ClusterAdministration(environment, rpc, membership, groups, this::isCopysetComplete, log::isFull);
@@ -113,20 +112,10 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
         deferredRunner.start();
         replay.start();
         storeMonitor.start();
-        executor.start(deferredRunner, membership);
+        executor.start(deferredRunner);
         new ReleaseOutbox(environment, groups, log, deferredRunner::findReleasableSequence).start();
         versionActivator.start();
         administration.start();
-        scheduleLoadTick();
-    }
-
-    private void scheduleLoadTick() {
-        EventLoop eventLoop = environment.getEventLoop();
-        long dueNanos = eventLoop.getNanoTime() + LoadMonitor.LOAD_TICK_NANOS;
-        eventLoop.schedule(LoadMonitor.LOAD_TICK_NANOS, () -> {
-            environment.getLoadMonitor().endTick(eventLoop.getNanoTime() - dueNanos);
-            scheduleLoadTick();
-        });
     }
 
     /** Returns why this node is not fully in service, naming the nodes that it awaits. Empty if it is. */

@@ -74,11 +74,12 @@ public final class GraphExecutor<I> {
     }
 
     /** Starts admission and takeover. */
-    public void start(DeferredRunner deferredRunner, Membership membership) {
-        source.start(deferredRunner, membership);
+    public void start(DeferredRunner deferredRunner) {
+        source.start(deferredRunner);
         takeovers.start();
         context.environment().getEventLoop().scheduleRepeatedly(Membership.HEARTBEAT_INTERVAL, () -> {
-            double load = BatchController.computeLoad(source.getOfferedLoad(), deferredRunner.getBacklogAgeNanos());
+            double load =
+                    BatchController.computeLoad(source.isOverloaded() ? 1 : 0, deferredRunner.getBacklogAgeNanos());
             context.log().setSourceLoad(load);
             groups.setSourceLoad(load);
             forwarder.setDeferredBacklogAgeNanos(deferredRunner.getBacklogAgeNanos());
@@ -100,9 +101,9 @@ public final class GraphExecutor<I> {
         return source;
     }
 
-    /** Returns the source's load, and at least 1 while a front end refuses clients. */
-    public double getOfferedLoad() {
-        return source.getOfferedLoad();
+    /** See {@link DurableSource#isOverloaded}. */
+    public boolean isOverloaded() {
+        return source.isOverloaded();
     }
 
     /** Returns why the node admits nothing whatever its load, or null. Thread-safe. */

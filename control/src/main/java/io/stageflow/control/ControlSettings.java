@@ -9,6 +9,60 @@ import java.time.Duration;
 public final class ControlSettings {
     // Load and admission.
 
+    /** The mean interval between two samples of a node's load. journal/admission-cutoff.md. */
+    public static final long LOAD_TICK_NANOS = 50_000_000;
+
+    /** The weight of one tick in the means of the load, and in the window. journal/admission-cutoff.md. */
+    public static final double LOAD_SMOOTHING = 0.1;
+
+    /**
+     * A node whose mean event loop delay exceeds this is starved. Admission keeps the delay below half of it.
+     * journal/cpu-starved-nodes.md.
+     */
+    public static final long STARVATION_DELAY_NANOS = 80_000_000;
+
+    /** Starvation outlasts the delay by this time, because shedding work removes it. journal/cpu-starved-nodes.md. */
+    public static final long STARVATION_HOLD_NANOS = 5_000_000_000L;
+
+    /**
+     * The mean time from a complete body to the end of the stateless stages on an overloaded node. A shorter one leaves
+     * the CPU idle. journal/admission-cutoff.md.
+     */
+    public static final long TARGET_LATENCY_NANOS = 150_000_000;
+
+    /** How often a request waits for an event loop until it is scored. journal/admission-cutoff.md. */
+    public static final int QUEUE_VISIT_COUNT = 8;
+
+    /** Admission closes when most accepted requests wait longer for their partitions. journal/admission-cutoff.md. */
+    public static final long MAX_BACKLOG_AGE_NANOS = 4_000_000_000L;
+
+    /** The smallest admission window, in requests. journal/admission-cutoff.md. */
+    public static final int MIN_WINDOW_SIZE = 16;
+
+    /** The window to which an idle node returns, which sets the burst that it admits. journal/admission-cutoff.md. */
+    public static final int INITIAL_WINDOW_SIZE = 128;
+
+    /**
+     * The change of the cutoff per tick and unit of error. A window that is filled twice raises it by one priority step
+     * in 0.4 s. journal/admission-cutoff.md.
+     */
+    public static final double CUTOFF_GAIN = 0.02;
+
+    /**
+     * A client holds the window for at most twice this time while its request arrives. Keys get their shares per such
+     * interval. journal/admission-cutoff.md.
+     */
+    public static final long RESERVATION_INTERVAL_NANOS = 250_000_000;
+
+    /** The share of admissions beyond which a key has the lowest priority. journal/admission-window.md. */
+    public static final double MAX_KEY_SHARE = 0.03;
+
+    /**
+     * The CPU time per core that a deferred stage may postpone. With its reads and merges, that drains in 5 minutes at
+     * half of peak. journal/admission-cutoff.md.
+     */
+    public static final long MAX_DEFERRED_WORK_NANOS = 40_000_000_000L;
+
     // Peer selection.
 
     /** Moving work costs CPU on two nodes, so the peer must be this many times faster. journal/peer-health.md. */

@@ -20,6 +20,7 @@ public final class SimulatedMachine<N> {
     final SimulatedNetwork.Endpoint endpoint;
     final Set<Mechanism> disabledMechanisms = EnumSet.noneOf(Mechanism.class);
     int coreCount = 1;
+    boolean sharesCores;
     long memoryBudgetBytes = 256L << 20;
     double cpuSlowdown = 1;
     long wallClockOffsetMillis = 1_800_000_000_000L;
@@ -189,6 +190,14 @@ public final class SimulatedMachine<N> {
     /** Takes effect at the next start. */
     public void setCoreCount(int coreCount) {
         this.coreCount = coreCount;
+    }
+
+    /**
+     * From the next start, the event loop and the workers compete for the cores, instead of having one each. That shows
+     * the effects of CPU saturation, but takes more events, and a pause does not stop the workers.
+     */
+    public void setSharesCores(boolean sharesCores) {
+        this.sharesCores = sharesCores;
     }
 
     public void setMemoryBudgetBytes(long memoryBudgetBytes) {

@@ -50,6 +50,7 @@ public final class SimulatedProcess implements NodeEnvironment, EventLoop {
     private final SplittableRandom random;
     private final long nanoTimeOrigin;
     private final KeyValueStore store;
+    private final @Nullable SharedCores sharedCores;
     private final Metrics metrics = new Metrics();
     private final LoadMonitor loadMonitor = new LoadMonitor();
     private final List<SimulatedExecutor> executors = new ArrayList<>();
@@ -68,6 +69,7 @@ public final class SimulatedProcess implements NodeEnvironment, EventLoop {
         this.random = simulation.getRandom().split();
         this.nanoTimeOrigin = random.nextLong(-1L << 50, 1L << 50);
         this.store = new WriteBackStore(machine.getKeyValueStore(), MemoryShare.STORE_CACHE.getBytes(this));
+        this.sharedCores = machine.sharesCores ? new SharedCores(simulation, this, machine.coreCount) : null;
         executors.add(new SimulatedExecutor(simulation, this, machine.coreCount, () -> 0, () -> isPaused));
     }
 
@@ -77,7 +79,11 @@ public final class SimulatedProcess implements NodeEnvironment, EventLoop {
      */
     public static void consumeCpu(NodeEnvironment environment, long durationNanos) {
         SimulatedProcess process = (SimulatedProcess) environment.getEventLoop();
-        process.simulation.consumeTime((long) (durationNanos * process.machine.cpuSlowdown));
+        long cpuNanos = (long) (durationNanos * process.machine.cpuSlowdown);
+        process.simulation.consumeTime(
+                process.isOnEventLoop && process.sharedCores != null
+                        ? process.sharedCores.chargeEventLoop(cpuNanos)
+                        : cpuNanos);
     }
 
     /** Makes the current task of {@code environment} wait for {@code durationNanos}, as for an external service. */
@@ -115,7 +121,7 @@ public final class SimulatedProcess implements NodeEnvironment, EventLoop {
 
     @Override
     public TaskExecutor getWorkers() {
-        return executors.getFirst();
+        return sharedCores != null ? sharedCores : executors.getFirst();
     }
 
     @Override

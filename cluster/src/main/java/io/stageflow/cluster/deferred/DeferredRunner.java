@@ -18,15 +18,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.DoubleSupplier;
 
 /** The deferred stages of one node. Owned by the event loop; {@link #getClient} is thread-safe. */
 public final class DeferredRunner {
     private final Map<String, StageDriver> drivers = new LinkedHashMap<>();
 
-    /**
-     * Creates the runner; {@code sourceLoad} is the used fraction of the admission window, and near 1 under overload.
-     */
+    /** The stages yield to new requests while {@code isOverloaded}. */
     public DeferredRunner(
             NodeEnvironment environment,
             Rpc rpc,
@@ -36,13 +33,13 @@ public final class DeferredRunner {
             BodyReader bodyReader,
             RecordPush recordPush,
             BooleanSupplier isDiskExhausted,
-            DoubleSupplier sourceLoad,
+            BooleanSupplier isOverloaded,
             List<Graph.DeferredVertex> vertices) {
         for (Graph.DeferredVertex vertex : vertices) {
             DeferredContext context =
                     new DeferredContext(environment, rpc, membership, outputs, recordPush, isDiskExhausted, vertex);
             long memoryBytes = MemoryShare.DEFERRED_STAGES.getBytes(environment) / vertices.size();
-            drivers.put(vertex.name(), new StageDriver(context, groups, bodyReader, sourceLoad, memoryBytes));
+            drivers.put(vertex.name(), new StageDriver(context, groups, bodyReader, isOverloaded, memoryBytes));
         }
         rpc.registerHandler(
                 DeferredMethods.GET_COVERAGE,

@@ -185,9 +185,9 @@ final class RangeProcessor {
                     || !hasRoom(batch, outputs.get(addedCount), readItems.isEmpty() ? 1 : 2)
                     || (readItems.isEmpty() && context.getNanoTime() - deadlineNanos > 0)) {
                 return selectExecutor(stage.isBlocking()).submit(priority, () -> {
-                    long startNanos = context.getNanoTime();
+                    long startNanos = readCostClock();
                     List<DeferredStore.Result> results = batch.finishBatch();
-                    workerNanos += context.getNanoTime() - startNanos;
+                    workerNanos += readCostClock() - startNanos;
                     return results;
                 });
             }
@@ -252,9 +252,10 @@ final class RangeProcessor {
             return stage.isBlocking() || (body != null && body.getSizeBytes() > Body.CHUNK_SIZE_BYTES);
         }
 
-        /** Runs off the event loop, and returns its duration. */
+        /** Runs off the event loop, and returns its cost. */
         private long processItems(DeferredBatch batch, boolean isBlocking) throws IOException {
             long startNanos = context.getNanoTime();
+            long startCostNanos = readCostClock();
             do {
                 processItem(batch, readItems.remove());
                 addedCount++;
@@ -263,7 +264,12 @@ final class RangeProcessor {
                     && hasRoom(batch, readItems.element().output(), 2)
                     && context.getNanoTime() - startNanos
                             < (priority == Priority.ACCEPTED ? TASK_NANOS : LOW_PRIORITY_TASK_NANOS));
-            return context.getNanoTime() - startNanos;
+            return readCostClock() - startCostNanos;
+        }
+
+        /** A thread of low priority waits for the CPU most of the time, which is not a cost of its stage. */
+        private long readCostClock() {
+            return stage.isBlocking() ? context.getNanoTime() : environment.getThreadCpuNanos();
         }
 
         private void processItem(DeferredBatch batch, Item item) throws IOException {

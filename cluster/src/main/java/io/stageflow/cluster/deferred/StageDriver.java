@@ -18,7 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.DoubleSupplier;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /**
@@ -34,7 +34,7 @@ final class StageDriver implements DeferredClient {
     private final DeferredContext context;
     private final NodeEnvironment environment;
     private final RaftGroups groups;
-    private final DoubleSupplier sourceLoad;
+    private final BooleanSupplier isOverloaded;
     private final Map<Integer, OutputHistory> histories = new TreeMap<>();
     private final Map<Integer, RangeScheduler> schedulers = new TreeMap<>();
     private List<List<Integer>> holderOrders = List.of();
@@ -46,12 +46,12 @@ final class StageDriver implements DeferredClient {
             DeferredContext context,
             RaftGroups groups,
             BodyReader bodyReader,
-            DoubleSupplier sourceLoad,
+            BooleanSupplier isOverloaded,
             long memoryBytes) {
         this.context = context;
         this.environment = context.environment();
         this.groups = groups;
-        this.sourceLoad = sourceLoad;
+        this.isOverloaded = isOverloaded;
         this.store = new LocalStore(context, memoryBytes / 5);
         this.processor = new RangeProcessor(context, bodyReader, memoryBytes * 3 / 5);
         String[] labels = {"stage", context.vertex().name()};
@@ -156,7 +156,6 @@ final class StageDriver implements DeferredClient {
         long recentCount = 0;
         long excessCount = 0;
         excessAgeNanos = 0;
-        long newOutputCount = 0;
         backlogAgeNanos = 0;
         for (int partitionId : partitionIds) {
             long lastSequence = context.outputs().getLastSequence(partitionId);
@@ -168,9 +167,6 @@ final class StageDriver implements DeferredClient {
             RangeScheduler scheduler = schedulers.computeIfAbsent(
                     partitionId,
                     _ -> new RangeScheduler(context, partitionId, holderOrders.get(partitionId), history, deferral));
-            // A new leader inherits the backlog, which is not intake.
-            newOutputCount +=
-                    scheduler.coverage.getLastSequence() == 0 ? 0 : lastSequence - scheduler.coverage.getLastSequence();
             scheduler.setLastSequence(lastSequence);
             if (scheduler.coverage.isReady()) {
                 SequenceSet excess = scheduler.findExcessBacklog();
@@ -183,17 +179,18 @@ final class StageDriver implements DeferredClient {
                 backlogAgeNanos = Math.max(backlogAgeNanos, scheduler.getAgeNanos(uncovered));
             }
         }
-        double load = environment.isEnabled(Mechanism.DEFERRAL) ? sourceLoad.getAsDouble() : 0;
+        deferral.recordCpuTime(nowNanos, environment.getProcessCpuNanos());
         deferral.updateState(
-                TICK_INTERVAL.toNanos(),
-                load,
-                new DeferralController.Backlog(totalCount, recentCount, excessCount),
-                newOutputCount);
-        // The oldest backlog has the first claim on the members' credits.
+                environment.isEnabled(Mechanism.DEFERRAL) && isOverloaded.getAsBoolean(),
+                new DeferralController.Backlog(totalCount, recentCount, excessCount));
+        // The partition with the oldest backlog uses the members' credits first.
         schedulers.values().stream()
                 .map(scheduler -> Map.entry(-scheduler.getAgeNanos(scheduler.findRecentBacklog()), scheduler))
                 .sorted(Map.Entry.comparingByKey())
-                .forEach(entry -> entry.getValue().onTick());
+                .forEach(entry -> {
+                    entry.getValue().onTick();
+                    deferral.endSample();
+                });
     }
 
     /**

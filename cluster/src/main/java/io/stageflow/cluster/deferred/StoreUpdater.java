@@ -123,14 +123,14 @@ final class StoreUpdater {
         pendingUpdates.add(() -> Futures.handleResult(
                 environment,
                 executor.submit(priority, () -> {
-                    long startNanos = context.getNanoTime();
+                    long startNanos = environment.getThreadCpuNanos();
                     try {
                         update.applyTo(session.store);
                     } catch (RuntimeException failure) {
                         // The same results go to two members, so a defect here would stop both.
                         throw new IOException("the update failed: " + failure, failure);
                     }
-                    return context.getNanoTime() - startNanos;
+                    return environment.getThreadCpuNanos() - startNanos;
                 }),
                 elapsedNanos -> {
                     session.version++;

@@ -50,6 +50,16 @@ public interface NodeEnvironment {
 
     LoadMonitor getLoadMonitor();
 
+    /** Returns the CPU time of the process per core, from an arbitrary origin. */
+    default long getProcessCpuNanos() {
+        return getEventLoop().getNanoTime();
+    }
+
+    /** Returns the CPU time of the current thread, from an arbitrary origin. */
+    default long getThreadCpuNanos() {
+        return getEventLoop().getNanoTime();
+    }
+
     default Compression getBodyCompression() {
         return Compression.DEFAULT;
     }

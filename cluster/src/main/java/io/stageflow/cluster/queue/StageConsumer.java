@@ -54,6 +54,10 @@ final class StageConsumer<I, O> {
                 .build();
     }
 
+    long getQueueDelayNanos() {
+        return (long) runner.getExpectedWaitNanos();
+    }
+
     /** Returns the time that an item waits for an external service. */
     long getBlockingNanos() {
         return vertex.stage().isBlocking() ? (long) runner.getServiceNanosPerItem() : 0;

@@ -82,10 +82,10 @@ public final class StatelessPipeline<I> {
                 .sum();
     }
 
-    /** Returns the interval between items that this node's stages sustain by themselves. */
-    public long getDrainNanosPerItem() {
-        return createReports().stream()
-                .mapToLong(ConsumerReport::getDrainNanosPerItem)
+    /** Returns how long a new item would wait in the queues of this node's stages. */
+    public long getQueueDelayNanos() {
+        return queues.stream()
+                .mapToLong(queue -> queue.getLocalConsumer().getQueueDelayNanos())
                 .sum();
     }
 

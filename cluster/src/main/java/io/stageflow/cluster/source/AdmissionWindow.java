@@ -1,191 +1,108 @@
 package io.stageflow.cluster.source;
 
-import io.stageflow.cluster.io.Mechanism;
 import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.control.ControlSettings;
 import io.stageflow.control.admission.AdmissionController;
+import io.stageflow.control.admission.KeyShares;
+import io.stageflow.control.load.BacklogTracker;
+import io.stageflow.control.load.LoadMonitor;
+import io.stageflow.control.load.NodeLoad;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.scheduler.Clock;
-import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicIntegerArray;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Counts a writer's work in flight against the window of its {@link AdmissionController}.
+ * Counts and times a writer's requests for its {@link LoadMonitor} and {@link AdmissionController}. Owned by the event
+ * loop, except where noted.
  *
- * <p>A request holds a reservation from admission until its body is complete, but for two update intervals at most, so
- * that slow senders do not hold the window. It then holds a slot until it is applied, but for the target delay at most
- * once only its partitions remain, so that a slow partition does not hold the window either.
+ * <p>A request holds a reservation until its body is complete, but for two reservation intervals at most, so that slow
+ * clients do not hold the window. It then holds a slot until the stateless stages are done.
  */
 final class AdmissionWindow {
-    /** Includes about 100 ms that a request lingers in the batches of a saturated node. */
-    private static final Duration MIN_TARGET_DELAY = Duration.ofMillis(300);
+    /** Above deferred work, and below every client. */
+    private static final double OVER_SHARE_KEY_PRIORITY = 1.5 * AdmissionController.PRIORITY_STEP;
 
-    /** A window that stays full is a standing queue, which needs no headroom for bursts. */
-    private static final double MAX_TARGET_REDUCTION_NANOS = 20e6;
-
-    private static final double REDUCTION_START_LOAD = 0.85;
-    private static final double MAX_SAMPLED_LOAD = 1.5;
-    private static final double LOAD_SMOOTHING = 0.05;
-
-    private static final int KEY_BUCKET_COUNT = 4096;
-
-    /** One key may use this share of the window while the node is busy. */
-    private static final double MAX_KEY_SHARE = 0.15;
-
-    /** Below the loads at which front ends refuse connections, so that a flooded key is refused first. */
-    private static final double KEY_REFUSAL_LOAD = 0.4;
-
-    /** A front end refuses connections before it knows their keys, so after that a flooded key gets less. */
-    private static final double CONTENDED_MAX_KEY_SHARE = 0.03;
-
-    private static final double CONTENDED_KEY_REFUSAL_LOAD = 0.2;
-    private static final long CONTENTION_NANOS = 10_000_000_000L;
+    private static final int MAX_TICK_WEIGHT = 10;
 
     /** A committed request. */
     final class Slot {
-        private long startNanos = clock.getNanoTime();
-        private final int earlierSlotCount = slots.size();
-        private final List<String> keys;
-        private boolean isEvictable;
-        private boolean isComplete;
-        private long processedNanos;
-
-        private Slot(List<String> keys) {
-            this.keys = keys;
-        }
+        private final long startNanos = clock.getNanoTime();
+        private BacklogTracker.@Nullable Cohort cohort;
+        private boolean isHeld = true;
 
         /** The request now waits for partitions only. */
         void markProcessed() {
-            isEvictable = true;
-            processedNanos = clock.getNanoTime();
-            if (deliveryLingerNanos > 0 && release()) {
-                lingeringSlots.add(this);
-            }
-        }
-
-        /**
-         * Returns an undelivered request to the window, as if it had just been processed. A delivered one counts only
-         * now, because deliveries complete once per round, and the controller would take that burst for its rate.
-         */
-        private void endLinger(long nowNanos) {
-            if (isComplete) {
-                controller.recordCompletion(processedNanos - startNanos, earlierSlotCount);
-                return;
-            }
-            startNanos += nowNanos - processedNanos;
-            processedNanos = nowNanos;
-            slots.add(this);
-            updateCounts(keys, 1);
+            release();
+            controller.recordCompletion(clock.getNanoTime() - startNanos);
+            cohort = backlog.addRequest();
         }
 
         void complete() {
-            isComplete = true;
-            if (release()) {
-                controller.recordCompletion(clock.getNanoTime() - startNanos, earlierSlotCount);
+            if (cohort != null) {
+                cohort.recordDelivery();
             }
         }
 
-        /** Returns whether the slot was still held. */
-        boolean release() {
-            boolean wasHeld = slots.remove(this);
-            if (wasHeld) {
-                updateCounts(keys, -1);
+        void release() {
+            if (isHeld) {
+                isHeld = false;
+                slotCount.decrementAndGet();
             }
-            return wasHeld;
         }
     }
 
     private final Clock clock;
-    private final boolean isEvictionEnabled;
-
-    // Owned by the event loop.
-    private final AdmissionController controller;
-    private final Set<Slot> slots = new LinkedHashSet<>();
-    private final ArrayDeque<Slot> lingeringSlots = new ArrayDeque<>();
-    private long deliveryLingerNanos;
-    private double meanLoad;
-
-    // Read by any thread.
-    private final AtomicIntegerArray slotCountsByKeyHash = new AtomicIntegerArray(KEY_BUCKET_COUNT);
-    private final AtomicIntegerArray admissionCountsByKeyHash = new AtomicIntegerArray(KEY_BUCKET_COUNT);
+    private final LoadMonitor monitor;
+    private final AdmissionController controller = new AdmissionController();
+    private final BacklogTracker backlog = new BacklogTracker();
+    private final KeyShares keyShares = new KeyShares();
+    private final AtomicInteger slotCount = new AtomicInteger();
     private volatile AtomicInteger currentReservations = new AtomicInteger();
     private volatile AtomicInteger previousReservations = new AtomicInteger();
-    private volatile int slotCount;
-    private volatile int size;
-
-    /**
-     * Whether the oldest request of a busy window has exceeded the target delay, which shows before the window has
-     * adapted.
-     */
-    private volatile boolean isDelayed;
-
-    private volatile long lastRefusalNanos;
-
-    private volatile boolean isContended;
+    private long intervalStartNanos;
+    private long previousDelayNanos;
 
     AdmissionWindow(NodeEnvironment environment) {
-        this.clock = environment.getEventLoop();
-        this.isEvictionEnabled = environment.isEnabled(Mechanism.PARTITION_REFUSAL);
-        this.controller = new AdmissionController(clock.getNanoTime(), MIN_TARGET_DELAY);
-        this.size = controller.getWindowSize();
-        this.lastRefusalNanos = clock.getNanoTime() - CONTENTION_NANOS;
-
+        clock = environment.getEventLoop();
+        monitor = environment.getLoadMonitor();
+        intervalStartNanos = clock.getNanoTime();
         Metrics metrics = environment.getMetrics();
-        metrics.registerGauge("admission_window_requests", "Size of the admission window", () -> size);
+        metrics.registerGauge("admission_window_requests", "Size of the admission window", this::getSize);
+        metrics.registerGauge("admission_in_flight_requests", "Requests that hold the window", this::getInFlightCount);
+        metrics.registerGauge("admission_cutoff_priority", "The priority that a request must exceed", this::getCutoff);
         metrics.registerGauge(
-                "admission_in_flight_requests", "Committed requests that hold the window", () -> slotCount);
+                "event_loop_delay_seconds",
+                "Time that ready work waits for an event loop",
+                () -> (double) monitor.getLoad().eventLoopDelayNanos() / 1e9);
         metrics.registerGauge(
                 "admission_target_delay_seconds",
                 "Time in which the window should drain",
-                () -> (double) controller.getTargetDelayNanos() / 1e9);
+                () -> controller.getTargetLatencyNanos() / 1e9);
     }
 
     /** Thread-safe. */
     int getSize() {
-        return size;
+        return controller.getWindowSize();
     }
 
     /** Thread-safe. */
-    double getLoad() {
-        return (double) (slotCount + getReservationCount()) / size;
+    double getCutoff() {
+        return controller.computeCutoff(getInFlightCount());
     }
 
-    /**
-     * Returns false if {@code key} is flooded. A request takes its slot only after its body, so the admissions of the
-     * current interval have the same limit as the slots. Thread-safe.
-     */
+    /** Thread-safe. */
+    boolean isOverloaded() {
+        return controller.isOverloaded();
+    }
+
+    /** Returns false if {@code key} has had its share, and other requests need the capacity. Thread-safe. */
     boolean admitKey(String key) {
-        if (isKeyFlooded(key)) {
+        if (keyShares.exceedsShare(key) && getCutoff() >= OVER_SHARE_KEY_PRIORITY) {
             return false;
         }
-        admissionCountsByKeyHash.incrementAndGet(findBucket(key));
+        keyShares.recordAdmission(key);
         return true;
-    }
-
-    private boolean isKeyFlooded(String key) {
-        int bucket = findBucket(key);
-        int keySlotCount = Math.max(slotCountsByKeyHash.get(bucket), admissionCountsByKeyHash.get(bucket));
-        double maxShare = isContended ? CONTENDED_MAX_KEY_SHARE : MAX_KEY_SHARE;
-        return keySlotCount >= Math.max(AdmissionController.MIN_WINDOW_SIZE, maxShare * (isDelayed ? slotCount : size))
-                && (isDelayed || getLoad() >= (isContended ? CONTENDED_KEY_REFUSAL_LOAD : KEY_REFUSAL_LOAD));
-    }
-
-    /** Records that a front end refused a client. Thread-safe. */
-    void recordRefusal() {
-        lastRefusalNanos = clock.getNanoTime();
-    }
-
-    /** Whether the window has been nearly full for about a second. */
-    boolean isPersistentlyFull() {
-        return meanLoad > REDUCTION_START_LOAD;
-    }
-
-    long getNanosSinceRefusal() {
-        return clock.getNanoTime() - lastRefusalNanos;
     }
 
     /** Adds a reservation and returns the counter to decrement when it ends. Thread-safe. */
@@ -195,76 +112,38 @@ final class AdmissionWindow {
         return reservations;
     }
 
-    /**
-     * Sets how long a processed request stays outside the window. A large cluster delays deliveries on purpose, which
-     * is not load.
-     */
-    void setDeliveryLingerNanos(long deliveryLingerNanos) {
-        this.deliveryLingerNanos = deliveryLingerNanos;
+    Slot acquireSlot() {
+        slotCount.incrementAndGet();
+        return new Slot();
     }
 
-    Slot acquireSlot(List<String> keys) {
-        Slot slot = new Slot(keys);
-        slots.add(slot);
-        updateCounts(keys, 1);
-        return slot;
-    }
-
-    /**
-     * Ends an update interval. A {@code backlogPressure} between 1 and 2 closes the window gradually, which frees CPU
-     * for a deferred stage that has exceeded its backlog cap.
-     */
-    void updateSize(long blockingNanos, long drainNanosPerItem, double backlogPressure) {
+    /** See {@link NodeLoad} and {@link AdmissionController#endTick} for the parameters. */
+    void endTick(
+            long timerDelayNanos,
+            long stageDelayNanos,
+            double memoryShare,
+            long blockingNanos,
+            double deferredPressure) {
         long nowNanos = clock.getNanoTime();
-        while (!lingeringSlots.isEmpty() && nowNanos - lingeringSlots.getFirst().processedNanos > deliveryLingerNanos) {
-            lingeringSlots.removeFirst().endLinger(nowNanos);
+        long backlogAgeNanos = backlog.updateAgeNanos(nowNanos);
+        // A slow event loop has few ticks, so each counts several times. A pause delays only one, which counts once.
+        int tickCount = Math.clamp(
+                Math.min(timerDelayNanos, previousDelayNanos) / ControlSettings.LOAD_TICK_NANOS, 1, MAX_TICK_WEIGHT);
+        previousDelayNanos = timerDelayNanos;
+        for (int tick = 0; tick < tickCount; tick++) {
+            NodeLoad load =
+                    monitor.endTick(timerDelayNanos, getInFlightCount(), stageDelayNanos, backlogAgeNanos, memoryShare);
+            controller.endTick(load, getInFlightCount(), blockingNanos, deferredPressure);
         }
-        if (isEvictionEnabled && !slots.isEmpty()) {
-            long maxAgeNanos = controller.getTargetDelayNanos();
-            for (Slot slot : slots.stream()
-                    .takeWhile(slot -> nowNanos - slot.startNanos > maxAgeNanos)
-                    .filter(slot -> slot.isEvictable && nowNanos - slot.processedNanos > maxAgeNanos)
-                    .toList()) {
-                slot.release();
-                controller.recordEviction();
-            }
-        }
-        isContended = getNanosSinceRefusal() < CONTENTION_NANOS;
-        meanLoad += LOAD_SMOOTHING * (Math.min(getLoad(), MAX_SAMPLED_LOAD) - meanLoad);
-        double fullness = Math.clamp((meanLoad - REDUCTION_START_LOAD) / (1 - REDUCTION_START_LOAD), 0, 1);
-        controller.setMinTargetDelay(MIN_TARGET_DELAY.minusNanos((long) (fullness * MAX_TARGET_REDUCTION_NANOS)));
-        // While refusing a flooded key drains the delay, a smaller window would only refuse the other keys.
-        isDelayed = slots.size() > size / 4
-                && nowNanos - slots.iterator().next().startNanos > controller.getTargetDelayNanos();
-        boolean isFloodDraining = isDelayed
-                && slots.stream()
-                                .filter(slot -> isKeyFlooded(slot.keys.getFirst()))
-                                .count()
-                        > slots.size() * MAX_KEY_SHARE;
-        controller.updateWindow(
-                nowNanos, isFloodDraining ? 0 : slots.size(), getReservationCount(), blockingNanos, drainNanosPerItem);
-        double openShare = Math.clamp(2 - backlogPressure, 0, 1);
-        size = Math.max(
-                AdmissionController.MIN_WINDOW_SIZE, (int) (controller.getWindowSize() * openShare * openShare));
-        for (int bucket = 0; bucket < KEY_BUCKET_COUNT; bucket++) {
-            admissionCountsByKeyHash.setPlain(bucket, 0);
-        }
-        previousReservations = currentReservations;
-        currentReservations = new AtomicInteger();
-    }
-
-    private int getReservationCount() {
-        return currentReservations.get() + previousReservations.get();
-    }
-
-    private void updateCounts(List<String> keys, int delta) {
-        slotCount = slots.size();
-        for (String key : keys) {
-            slotCountsByKeyHash.addAndGet(findBucket(key), delta);
+        if (nowNanos - intervalStartNanos >= ControlSettings.RESERVATION_INTERVAL_NANOS) {
+            intervalStartNanos = nowNanos;
+            keyShares.endInterval();
+            previousReservations = currentReservations;
+            currentReservations = new AtomicInteger();
         }
     }
 
-    private static int findBucket(String key) {
-        return Math.floorMod(key.hashCode(), KEY_BUCKET_COUNT);
+    private int getInFlightCount() {
+        return slotCount.get() + currentReservations.get() + previousReservations.get();
     }
 }

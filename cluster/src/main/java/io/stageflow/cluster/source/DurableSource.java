@@ -7,15 +7,15 @@ import io.stageflow.cluster.delivery.UndeliveredRequest;
 import io.stageflow.cluster.io.Mechanism;
 import io.stageflow.cluster.io.MemoryShare;
 import io.stageflow.cluster.io.NodeEnvironment;
-import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.partition.PartitionClient;
 import io.stageflow.cluster.queue.ExecutionContext;
-import io.stageflow.control.admission.AdmissionController;
+import io.stageflow.control.ControlSettings;
 import io.stageflow.core.graph.Admission;
 import io.stageflow.core.graph.OverloadReason;
 import io.stageflow.core.graph.Source;
 import io.stageflow.core.graph.SourceSession;
 import io.stageflow.core.graph.Upload;
+import io.stageflow.core.scheduler.EventLoop;
 import java.nio.ByteBuffer;
 import java.util.EnumMap;
 import java.util.List;
@@ -30,15 +30,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides which requests a node admits. Thread-safe: the event loop publishes its state once per update interval. */
 public final class DurableSource<I> implements Source<I> {
-    /** The deliveries that may wait for one partition, in windows. An election takes about five target delays. */
-    private static final int MAX_PARTITION_WINDOW_COUNT = 2;
+    /** The deliveries that may wait for one partition, in windows. That covers their linger and an election. */
+    private static final int MAX_PARTITION_WINDOW_COUNT = 16;
 
     private static final int MIN_PARTITION_QUEUE_LIMIT = 512;
-
-    /** A refusal marks the node as overloaded for this long, so that deferred work does not cause the next one. */
-    private static final long OVERLOAD_NANOS = 2_000_000_000;
-
-    private static final long STARVED_OVERLOAD_NANOS = 5_000_000_000L;
 
     private final ExecutionContext<I> context;
     private final AdmissionWindow window;
@@ -49,9 +44,6 @@ public final class DurableSource<I> implements Source<I> {
     private final boolean isPartitionRefusalEnabled;
     private final Map<OverloadReason, LongAdder> refusalCounts = new EnumMap<>(OverloadReason.class);
     private volatile @Nullable OverloadReason closedReason = OverloadReason.NOT_READY;
-
-    /** Even the smallest window would take most of a CPU-starved node, so under overload it admits nothing. */
-    private volatile boolean isSheddingAll;
 
     public DurableSource(ExecutionContext<I> context) {
         this.context = context;
@@ -79,24 +71,31 @@ public final class DurableSource<I> implements Source<I> {
         }
     }
 
-    public void start(DeferredRunner deferredRunner, Membership membership) {
-        context.environment().getEventLoop().scheduleRepeatedly(AdmissionController.UPDATE_INTERVAL, () -> {
-            buffers.reclaimMemory();
-            window.setDeliveryLingerNanos(context.router().getExtraLingerNanos());
-            window.updateSize(
-                    context.pipeline().getBlockingNanos(),
-                    context.pipeline().getDrainNanosPerItem(),
-                    deferredRunner.getBacklogPressure());
-            context.router()
-                    .updateBehindPartitions(
-                            Math.max(MIN_PARTITION_QUEUE_LIMIT, MAX_PARTITION_WINDOW_COUNT * window.getSize()));
-
-            isSheddingAll = isAdmissionControlEnabled
-                    && membership.isLocalNodeCpuStarved()
-                    && window.getNanosSinceRefusal() < STARVED_OVERLOAD_NANOS;
-            closedReason =
-                    context.pipeline().isAvailable() ? context.log().checkWritable() : OverloadReason.STAGE_UNAVAILABLE;
+    /** Starts the ticks. Their intervals are random, because a fixed one can lock onto the period of a CPU quota. */
+    public void start(DeferredRunner deferredRunner) {
+        EventLoop eventLoop = context.environment().getEventLoop();
+        long intervalNanos = ControlSettings.LOAD_TICK_NANOS / 2
+                + context.environment().getRandom().nextLong(ControlSettings.LOAD_TICK_NANOS);
+        long dueNanos = eventLoop.getNanoTime() + intervalNanos;
+        eventLoop.schedule(intervalNanos, () -> {
+            endTick(eventLoop.getNanoTime() - dueNanos, Math.max(0, deferredRunner.getBacklogPressure() - 1));
+            start(deferredRunner);
         });
+    }
+
+    private void endTick(long timerDelayNanos, double deferredPressure) {
+        buffers.reclaimMemory();
+        window.endTick(
+                timerDelayNanos,
+                context.pipeline().getQueueDelayNanos(),
+                memory.getLoad(),
+                context.pipeline().getBlockingNanos(),
+                deferredPressure);
+        context.router()
+                .updateBehindPartitions(
+                        Math.max(MIN_PARTITION_QUEUE_LIMIT, MAX_PARTITION_WINDOW_COUNT * window.getSize()));
+        closedReason =
+                context.pipeline().isAvailable() ? context.log().checkWritable() : OverloadReason.STAGE_UNAVAILABLE;
     }
 
     /** Returns why the node admits nothing whatever its load, or null. */
@@ -104,21 +103,14 @@ public final class DurableSource<I> implements Source<I> {
         return closedReason;
     }
 
-    /**
-     * Returns the load, and at least 1 while clients are refused: refusals at connect can keep the window half empty.
-     */
-    public double getOfferedLoad() {
-        return Math.max(getLoad(), window.getNanosSinceRefusal() < OVERLOAD_NANOS ? 1 : 0);
-    }
-
-    @Override
-    public void reportRefusal() {
-        window.recordRefusal();
+    /** Whether new requests need all of the node's capacity, so that deferred work must yield. */
+    public boolean isOverloaded() {
+        return isAdmissionControlEnabled && window.isOverloaded();
     }
 
     @Override
     public boolean isCpuStarved() {
-        return isSheddingAll;
+        return context.environment().getLoadMonitor().getLoad().isStarved();
     }
 
     public Stream<UndeliveredRequest> streamUndeliveredRequests() {
@@ -128,10 +120,10 @@ public final class DurableSource<I> implements Source<I> {
     @Override
     public double getLoad() {
         // A full disk or an unavailable stage is reported per request, where the protocol can name the cause.
-        if (closedReason == OverloadReason.NOT_READY || isSheddingAll || memory.getLoad() >= 1) {
+        if (closedReason == OverloadReason.NOT_READY || memory.getLoad() >= 1) {
             return Double.POSITIVE_INFINITY;
         }
-        return isAdmissionControlEnabled ? Math.max(window.getLoad(), memory.getLoad()) : 0;
+        return isAdmissionControlEnabled ? window.getCutoff() : 0;
     }
 
     @Override
@@ -152,33 +144,47 @@ public final class DurableSource<I> implements Source<I> {
 
     @Override
     public SourceSession<I> openSession() {
-        RequestWriter<I>.Session session = writer.openSession();
-        return (declaredSizeBytes, maxLoad) -> {
-            OverloadReason reason = checkCapacity(maxLoad);
-            if (reason == null && declaredSizeBytes > BodyMemory.SMALL_BODY_SIZE_BYTES && memory.isNearlyExhausted()) {
-                reason = OverloadReason.MEMORY_FULL;
-            }
-            return reason == null
-                    ? new Admission.Admitted<>(new SourceUpload(session))
-                    : new Admission.Refused<>(countRefusal(reason));
-        };
+        return new Session();
     }
 
-    private @Nullable OverloadReason checkCapacity(double maxLoad) {
+    private @Nullable OverloadReason checkCapacity(long declaredSizeBytes, double priority) {
         OverloadReason reason = closedReason;
         if (reason != null) {
             return reason;
         }
-        if (memory.getLoad() >= 1) {
+        if (memory.getLoad() >= 1
+                || (declaredSizeBytes > BodyMemory.SMALL_BODY_SIZE_BYTES && memory.isNearlyExhausted())) {
             return OverloadReason.MEMORY_FULL;
         }
-        return getLoad() < Math.min(maxLoad, SourceSession.MAX_LOAD) ? null : OverloadReason.WINDOW_FULL;
+        return getLoad() < Math.min(priority, SourceSession.MAX_LOAD) ? null : OverloadReason.WINDOW_FULL;
     }
 
     private OverloadReason countRefusal(OverloadReason reason) {
         Objects.requireNonNull(refusalCounts.get(reason)).increment();
 
         return reason;
+    }
+
+    private final class Session implements SourceSession<I> {
+        private final RequestWriter<I>.Session writerSession = writer.openSession();
+        private @Nullable AtomicInteger reservations;
+
+        @Override
+        public void setRequestExpected(boolean isExpected) {
+            if (reservations != null) {
+                reservations.decrementAndGet();
+            }
+            reservations = isExpected ? window.addReservation() : null;
+        }
+
+        @Override
+        public Admission<I> admitRequest(long declaredSizeBytes, double priority) {
+            setRequestExpected(false);
+            OverloadReason reason = checkCapacity(declaredSizeBytes, priority);
+            return reason == null
+                    ? new Admission.Admitted<>(new SourceUpload(writerSession))
+                    : new Admission.Refused<>(countRefusal(reason));
+        }
     }
 
     private final class SourceUpload implements Upload<I> {

@@ -200,7 +200,7 @@ final class RequestWriter<I> {
         OwnRequest(MessageId messageId, List<String> keys, int tailSizeBytes, Runnable appliedCallback) {
             super(messageId);
             this.appliedCallback = appliedCallback;
-            slot = window.acquireSlot(keys);
+            slot = window.acquireSlot();
             this.keys = keys;
             heldBytes = tailSizeBytes; // The BodyBuffer has counted these bytes.
             setHeldBytes(getOverheadBytes() + tailSizeBytes);

@@ -1,60 +1,63 @@
 package io.stageflow.cluster.deferred;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
+import io.stageflow.control.ControlSettings;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class DeferralControllerTest {
-    private static final long TICK_NANOS = 200_000_000;
     private static final int OUTPUTS_PER_TICK = 200;
     private final DeferralController controller = new DeferralController();
     private long deferredCount;
     private long excessCount;
 
+    DeferralControllerTest() {
+        IntStream.range(0, 200).forEach(_ -> controller.recordCost(1000, 1000 * 500_000L));
+    }
+
     @Test
     void holdsTheBacklogWhenContentionChangesTheMeasuredCost() {
-        runOverload(200, 500_000, true);
+        runOverload(400, 500_000, true);
         long cappedCount = deferredCount;
         runOverload(200, 5_000_000, true);
         runOverload(200, 50_000, true);
-        assertThat(deferredCount).isEqualTo(cappedCount).isBetween(135_000L, 140_000L);
+        assertThat(deferredCount)
+                .isEqualTo(cappedCount)
+                .isCloseTo(ControlSettings.MAX_DEFERRED_WORK_NANOS / 500_000, withinPercentage(1));
         assertThat(controller.getPressure()).isEqualTo(1);
     }
 
     @Test
     void raisesThePressureAboveOneWhenTheStageFallsBehind() {
         runOverload(400, 500_000, true);
-        runOverload(12, 500_000, false);
+        runOverload((int) (ControlSettings.MAX_DEFERRED_WORK_NANOS / 1e10), 500_000, false);
         assertThat(controller.getPressure()).isBetween(1.4, 1.6);
     }
 
     @Test
     void defersAgainOnceHalfOfTheBacklogIsGone() {
-        runOverload(200, 500_000, true);
+        runOverload(400, 500_000, true);
         deferredCount = 40_000;
         runOverload(10, 500_000, true);
         assertThat(deferredCount).isEqualTo(50_000);
     }
 
     @Test
-    void endsTheOverloadAtTheLoadOfBatchingAlone() {
-        runOverload(5, 500_000, true);
+    void samplesTheCostOfAGrowingBacklog() {
+        runOverload(49, 500_000, true);
         assertThat(controller.isOverloaded()).isTrue();
-        for (int tick = 0; tick < 10; tick++) {
-            controller.updateState(
-                    TICK_NANOS, 0.6, new DeferralController.Backlog(deferredCount, deferredCount, 0), OUTPUTS_PER_TICK);
-        }
+        controller.updateState(true, new DeferralController.Backlog(50_000, 50_000, 0));
         assertThat(controller.isOverloaded()).isFalse();
+        controller.endSample();
+        assertThat(controller.isOverloaded()).isTrue();
     }
 
     private void runOverload(int seconds, long costNanos, boolean isProcessing) {
         for (int tick = 0; tick < 5 * seconds; tick++) {
             long totalCount = deferredCount + excessCount;
-            controller.updateState(
-                    TICK_NANOS,
-                    1,
-                    new DeferralController.Backlog(totalCount, totalCount, excessCount),
-                    OUTPUTS_PER_TICK);
+            controller.updateState(true, new DeferralController.Backlog(totalCount, totalCount, excessCount));
             if (!controller.isAtCap()) {
                 deferredCount += OUTPUTS_PER_TICK;
             } else if (isProcessing) {

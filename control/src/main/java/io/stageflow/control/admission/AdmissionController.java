@@ -1,149 +1,152 @@
 package io.stageflow.control.admission;
 
-import java.time.Duration;
+import static io.stageflow.control.ControlSettings.CUTOFF_GAIN;
+import static io.stageflow.control.ControlSettings.INITIAL_WINDOW_SIZE;
+import static io.stageflow.control.ControlSettings.LOAD_SMOOTHING;
+import static io.stageflow.control.ControlSettings.LOAD_TICK_NANOS;
+import static io.stageflow.control.ControlSettings.MAX_BACKLOG_AGE_NANOS;
+import static io.stageflow.control.ControlSettings.MIN_WINDOW_SIZE;
+import static io.stageflow.control.ControlSettings.QUEUE_VISIT_COUNT;
+import static io.stageflow.control.ControlSettings.STARVATION_DELAY_NANOS;
+import static io.stageflow.control.ControlSettings.TARGET_LATENCY_NANOS;
+
+import io.stageflow.control.load.NodeLoad;
 
 /**
- * Sizes a writer's admission window: the number of requests between admission and their last delivery.
+ * Turns a node's load into one cutoff: a request is admitted if its priority is above it.
  *
- * <p>The input is the completions of each {@link #UPDATE_INTERVAL}. By Little's law, {@code completionRate *
- * targetDelay} requests drain within the target delay. The window shrinks to that value when most completions are late,
- * and otherwise only grows to it, so an idle node remembers its capacity. Both directions move to the same fixed point,
- * which does not depend on the window while the node is saturated; that is why the controller does not oscillate. Using
- * the median keeps one slow partition from shrinking the window. Not thread-safe.
+ * <p>The window says how much to admit. It is the number of requests in the acceptance loop, from admission until the
+ * stateless stages are done, at which their latency meets the target (Little's law). Occupancy is the share of the
+ * window that is in use.
+ *
+ * <p>The cutoff is {@code base + PRIORITY_STEP * occupancy^2}. The second term reacts to each request. The base
+ * integrates the occupancy's distance from 1, so it settles one step below the lowest priority that fits. That priority
+ * then fills the window, lower ones get nothing, and higher ones may exceed the window in a burst.
+ *
+ * <p>Owned by the event loop; the getters and {@link #computeCutoff} are thread-safe.
  */
 public final class AdmissionController {
-    public static final Duration UPDATE_INTERVAL = Duration.ofMillis(50);
-    public static final int MIN_WINDOW_SIZE = 8;
+    /** Under sustained overload, a priority excludes those that are at least this much lower. */
+    public static final double PRIORITY_STEP = 0.25;
 
-    static final int INITIAL_WINDOW_SIZE = 256;
+    public static final double MAX_PRIORITY = 4;
 
-    /** A pause makes one group of requests late and lowers the measured rate. Only a standing queue lasts this long. */
-    private static final long MIN_LATE_NANOS = Duration.ofMillis(250).toNanos();
+    /** Bounds the effect of one sample, so that a pause of a process does not count as sustained overload. */
+    private static final double MAX_ERROR_RATIO = 4;
 
-    private static final double DRAINING_LOAD = 0.8;
-    private static final double RATE_TIME_CONSTANT_NANOS = 300e6;
+    private static final double MEMORY_TICK_COUNT = 60e9 / LOAD_TICK_NANOS;
 
-    /** Limits how fast the window shrinks, because a smaller window lowers the rate that it is computed from. */
-    private static final double SHRINK_TIME_CONSTANT_NANOS = 600e6;
+    private volatile double windowSize = INITIAL_WINDOW_SIZE;
+    private volatile double baseCutoff;
 
-    private static final double RECENT_SIZE_TIME_CONSTANT_NANOS = 30e9;
-    private static final long MAX_TARGET_DELAY_NANOS = Duration.ofSeconds(15).toNanos();
+    /** The occupancy of the limits other than the window. */
+    private volatile double minOccupancy;
 
-    private double windowSize = INITIAL_WINDOW_SIZE;
-    private double completionsPerNano;
-    private double meanReservationCount;
-    private long lastUpdateNanos;
+    private double targetLatencyNanos = TARGET_LATENCY_NANOS;
 
-    /** For how long most completions of each interval have been late. */
-    private long lateNanos;
+    /** The window of the last overload, which estimates the capacity of an idle node. */
+    private double saturatedSize = INITIAL_WINDOW_SIZE;
 
-    private int completionCount;
-    private int onTimeCount;
-    private int lateCount;
-
+    private double meanInFlightCount;
+    private double recentInFlightCount;
+    private double previousCutoff;
     private double latencySumNanos;
-
-    /** The largest recent window, up to which completions before the target delay restore it. */
-    private double recentWindowSize;
-
-    private final BaseLatencyEstimator baseLatency;
-    private long serviceTimeNanos;
-    private long drainNanosPerItem;
-    private long minTargetDelayNanos;
-
-    public AdmissionController(long nowNanos, Duration minTargetDelay) {
-        minTargetDelayNanos = minTargetDelay.toNanos();
-        lastUpdateNanos = nowNanos;
-        baseLatency = new BaseLatencyEstimator(nowNanos);
-    }
+    private double completionCount;
 
     public int getWindowSize() {
         return (int) windowSize;
     }
 
-    public void setMinTargetDelay(Duration minTargetDelay) {
-        minTargetDelayNanos = minTargetDelay.toNanos();
+    public double getTargetLatencyNanos() {
+        return targetLatencyNanos;
     }
 
-    public long getTargetDelayNanos() {
-        return Math.clamp(
-                Math.max(2 * baseLatency.getNanos(), 3 * serviceTimeNanos),
-                minTargetDelayNanos,
-                MAX_TARGET_DELAY_NANOS);
+    public double computeCutoff(int inFlightCount) {
+        double occupancy = Math.max(inFlightCount / windowSize, minOccupancy);
+        return baseCutoff + PRIORITY_STEP * occupancy * occupancy;
     }
 
-    /**
-     * Records a request that was delivered {@code latencyNanos} after its commit, with {@code inFlightCount} others in
-     * the window.
-     */
-    public void recordCompletion(long latencyNanos, int inFlightCount) {
+    /** Whether the window has been full for longer than a burst, so that deferred work must yield. */
+    public boolean isOverloaded() {
+        return baseCutoff > PRIORITY_STEP / 4;
+    }
+
+    /** Records a request that left the acceptance loop {@code latencyNanos} after its body was complete. */
+    public void recordCompletion(long latencyNanos) {
         completionCount++;
-        if (latencyNanos > getTargetDelayNanos()) {
-            lateCount++;
-        } else {
-            onTimeCount++;
-        }
-        latencySumNanos += (double) latencyNanos;
-        baseLatency.recordCompletion(latencyNanos, inFlightCount, inFlightCount * drainNanosPerItem);
-    }
-
-    /** Records a request that left the window undelivered, because its partition is slow. */
-    public void recordEviction() {
-        lateCount++;
+        latencySumNanos += Math.min((double) latencyNanos, MAX_ERROR_RATIO * targetLatencyNanos);
     }
 
     /**
-     * Ends an interval.
+     * Ends a tick.
      *
-     * @param reservationCount admitted requests that hold the window while their bodies arrive
-     * @param serviceTimeNanos the time that a request waits for external services, which is not queueing
-     * @param drainNanosPerItem the stages' cost of a request, which bounds the window that light load may restore
+     * @param blockingNanos the time that a request waits for external services, which is not queueing
+     * @param deferredPressure 0 while the deferred stages may wait or keep up, and 1 when admission must stop for them
      */
-    public void updateWindow(
-            long nowNanos, int inFlightCount, int reservationCount, long serviceTimeNanos, long drainNanosPerItem) {
-        double elapsedNanos = (double) Math.max(1, nowNanos - lastUpdateNanos);
-        double weight = 1 - Math.exp(-elapsedNanos / RATE_TIME_CONSTANT_NANOS);
-        completionsPerNano += weight * (completionCount / elapsedNanos - completionsPerNano);
-        meanReservationCount += weight * (reservationCount - meanReservationCount);
-        this.serviceTimeNanos = serviceTimeNanos;
-        this.drainNanosPerItem = drainNanosPerItem;
-        baseLatency.updateEstimate(nowNanos);
-
-        double drainableCount = completionsPerNano * (double) getTargetDelayNanos();
-        lateNanos = lateCount > onTimeCount ? lateNanos + (long) elapsedNanos : onTimeCount > 0 ? 0 : lateNanos;
-        // Nodes that share a queue measure the same delay. This term favors the smaller window, so they converge.
-        drainableCount += Math.sqrt(drainableCount);
-        if (lateCount <= onTimeCount) {
-
-            double neededSize = drainableCount + Math.min(drainableCount, meanReservationCount);
-            windowSize = Math.max(windowSize, Math.max(computeRestoredSize(), neededSize));
-            recentWindowSize = Math.max(recentWindowSize, neededSize);
-        } else if (lateNanos > MIN_LATE_NANOS && inFlightCount + lateCount >= windowSize / 4) {
-            // Latency with an almost empty window is not caused by the window.
-            // A window that is not full shrinks no faster than it drains. That refuses the traffic of low priority,
-            // which has filled it, and nothing else.
-            double drainingSize = inFlightCount < 0.9 * windowSize ? inFlightCount / DRAINING_LOAD : 0;
-            double minSize =
-                    Math.max(MIN_WINDOW_SIZE, windowSize * Math.exp(-elapsedNanos / SHRINK_TIME_CONSTANT_NANOS));
-            windowSize = Math.clamp(Math.max(drainableCount, drainingSize), minSize, windowSize);
-        }
-        lastUpdateNanos = nowNanos;
-        completionCount = 0;
-        onTimeCount = 0;
-        lateCount = 0;
-        latencySumNanos = 0;
-        recentWindowSize *= Math.exp(-elapsedNanos / RECENT_SIZE_TIME_CONSTANT_NANOS);
+    public void endTick(NodeLoad load, int inFlightCount, long blockingNanos, double deferredPressure) {
+        targetLatencyNanos = (double) (TARGET_LATENCY_NANOS + 2 * blockingNanos);
+        meanInFlightCount += LOAD_SMOOTHING * (inFlightCount - meanInFlightCount);
+        // The first half of MAX_BACKLOG_AGE_NANOS is for deliberate linger.
+        double backlogPressure = 2.0 * (double) load.backlogAgeNanos() / MAX_BACKLOG_AGE_NANOS - 1;
+        double loopPressure = 2.0 * (double) load.eventLoopDelayNanos() / STARVATION_DELAY_NANOS;
+        double fittingSize = computeFittingSize(
+                Math.max(Math.max(computeLatencyPressure(load), loopPressure), backlogPressure) + deferredPressure);
+        // Even the smallest window can be too much for a starved node, for delivery or for a deferred stage.
+        double starvedOccupancy = isOverloaded() ? loopPressure : 0;
+        minOccupancy = Math.max(
+                Math.max(starvedOccupancy, 2 * load.memoryShare()), Math.max(backlogPressure, deferredPressure));
+        moveBase(Math.max(inFlightCount / fittingSize, minOccupancy), inFlightCount);
+        resizeWindow(fittingSize, inFlightCount);
+        previousCutoff = computeCutoff(inFlightCount);
+        latencySumNanos *= 1 - LOAD_SMOOTHING;
+        completionCount *= 1 - LOAD_SMOOTHING;
     }
 
     /**
-     * Within one round trip, scales the window by the ratio of the target delay to the latency, but at most doubles it.
-     * The completion rate alone cannot restore a window after a stall, because clients of low priority never fill it.
+     * A request waits for the event loop about {@code QUEUE_VISIT_COUNT} times. The rest of its latency is network time
+     * or linger, which a smaller window would not remove, so it extends the target.
      */
-    private double computeRestoredSize() {
-        double targetNanos = (double) getTargetDelayNanos();
-        double maxSize =
-                Math.max(recentWindowSize, Math.min(INITIAL_WINDOW_SIZE, targetNanos / (double) drainNanosPerItem));
-        double growthPerCompletion = Math.clamp(targetNanos * completionCount / (latencySumNanos + 1) - 1, 0, 1);
-        return Math.min(maxSize, windowSize + completionCount * growthPerCompletion);
+    private double computeLatencyPressure(NodeLoad load) {
+        double queueDelayNanos = (double)
+                (QUEUE_VISIT_COUNT * load.eventLoopDelayNanos() + load.logDelayNanos() + load.stageDelayNanos());
+        double latencyNanos = latencySumNanos / (completionCount + 1);
+        return latencyNanos / (targetLatencyNanos + Math.max(0, latencyNanos - queueDelayNanos));
+    }
+
+    /**
+     * Returns the window at which {@code pressure} would be 1. Under saturation that does not depend on the current
+     * window, which therefore does not oscillate. Below saturation it includes capacity for a burst.
+     */
+    private double computeFittingSize(double pressure) {
+        double loadedSize = Math.max(MIN_WINDOW_SIZE, meanInFlightCount / Math.max(pressure, 0.5));
+        saturatedSize += isOverloaded() && pressure > 1
+                ? LOAD_SMOOTHING * (loadedSize - saturatedSize)
+                : (INITIAL_WINDOW_SIZE - saturatedSize) / MEMORY_TICK_COUNT;
+        double drainableCount = completionCount * LOAD_SMOOTHING / LOAD_TICK_NANOS * targetLatencyNanos;
+        return Math.max(loadedSize, (1 - pressure) * Math.max(saturatedSize, drainableCount));
+    }
+
+    /** While the queue already moves toward its target, the base only holds the cutoff. More would overshoot. */
+    private void moveBase(double occupancy, int inFlightCount) {
+        double trend = inFlightCount - recentInFlightCount;
+        recentInFlightCount += trend / 2;
+        double ratio = Math.clamp(occupancy, 1 / MAX_ERROR_RATIO, MAX_ERROR_RATIO);
+        double change = CUTOFF_GAIN * (ratio - 1 / ratio);
+        if (change > 0 ? trend <= -1 : trend >= 1) {
+            change =
+                    Math.clamp(previousCutoff - computeCutoff(inFlightCount), Math.min(0, change), Math.max(0, change));
+        }
+        double previousBase = baseCutoff;
+        baseCutoff = Math.clamp(previousBase + change, 0, MAX_PRIORITY - PRIORITY_STEP);
+    }
+
+    /**
+     * The window shrinks no faster than it drains, or a queue of low priority would exclude the higher ones. One that
+     * is almost empty does not cause the pressure, and shrinks slowly.
+     */
+    private void resizeWindow(double fittingSize, int inFlightCount) {
+        double size = windowSize;
+        double change = Math.max(fittingSize, Math.min(size, inFlightCount)) - size;
+        windowSize = size + change * (change > 0 ? 2 * LOAD_SMOOTHING : Math.min(1, Math.pow(inFlightCount / size, 2)));
     }
 }

@@ -1,27 +1,65 @@
 package io.stageflow.control.load;
 
-/** Publishes one {@link NodeLoad} per tick. Owned by the event loop; {@link #getLoad} is thread-safe. */
+import static io.stageflow.control.ControlSettings.LOAD_SMOOTHING;
+import static io.stageflow.control.ControlSettings.LOAD_TICK_NANOS;
+import static io.stageflow.control.ControlSettings.MIN_WINDOW_SIZE;
+import static io.stageflow.control.ControlSettings.STARVATION_DELAY_NANOS;
+import static io.stageflow.control.ControlSettings.STARVATION_HOLD_NANOS;
+
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Publishes one {@link NodeLoad} per tick. Owned by the event loop, except where noted. */
 public final class LoadMonitor {
-    public static final long LOAD_TICK_NANOS = 50_000_000;
-
-    private static final long STARVATION_DELAY_NANOS = 80_000_000;
-    private static final long STARVATION_HOLD_NANOS = 5_000_000_000L;
-
+    private final AtomicLong frontEndDelayNanos = new AtomicLong();
     private volatile NodeLoad load = NodeLoad.IDLE;
-    private double meanDelayNanos;
+    private long logDelayNanos;
+    private double sustainedDelayNanos;
     private long starvationNanosLeft;
 
+    /** Thread-safe. */
     public NodeLoad getLoad() {
         return load;
     }
 
-    /** Ends a tick whose timer ran {@code delayNanos} late. */
-    public void endTick(long delayNanos) {
-        // One pause of the process says nothing about its CPU.
-        meanDelayNanos += (Math.min(delayNanos, 4 * STARVATION_DELAY_NANOS) - meanDelayNanos) / 16;
-        starvationNanosLeft = meanDelayNanos > (load.isStarved() ? 0.5 : 1) * STARVATION_DELAY_NANOS
-                ? STARVATION_HOLD_NANOS
-                : Math.max(0, starvationNanosLeft - LOAD_TICK_NANOS - delayNanos);
-        load = new NodeLoad((long) meanDelayNanos, 0, 0, 0, 0, starvationNanosLeft > 0);
+    /** Records that a timer of a front end's own event loop ran {@code delayNanos} late. Thread-safe. */
+    public void recordFrontEndDelay(long delayNanos) {
+        frontEndDelayNanos.accumulateAndGet(delayNanos, Math::max);
+    }
+
+    /** Sets the age of the oldest batch that did not fit into the message log's current write, or 0. */
+    public void setLogDelay(long delayNanos) {
+        logDelayNanos = delayNanos;
+    }
+
+    /**
+     * Ends a tick whose timer ran {@code timerDelayNanos} late, with {@code inFlightCount} admitted requests. The other
+     * parameters are current values of {@link NodeLoad}.
+     */
+    public NodeLoad endTick(
+            long timerDelayNanos, int inFlightCount, long stageDelayNanos, long backlogAgeNanos, double memoryShare) {
+        sustainedDelayNanos += LOAD_SMOOTHING / 2 * (limitSample(timerDelayNanos) - sustainedDelayNanos);
+        // A delay that the node's own requests cause is overload, which admission removes.
+        boolean isStarved = load.isStarved()
+                ? Math.min(sustainedDelayNanos, (double) timerDelayNanos) > STARVATION_DELAY_NANOS / 2.0
+                : sustainedDelayNanos > STARVATION_DELAY_NANOS && inFlightCount <= 2 * MIN_WINDOW_SIZE;
+        starvationNanosLeft = isStarved ? STARVATION_HOLD_NANOS : Math.max(0, starvationNanosLeft - LOAD_TICK_NANOS);
+        NodeLoad previous = load;
+        load = new NodeLoad(
+                addSample(previous.eventLoopDelayNanos(), Math.max(timerDelayNanos, frontEndDelayNanos.getAndSet(0))),
+                addSample(previous.logDelayNanos(), logDelayNanos),
+                addSample(previous.stageDelayNanos(), stageDelayNanos),
+                backlogAgeNanos,
+                memoryShare,
+                starvationNanosLeft > 0);
+        return load;
+    }
+
+    private static long addSample(long meanNanos, long sampleNanos) {
+        return (long) (meanNanos + LOAD_SMOOTHING * (limitSample(sampleNanos) - meanNanos));
+    }
+
+    /** One pause of the process is not a standing queue, however long it is. */
+    private static double limitSample(long delayNanos) {
+        return (double) Math.min(delayNanos, 4 * STARVATION_DELAY_NANOS);
     }
 }

@@ -4,9 +4,9 @@ package io.stageflow.control.load;
  * How long work waits for the resources of one node. Deliberate linger and network time are not load.
  *
  * @param eventLoopDelayNanos how long a ready task waits for an event loop
- * @param logDelayNanos how long a batch waits for the message log's disk before its write starts
+ * @param logDelayNanos how long the batches wait that do not fit into the message log's next write
  * @param stageDelayNanos how long an accepted request waits for the workers of the stateless stages
- * @param backlogAgeNanos the median age of the undelivered requests
+ * @param backlogAgeNanos how long most accepted requests have waited for their partitions; see {@link BacklogTracker}
  * @param memoryShare the bytes of accepted requests, divided by those at which admission stops
  * @param isStarved whether the node lacks the CPU even for the work that other nodes send it
  */

@@ -33,6 +33,8 @@ record ReceiverConfiguration(SmtpSettings smtpSettings, Path rulesFile) {
                         "smtp.max_message_mib", Settings.createIntegerParser(1, MAX_MESSAGE_SIZE_MIB))
                 .map(sizeMib -> (long) sizeMib << 20)
                 .orElse(SmtpSettings.DEFAULT_MAX_MESSAGE_SIZE_BYTES);
+        // Sender priority is always strict. Files that name the setting remain valid.
+        var _ = settings.find("smtp.strict_sender_priority", Settings::parseBoolean);
         SmtpSettings smtpSettings = settings.require(
                 "hostname",
                 hostname -> new SmtpSettings(
@@ -40,8 +42,6 @@ record ReceiverConfiguration(SmtpSettings smtpSettings, Path rulesFile) {
                         hostname,
                         maxMessageSizeBytes,
                         maxConnectionCount,
-                        settings.find("smtp.strict_sender_priority", Settings::parseBoolean)
-                                .orElse(false),
                         settings.getList("smtp.trusted_relays", IpRange::parseRange),
                         settings.getList("load_balancers", IpRange::parseRange)));
         return new ReceiverConfiguration(
@@ -63,6 +63,7 @@ record ReceiverConfiguration(SmtpSettings smtpSettings, Path rulesFile) {
         SmtpServer server = new SmtpServer(
                 smtpSettings, services.eventLoopGroup(), services.runtime(), directory, tlsContext, services.metrics());
         new SenderRoutes(server.getSenders(), rulesFile).addRoutes(services.adminServer(), services.operations());
+        new SenderHistoryFile(server.getSenders(), rulesFile.resolveSibling("")).startSaving();
         server.start();
         return server;
     }

@@ -2,14 +2,15 @@ package io.stageflow.mail.sender;
 
 import io.stageflow.mail.proto.SenderHistory;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Recent score verdicts by key, at 48 bytes or less per entry. Keys with a good history have an LRU list of their own,
- * so a storm from new sources cannot evict them. Its caller synchronizes access.
+ * Recent score verdicts by key, at 48 bytes or less per entry. Keys with mostly ham have an LRU list of their own, so a
+ * storm from new sources cannot evict them. Its caller synchronizes access.
  *
  * <p>A history is one long: the epoch second of the last verdict (32 bits), the ham count (16) and the spam count (16).
  */
@@ -19,7 +20,11 @@ final class ReputationTable {
 
     private static final long HALF_LIFE_SECONDS = Duration.ofDays(2).toSeconds();
     private static final double MAX_GOOD_SPAM_SHARE = 0.25;
-    private static final double MIN_BAD_SPAM_SHARE = 0.7;
+    private static final double MIN_BAD_SPAM_SHARE = 0.65;
+
+    /** The scorer misses some spam, so fewer ham verdicts do not make a sender good. */
+    private static final int MIN_GOOD_VERDICT_COUNT = 3;
+
     private static final int MAX_UNSHARED_KEY_COUNT = 6 * 1024;
 
     private final int capacityPerList;
@@ -89,8 +94,20 @@ final class ReputationTable {
         return histories;
     }
 
+    /** Returns each key followed by its history, least recently used first. */
+    long[] copyEntries() {
+        LongArrayList entries = new LongArrayList(2 * getSize());
+        for (Long2LongLinkedOpenHashMap histories : List.of(goodHistories, otherHistories)) {
+            histories.long2LongEntrySet().fastForEach(entry -> {
+                entries.add(entry.getLongKey());
+                entries.add(entry.getLongValue());
+            });
+        }
+        return entries.toLongArray();
+    }
+
     private void storeHistory(long key, long history, boolean needsSharing) {
-        boolean isGood = classifyHistory(history) == SenderClass.GOOD;
+        boolean isGood = classifyHistory(history).compareTo(SenderClass.UNKNOWN) > 0;
         boolean hasChangedList = (isGood ? otherHistories : goodHistories).remove(key) != 0;
         Long2LongLinkedOpenHashMap histories = isGood ? goodHistories : otherHistories;
         histories.putAndMoveToLast(key, history);
@@ -125,15 +142,16 @@ final class ReputationTable {
         int verdictCount = getVerdictCount(history);
         int spamCount = getSpamCount(history);
         if (verdictCount >= minVerdictCount && spamCount <= MAX_GOOD_SPAM_SHARE * verdictCount) {
-            return SenderClass.GOOD;
+            return verdictCount >= MIN_GOOD_VERDICT_COUNT ? SenderClass.GOOD : SenderClass.PROBATIONARY;
+        }
+        if (spamCount == 0 || spamCount < MIN_BAD_SPAM_SHARE * verdictCount) {
+            return SenderClass.UNKNOWN;
         }
         // One false positive does not make a spam source.
-        return spamCount > minVerdictCount && spamCount >= MIN_BAD_SPAM_SHARE * verdictCount
-                ? SenderClass.SPAM
-                : SenderClass.UNKNOWN;
+        return spamCount > minVerdictCount ? SenderClass.SPAM : SenderClass.SUSPECTED;
     }
 
-    private static SenderHistory encodeHistory(long key, long history) {
+    static SenderHistory encodeHistory(long key, long history) {
         return SenderHistory.newBuilder()
                 .setKey(key)
                 .setHamCount(getHamCount(history))

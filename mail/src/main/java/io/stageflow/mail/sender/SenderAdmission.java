@@ -2,6 +2,7 @@ package io.stageflow.mail.sender;
 
 import io.stageflow.core.graph.Admission;
 import io.stageflow.core.graph.OverloadReason;
+import io.stageflow.core.graph.Source;
 import io.stageflow.core.graph.SourceSession;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.mail.net.IpRange;
@@ -14,11 +15,11 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
 
 /**
- * Decides which connections and messages a node admits. Thread-safe. Refusing a connection allocates nothing.
+ * Gives each connection and message a priority, and compares it with the source's cutoff. Thread-safe. Refusing a
+ * connection allocates nothing.
  *
  * <p>A connection has one message in flight, so a sender's share of the node is its share of the open connections. A
- * sender above its fair share meets a threshold just below that of its class, and gets the capacity that the others
- * leave.
+ * sender above its fair share is last in its class, and gets the capacity that the others leave.
  */
 public final class SenderAdmission {
     /** The result of {@link #admitConnection}. */
@@ -36,25 +37,25 @@ public final class SenderAdmission {
         final LongAdder refusedConnections = new LongAdder();
         final LongAdder admittedMessages = new LongAdder();
         final LongAdder refusedMessages = new LongAdder();
-
-        private final SurplusDetector withinShareSurplus = new SurplusDetector();
-        private final SurplusDetector overShareSurplus = new SurplusDetector();
-
-        /** The surplus of senders above their share does not count against the others. */
-        SurplusDetector getSurplusDetector(boolean isOverShare) {
-            return isOverShare ? overShareSurplus : withinShareSurplus;
-        }
     }
 
-    private static final double OVER_SHARE_CONNECT_MARGIN = 0.12;
-    private static final double OVER_SHARE_MESSAGE_MARGIN = 0.03;
-    private static final int MIN_FAIR_SHARE = 2;
-    private static final int MIN_DOMINANT_CONNECTION_COUNT = 8;
+    /** Open connections come before new ones of their class, and after those of the next class. */
+    private static final double OPEN_CONNECTION_BONUS = 0.96 * SourceSession.PRIORITY_STEP;
 
-    /** The threshold for connections within the guaranteed share of the lower classes. */
-    private static final double GUARANTEED_CONNECT_LOAD = 1.7;
+    /** A connection was admitted for its first message, and has already cost a TLS handshake. */
+    private static final double FIRST_MESSAGE_BONUS = 4 * SourceSession.PRIORITY_STEP;
+
+    /** One in this many connections of senders without a history has the good priority, so that they can earn one. */
+    private static final int PROMOTION_INTERVAL = 64;
+
+    /** The priority of a sender that returns after a refusal rises to the good one within this time. */
+    private static final double MAX_WAIT_SECONDS = 900;
+
+    private static final int MAX_CONSECUTIVE_REFUSAL_COUNT = 20;
+    private static final int MIN_FAIR_SHARE = 2;
+
     /** From this share of the connection limit, slow connections close and senders are held to their fair share. */
-    private static final double SCARCE_CONNECTION_SHARE = 0.5;
+    private static final double CONTENDED_CONNECTION_SHARE = 0.5;
     /** The connections beyond this share of the limit are for good and trusted senders. */
     private static final double UNRESERVED_CONNECTION_SHARE = 0.85;
 
@@ -66,33 +67,20 @@ public final class SenderAdmission {
     private static final long MEMORY_PRESSURE_NANOS = 2_000_000_000L;
 
     private final SenderRegistry registry;
-    private final LoadEstimator load;
+    private final Source<?> source;
     private final int maxConnectionCount;
     private final LongSupplier nanoClock;
     private final Long2IntOpenHashMap connectionCountsBySender = new Long2IntOpenHashMap();
     private final Map<SenderClass, ClassCounts> countsByClass = new EnumMap<>(SenderClass.class);
     private int connectionCount;
-
-    private final ConnectionShedder shedder;
-    private final FloodDetector floodDetector;
-
-    private final ClassShares shares;
-
+    private long unknownConnectionCount;
     private long memoryPressureEndNanos;
 
-    public SenderAdmission(
-            SenderRegistry registry,
-            LoadEstimator load,
-            int maxConnectionCount,
-            boolean hasStrictPriority,
-            LongSupplier nanoClock) {
+    public SenderAdmission(SenderRegistry registry, Source<?> source, int maxConnectionCount, LongSupplier nanoClock) {
         this.registry = registry;
-        this.load = load;
+        this.source = source;
         this.maxConnectionCount = maxConnectionCount;
         this.nanoClock = nanoClock;
-        this.shares = new ClassShares(hasStrictPriority, nanoClock.getAsLong());
-        this.shedder = new ConnectionShedder(nanoClock.getAsLong());
-        this.floodDetector = new FloodDetector(nanoClock.getAsLong());
         this.memoryPressureEndNanos = nanoClock.getAsLong();
         for (SenderClass senderClass : SenderClass.values()) {
             countsByClass.put(senderClass, new ClassCounts());
@@ -125,29 +113,15 @@ public final class SenderAdmission {
 
     /** The client's address is IPv6 or IPv4-mapped, in two halves. */
     public synchronized Decision admitConnection(long addressHigh, long addressLow) {
-        long nowNanos = nanoClock.getAsLong();
         long senderKey = SenderKeys.createKey(addressHigh, addressLow);
-        SenderClass senderClass = classifySender(addressHigh, addressLow);
+        SenderClass senderClass = registry.classifySender(addressHigh, addressLow);
         boolean isOverShare = exceedsFairShare(senderClass, connectionCountsBySender.get(senderKey) + 1);
-        double maxLoad = senderClass.connectLoad - (isOverShare ? OVER_SHARE_CONNECT_MARGIN : 0);
-        boolean isGuaranteed = !isOverShare && shares.isGuaranteed(senderClass);
-        if (isGuaranteed) {
-            maxLoad = GUARANTEED_CONNECT_LOAD;
-        }
-        double currentLoad = load.estimateLoad(nowNanos, shares.getMessagesPerConnection(nowNanos));
-        load.recordLoad(currentLoad, nowNanos);
-
-        boolean isOverloaded = currentLoad >= computeLoadLimit(senderClass, maxLoad, nowNanos)
-                || (!isGuaranteed
-                        && getCounts(senderClass)
-                                .getSurplusDetector(isOverShare)
-                                .hasSurplus(nowNanos));
-        if (isOverloaded && senderClass != SenderClass.BLOCKED) {
-            load.reportRefusal();
-        }
-        boolean isRefused = isOverloaded || connectionCount >= getConnectionLimit(senderClass, isOverShare, nowNanos);
-        shares.recordConnection(senderClass, !isRefused, nowNanos);
-        if (isRefused) {
+        boolean isPromoted = (senderClass == SenderClass.UNKNOWN || senderClass == SenderClass.PROBATIONARY)
+                && !isOverShare
+                && ++unknownConnectionCount % PROMOTION_INTERVAL == 0;
+        double priority = isPromoted ? SenderClass.GOOD.priority : computePriority(senderClass, senderKey);
+        if (applyFairShare(priority, isOverShare) <= source.getLoad()
+                || connectionCount >= getConnectionLimit(senderClass, isOverShare, nanoClock.getAsLong())) {
             registry.countAttempt(senderKey, false);
             getCounts(senderClass).refusedConnections.increment();
             return senderClass == SenderClass.BLOCKED ? Refusal.BLOCKED : Refusal.BUSY;
@@ -156,25 +130,24 @@ public final class SenderAdmission {
         getCounts(senderClass).admittedConnections.increment();
 
         connectionCountsBySender.addTo(senderKey, 1);
-        load.setConnectionCount(++connectionCount, nowNanos);
-        return new Permit(addressHigh, addressLow);
+        connectionCount++;
+        return new Permit(addressHigh, addressLow, priority);
     }
 
     public synchronized int getConnectionCount() {
         return connectionCount;
     }
 
-    /**
-     * A sender with most of the connections counts as unknown. It is usually a relay of mixed mail, whose history would
-     * otherwise oscillate with the mail that its class admits.
-     */
-    private SenderClass classifySender(long addressHigh, long addressLow) {
-        SenderClass senderClass = registry.classifySender(addressHigh, addressLow);
-        boolean isDominant = connectionCountsBySender.get(SenderKeys.createKey(addressHigh, addressLow))
-                > Math.max(MIN_DOMINANT_CONNECTION_COUNT, connectionCount / 2);
-        return isDominant && (senderClass == SenderClass.GOOD || senderClass == SenderClass.SPAM)
-                ? SenderClass.UNKNOWN
-                : senderClass;
+    private double computePriority(SenderClass senderClass, long senderKey) {
+        return senderClass == SenderClass.PROBATIONARY
+                ? senderClass.priority
+                        + SourceSession.PRIORITY_STEP
+                                * Math.min(1, registry.getWaitSeconds(senderKey) / MAX_WAIT_SECONDS)
+                : senderClass.priority;
+    }
+
+    private static double applyFairShare(double priority, boolean isOverShare) {
+        return isOverShare ? priority - SourceSession.PRIORITY_STEP / 2 : priority;
     }
 
     /** The share leaves room for one more sender, so that a single sender cannot define it. */
@@ -184,62 +157,49 @@ public final class SenderAdmission {
                         > Math.max(MIN_FAIR_SHARE, Math.ceilDiv(connectionCount, connectionCountsBySender.size() + 1));
     }
 
-    private double computeLoadLimit(SenderClass senderClass, double threshold, long nowNanos) {
-        if (senderClass.isPreferred() && shares.hasCapacityForPreferred(nowNanos)) {
-            return SourceSession.MAX_LOAD;
-        }
-        return Math.min(SourceSession.MAX_LOAD, load.addBurstAllowance(threshold));
-    }
-
     private boolean hasMemoryPressure(long nowNanos) {
         return nowNanos - memoryPressureEndNanos < 0;
     }
 
     private double getConnectionLimit(SenderClass senderClass, boolean isOverShare, long nowNanos) {
         if (isOverShare || senderClass == SenderClass.SPAM) {
-            return hasMemoryPressure(nowNanos) ? 0 : SCARCE_CONNECTION_SHARE * maxConnectionCount;
+            return hasMemoryPressure(nowNanos) ? 0 : CONTENDED_CONNECTION_SHARE * maxConnectionCount;
         }
         return senderClass == SenderClass.UNKNOWN
                 ? UNRESERVED_CONNECTION_SHARE * maxConnectionCount
                 : maxConnectionCount;
     }
 
-    /** An admitted connection. */
+    /** An admitted connection. One thread at a time uses it. */
     public final class Permit implements Decision {
         private final long addressHigh;
         private final long addressLow;
         private final long senderKey;
+        private final double connectionPriority;
         private boolean hasRequestedMessage;
+        private boolean hasFailedCommand;
         private long committedCount;
+        private long overloadCount;
         private long floodedCount;
 
-        private Permit(long addressHigh, long addressLow) {
+        private Permit(long addressHigh, long addressLow, double connectionPriority) {
             this.addressHigh = addressHigh;
             this.addressLow = addressLow;
             this.senderKey = SenderKeys.createKey(addressHigh, addressLow);
+            this.connectionPriority = connectionPriority;
         }
 
         public <I> Admission<I> admitMessage(SourceSession<I> session, long declaredSizeBytes) {
             synchronized (SenderAdmission.this) {
-                SenderClass senderClass = classifySender(addressHigh, addressLow);
-                long nowNanos = nanoClock.getAsLong();
-                load.recordLoad(load.estimateLoad(nowNanos, shares.getMessagesPerConnection(nowNanos)), nowNanos);
-                Admission<I> admission = session.admitRequest(
-                        declaredSizeBytes, computeLoadLimit(senderClass, getMaxMessageLoad(senderClass), nowNanos));
-
+                SenderClass senderClass = registry.classifySender(addressHigh, addressLow);
+                Admission<I> admission = session.admitRequest(declaredSizeBytes, computeMessagePriority(senderClass));
                 hasRequestedMessage = true;
-                OverloadReason refusalReason =
-                        admission instanceof Admission.Refused(OverloadReason reason) ? reason : null;
-                boolean isAdmitted = refusalReason == null;
+                boolean isAdmitted = admission instanceof Admission.Admitted;
                 ClassCounts counts = getCounts(senderClass);
-                counts.getSurplusDetector(isOverShare(senderClass))
-                        .recordMessage(refusalReason == OverloadReason.WINDOW_FULL, load.getWindowSize(), nowNanos);
                 registry.countAttempt(senderKey, isAdmitted);
                 (isAdmitted ? counts.admittedMessages : counts.refusedMessages).increment();
-                if (isAdmitted) {
-                    shedder.recordAdmission(nowNanos);
-
-                } else if (refusalReason == OverloadReason.MEMORY_FULL) {
+                if (admission instanceof Admission.Refused(OverloadReason reason)
+                        && reason == OverloadReason.MEMORY_FULL) {
                     reportMemoryPressure();
                 }
                 return admission;
@@ -247,39 +207,38 @@ public final class SenderAdmission {
         }
 
         /**
-         * Counts a message that was refused because of load, and returns whether its connection should close. Surplus
+         * Counts a message that was refused because of load, and returns whether its connection should close. Excess
          * connections would otherwise cost a refusal for each of their messages.
          */
         public boolean countOverloadRefusal() {
-            synchronized (SenderAdmission.this) {
-                return shedder.recordRefusal(connectionCount, nanoClock.getAsLong());
-            }
+            return ++overloadCount > MAX_CONSECUTIVE_REFUSAL_COUNT;
         }
 
         /**
          * Counts a message that was refused because its mailbox is flooded, and returns whether its connection should
-         * close.
+         * close: it mostly floods, and the node is refusing connections.
          */
         public boolean countFloodRefusal() {
-            synchronized (SenderAdmission.this) {
-                return floodDetector.recordRefusal(nanoClock.getAsLong()) && ++floodedCount > committedCount;
-            }
+            return ++floodedCount > committedCount && source.getLoad() >= SenderClass.SPAM.priority;
         }
 
-        /** Counts a message toward the share of its class. One whose recipients were refused took no share. */
         public void recordCommit() {
-            synchronized (SenderAdmission.this) {
-                shares.recordMessage(
-                        classifySender(addressHigh, addressLow), committedCount == 0, nanoClock.getAsLong());
-                floodDetector.recordCommit(nanoClock.getAsLong());
-                committedCount++;
-            }
+            committedCount++;
+            overloadCount = 0;
+        }
+
+        /** Records an unknown recipient or a protocol error. If no message follows, that counts as a spam verdict. */
+        public void recordFailedCommand() {
+            hasFailedCommand = true;
         }
 
         /** Must be called once, when the connection has closed. */
         public void releaseConnection() {
+            if (hasFailedCommand && committedCount == 0) {
+                reportMisuse();
+            }
             synchronized (SenderAdmission.this) {
-                load.setConnectionCount(--connectionCount, nanoClock.getAsLong());
+                connectionCount--;
                 if (connectionCountsBySender.addTo(senderKey, -1) == 1) {
                     connectionCountsBySender.remove(senderKey);
                 }
@@ -303,33 +262,35 @@ public final class SenderAdmission {
                         || hasMemoryPressure(nanoClock.getAsLong())) {
                     return CRITICAL_STALL_TIMEOUT_SECONDS;
                 }
-                boolean isScarce = connectionCount >= SCARCE_CONNECTION_SHARE * maxConnectionCount
-                        || load.getSourceLoad() >= SenderClass.SPAM.connectLoad;
-                return isScarce ? STALL_TIMEOUT_SECONDS : Integer.MAX_VALUE;
+                boolean isContended = connectionCount >= CONTENDED_CONNECTION_SHARE * maxConnectionCount
+                        || source.getLoad() >= SenderClass.SPAM.priority;
+                return isContended ? STALL_TIMEOUT_SECONDS : Integer.MAX_VALUE;
             }
         }
 
-        /** Counts a connection that held scarce resources without completing any message as one spam verdict. */
-        public void reportStall() {
+        /** Counts a connection that stalled or failed without completing any message as one spam verdict. */
+        public void reportMisuse() {
             registry.recordVerdict(new IpRange(addressHigh, addressLow, IpRange.ADDRESS_BIT_COUNT), true);
         }
 
         public int getMinContentBytesPerSecond() {
             synchronized (SenderAdmission.this) {
-                return isOverShare(classifySender(addressHigh, addressLow))
+                return isOverShare(registry.classifySender(addressHigh, addressLow))
                         ? OVER_SHARE_MIN_CONTENT_BYTES_PER_SECOND
                         : MIN_CONTENT_BYTES_PER_SECOND;
             }
         }
 
-        private double getMaxMessageLoad(SenderClass senderClass) {
-            if (!hasRequestedMessage && senderClass != SenderClass.BLOCKED) {
-                // The connection was admitted for this message, and its TLS handshake has been paid for.
-                return Math.max(senderClass.messageLoad, SenderClass.TRUSTED.connectLoad);
+        /** A connection keeps the priority with which it was admitted, unless its sender turns out to send spam. */
+        private double computeMessagePriority(SenderClass senderClass) {
+            if (senderClass == SenderClass.BLOCKED) {
+                return 0;
             }
-            return isOverShare(senderClass)
-                    ? senderClass.connectLoad - OVER_SHARE_MESSAGE_MARGIN
-                    : senderClass.messageLoad;
+            double priority = senderClass.compareTo(SenderClass.UNKNOWN) < 0
+                    ? senderClass.priority
+                    : Math.max(senderClass.priority, connectionPriority);
+            return applyFairShare(priority, isOverShare(senderClass))
+                    + (hasRequestedMessage ? OPEN_CONNECTION_BONUS : FIRST_MESSAGE_BONUS);
         }
 
         private boolean isOverShare(SenderClass senderClass) {

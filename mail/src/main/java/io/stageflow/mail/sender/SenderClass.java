@@ -1,29 +1,21 @@
 package io.stageflow.mail.sender;
 
-/**
- * A sender's priority under overload, as the loads below which it is admitted.
- *
- * <p>A class's {@code messageLoad} is above its {@code connectLoad}, so open connections come before new ones, and
- * below the next class's {@code connectLoad}, so its open connections cannot exclude that class.
- */
+/** A sender's priority under overload. The priorities are far enough apart that each class excludes those below it. */
 public enum SenderClass {
-    BLOCKED(0, 0),
-    /** Batching alone, without any queue, causes a load of up to 0.6. */
-    SPAM(0.75, 0.8),
-    UNKNOWN(0.85, 0.97),
-    GOOD(1.05, 1.3),
+    BLOCKED(0),
+    SPAM(0.5),
+    /** Most verdicts on the address or its network are spam, but they are too few to be sure. */
+    SUSPECTED(0.75),
+    UNKNOWN(1),
+    /** Has too few ham verdicts to be good, or has returned after a refusal as a mail queue does. */
+    PROBATIONARY(1.25),
+    GOOD(1.5),
     /** A configured relay or an allowed range; exempt from reputation and fair shares. */
-    TRUSTED(1.8, 2);
+    TRUSTED(2);
 
-    final double connectLoad;
-    final double messageLoad;
+    final double priority;
 
-    SenderClass(double connectLoad, double messageLoad) {
-        this.connectLoad = connectLoad;
-        this.messageLoad = messageLoad;
-    }
-
-    boolean isPreferred() {
-        return this == GOOD || this == TRUSTED;
+    SenderClass(double priority) {
+        this.priority = priority;
     }
 }

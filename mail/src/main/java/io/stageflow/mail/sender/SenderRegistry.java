@@ -13,9 +13,10 @@ import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import java.time.InstantSource;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 import org.slf4j.LoggerFactory;
 
-/** What a node knows about senders: rules, reputation and admission counts, in at most 8 MiB. Thread-safe. */
+/** What a node knows about senders: rules, reputation and admission counts, in at most 16 MiB. Thread-safe. */
 public final class SenderRegistry {
     public static final int FORMAT_VERSION = 1;
 
@@ -41,15 +42,19 @@ public final class SenderRegistry {
     }
 
     private static final int MAX_COUNTED_SENDER_COUNT = 12_000;
-    private static final int MAX_SHARED_ADDRESS_COUNT = 1400;
-    private static final int MAX_SHARED_NETWORK_COUNT = 400;
+    private static final int MAX_SHARED_ADDRESS_COUNT = 1000;
+    private static final int MAX_SHARED_NETWORK_COUNT = 800;
     private static final long ONE_ADMISSION = 1L << Integer.SIZE;
+
+    /** Just below the shortest retry delay of common mail queues. Most spam sources never return. */
+    private static final int MIN_RETRY_WAIT_SECONDS = 50;
 
     private final List<IpRange> trustedRelays;
     private final InstantSource clock;
     private final SenderRules rules = new SenderRules();
     private final ReputationTable addresses = new ReputationTable(49_000, 1);
-    private final ReputationTable networks = new ReputationTable(24_000, 8);
+    private final ReputationTable networks = new ReputationTable(49_000, 8);
+    private final RefusalTable refusals = new RefusalTable();
     /** Admitted messages in the high 32 bits and refusals in the low 32 bits, in LRU order. */
     private final Long2LongLinkedOpenHashMap countsBySender = new Long2LongLinkedOpenHashMap();
 
@@ -65,7 +70,12 @@ public final class SenderRegistry {
                 recordVerdict(IpRange.fromBytes(envelope.getClientAddress().toByteArray()), delivery.getIsJunk());
             }
         });
+        startGossip(runtime);
+    }
+
+    void startGossip(GraphRuntime<?> runtime) {
         runtime.shareState("senders", this::createGossip, this::mergeGossip);
+        runtime.shareState("refusals", this::createRefusalGossip, this::mergeGossip);
     }
 
     public SenderRules getRules() {
@@ -113,6 +123,32 @@ public final class SenderRegistry {
         }
         long key = SenderKeys.createKey(addressHigh, addressLow);
         long epochSecond = getEpochSecond();
+        SenderClass senderClass = classifyVerdicts(key, epochSecond);
+        return isRetryEvidence(senderClass, key, epochSecond)
+                        && refusals.getWaitSeconds(key, epochSecond) >= MIN_RETRY_WAIT_SECONDS
+                ? SenderClass.PROBATIONARY
+                : senderClass;
+    }
+
+    /** Whether a return after a refusal would raise the class. Any verdict on the sender is better evidence. */
+    private boolean isRetryEvidence(SenderClass senderClass, long key, long epochSecond) {
+        return (senderClass == SenderClass.UNKNOWN || senderClass == SenderClass.SUSPECTED)
+                && !addresses.hasVerdicts(key, epochSecond);
+    }
+
+    private void recordRefusal(long key, long epochSecond) {
+        SenderClass senderClass = classifyVerdicts(key, epochSecond);
+        if (isRetryEvidence(senderClass, key, epochSecond)) {
+            refusals.recordRefusal(key, senderClass == SenderClass.SUSPECTED, epochSecond);
+        }
+    }
+
+    /** Returns the time since a sender was first refused while it had no history, or 0. */
+    synchronized int getWaitSeconds(long senderKey) {
+        return refusals.getWaitSeconds(senderKey, getEpochSecond());
+    }
+
+    private SenderClass classifyVerdicts(long key, long epochSecond) {
         SenderClass addressClass = addresses.classifyKey(key, epochSecond);
         // A mixed history of its own keeps a sender from inheriting the class of its network.
         return addressClass != SenderClass.UNKNOWN || addresses.hasVerdicts(key, epochSecond)
@@ -121,6 +157,9 @@ public final class SenderRegistry {
     }
 
     synchronized void countAttempt(long senderKey, boolean isAdmitted) {
+        if (!isAdmitted) {
+            recordRefusal(senderKey, getEpochSecond());
+        }
         countsBySender.putAndMoveToLast(
                 senderKey, (countsBySender.get(senderKey) + (isAdmitted ? ONE_ADMISSION : 1)) & Long.MAX_VALUE);
         if (countsBySender.size() > MAX_COUNTED_SENDER_COUNT) {
@@ -147,7 +186,31 @@ public final class SenderRegistry {
                 : gossip.toByteArray();
     }
 
-    /** Merges a partner's gossip or the content of a rules file. Other format versions are ignored. */
+    synchronized byte[] createRefusalGossip() {
+        SenderGossip.Builder gossip = SenderGossip.newBuilder().setFormatVersion(FORMAT_VERSION);
+        refusals.takeUnsharedKeys(gossip::addRefusedKeys);
+        return gossip.getRefusedKeysCount() == 0 ? new byte[0] : gossip.build().toByteArray();
+    }
+
+    /** Returns all histories, for {@link #mergeGossip}. Encodes them without the lock. */
+    public byte[] exportHistories() {
+        SenderGossip.Builder gossip = SenderGossip.newBuilder().setFormatVersion(FORMAT_VERSION);
+        exportTable(addresses, gossip::addAddresses);
+        exportTable(networks, gossip::addNetworks);
+        return gossip.build().toByteArray();
+    }
+
+    private void exportTable(ReputationTable table, Consumer<SenderHistory> consumer) {
+        long[] entries;
+        synchronized (this) {
+            entries = table.copyEntries();
+        }
+        for (int index = 0; index < entries.length; index += 2) {
+            consumer.accept(ReputationTable.encodeHistory(entries[index], entries[index + 1]));
+        }
+    }
+
+    /** Merges a partner's gossip or the content of a file. Other format versions are ignored. */
     public synchronized void mergeGossip(byte[] bytes) {
         SenderGossip gossip;
         try {
@@ -161,6 +224,9 @@ public final class SenderRegistry {
             long epochSecond = getEpochSecond();
             gossip.getAddressesList().forEach(history -> addresses.mergeHistory(history, epochSecond));
             gossip.getNetworksList().forEach(history -> networks.mergeHistory(history, epochSecond));
+            for (int index = 0; index < gossip.getRefusedKeysCount(); index++) {
+                recordRefusal(gossip.getRefusedKeys(index), epochSecond);
+            }
             rules.mergeRules(gossip.getRulesList());
         }
     }

@@ -48,8 +48,6 @@ final class Acceptor implements EpollIoHandle {
     private boolean isPolling;
     private boolean isTimerScheduled;
     private boolean isFailing;
-    private long previousTimerDelayNanos;
-    private volatile long eventLoopDelayNanos;
     private volatile double overBudgetShare;
 
     Acceptor(
@@ -71,11 +69,6 @@ final class Acceptor implements EpollIoHandle {
             registration = eventLoop.register(this).resultNow();
             registration.submit(EpollIoOps.EPOLLIN);
         });
-    }
-
-    /** Returns how long ready work waits for the event loop. Thread-safe. */
-    long getEventLoopDelayNanos() {
-        return eventLoopDelayNanos;
     }
 
     /** Returns the share of recent polls that ended without credit. Thread-safe. */
@@ -102,24 +95,16 @@ final class Acceptor implements EpollIoHandle {
         socket.close();
     }
 
-    /** The timer drives polling, and its lateness measures the event loop's delay. */
     private void scheduleTimer(IoRegistration activeRegistration) {
-        if (isTimerScheduled) {
-            return;
+        if (isPolling && !isTimerScheduled) {
+            isTimerScheduled = true;
+            eventLoop.schedule(() -> onTimer(activeRegistration), POLL_INTERVAL_NANOS, TimeUnit.NANOSECONDS);
         }
-        isTimerScheduled = true;
-        long intervalNanos = isPolling ? POLL_INTERVAL_NANOS : 10 * POLL_INTERVAL_NANOS;
-        long dueNanos = System.nanoTime() + intervalNanos;
-        eventLoop.schedule(
-                () -> onTimer(activeRegistration, System.nanoTime() - dueNanos), intervalNanos, TimeUnit.NANOSECONDS);
     }
 
-    private void onTimer(IoRegistration activeRegistration, long delayNanos) {
+    private void onTimer(IoRegistration activeRegistration) {
         isTimerScheduled = false;
-        // A saturated loop delays every timer, and a pause of the process only one.
-        eventLoopDelayNanos = Math.min(delayNanos, previousTimerDelayNanos);
-        previousTimerDelayNanos = delayNanos;
-        if (activeRegistration.isValid() && (isPolling || delayNanos > POLL_INTERVAL_NANOS)) {
+        if (activeRegistration.isValid()) {
             acceptSockets(activeRegistration);
             scheduleTimer(activeRegistration);
         }

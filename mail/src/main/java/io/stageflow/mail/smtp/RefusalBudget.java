@@ -6,7 +6,9 @@ package io.stageflow.mail.smtp;
  */
 final class RefusalBudget {
     private static final double MAX_TIME_SHARE = 0.5;
-    private static final double STARVED_TIME_SHARE = 0.05;
+
+    /** A starved node leaves the rest to the work for which other nodes wait. */
+    private static final double STARVED_TIME_SHARE = 0.3;
 
     private static final double MAX_CREDIT_NANOS = 25e6;
     /** Longer than a throttled scheduler period, which must be charged, and shorter than a pause of the process. */

@@ -74,7 +74,7 @@ final class SmtpConnection extends ChannelInboundHandlerAdapter {
     @Override
     public void handlerRemoved(ChannelHandlerContext handlerContext) {
         state = State.CLOSED;
-        session.abortTransaction();
+        session.closeSession();
         permit.releaseConnection();
         replaceInput(Unpooled.EMPTY_BUFFER);
     }
@@ -107,6 +107,9 @@ final class SmtpConnection extends ChannelInboundHandlerAdapter {
     void sendReply(Reply reply) {
         context.metrics().countReply(reply);
         mayPause |= reply.isTemporaryRefusal();
+        if (reply == Reply.UNKNOWN_RECIPIENT || reply == Reply.UNKNOWN_COMMAND || reply == Reply.NEED_HELO) {
+            permit.recordFailedCommand();
+        }
         if (reply == Reply.OVERLOADED || reply == Reply.MAILBOX_FLOODED) {
             stalledSeconds = 0; // The server, not the client, prevented the content.
         }
@@ -187,7 +190,7 @@ final class SmtpConnection extends ChannelInboundHandlerAdapter {
         contentBytesSinceCheck = 0;
         boolean isStalled = state == State.READY && stalledSeconds > permit.getStallTimeoutSeconds();
         if (isStalled && !mayPause) {
-            permit.reportStall();
+            permit.reportMisuse();
         }
         if (isStalled || idleSeconds > IDLE_TIMEOUT_SECONDS) {
             if (state != State.COMMITTING) {

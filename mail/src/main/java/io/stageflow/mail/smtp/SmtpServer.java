@@ -11,7 +11,6 @@ import io.stageflow.core.graph.Source;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.proto.Envelope;
-import io.stageflow.mail.sender.LoadEstimator;
 import io.stageflow.mail.sender.SenderAdmission;
 import io.stageflow.mail.sender.SenderRegistry;
 import java.io.IOException;
@@ -55,12 +54,7 @@ public final class SmtpServer implements AutoCloseable {
         this.source = runtime.getSource();
         this.context = SessionContext.createContext(settings, runtime, directory, tlsContext, metrics);
         this.senders = new SenderRegistry(settings.trustedRelays(), InstantSource.system());
-        this.admission = new SenderAdmission(
-                senders,
-                new LoadEstimator(source, this::getEventLoopDelayNanos),
-                settings.maxConnectionCount(),
-                settings.hasStrictSenderPriority(),
-                System::nanoTime);
+        this.admission = new SenderAdmission(senders, source, settings.maxConnectionCount(), System::nanoTime);
         this.localAddress = settings.listenAddress();
         senders.attachRuntime(runtime);
         admission.registerMetrics(metrics);
@@ -68,10 +62,6 @@ public final class SmtpServer implements AutoCloseable {
                 "smtp_sender_histories", "Addresses and networks with a reputation", senders::getHistoryCount);
         metrics.registerGauge("smtp_open_connections", "Open SMTP connections", admission::getConnectionCount);
         metrics.registerGauge("smtp_weight_percent", "Weight for a load balancer", this::getWeightPercent);
-        metrics.registerGauge(
-                "smtp_event_loop_delay_seconds",
-                "Time that ready SMTP work waits for its thread",
-                () -> (double) getEventLoopDelayNanos() / 1e9);
     }
 
     /** Opens one listening socket per event loop; the kernel spreads connections over them. */
@@ -141,15 +131,5 @@ public final class SmtpServer implements AutoCloseable {
         }
         localAddress = socket.localAddress();
         return socket;
-    }
-
-    /** Returns the mean over the event loops, without allocation. */
-    private long getEventLoopDelayNanos() {
-        List<Listener> activeListeners = listeners;
-        long meanNanos = 0;
-        for (int index = 0; index < activeListeners.size(); index++) {
-            meanNanos += activeListeners.get(index).acceptor().getEventLoopDelayNanos() / activeListeners.size();
-        }
-        return meanNanos;
     }
 }

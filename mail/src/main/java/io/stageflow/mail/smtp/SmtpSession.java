@@ -55,6 +55,7 @@ final class SmtpSession {
         this.clientAddress = clientAddress;
         this.permit = permit;
         this.sourceSession = context.source().openSession();
+        sourceSession.setRequestExpected(true);
     }
 
     /** Handles one command or one run of content. Returns false if that needs more input. */
@@ -65,7 +66,12 @@ final class SmtpSession {
         return chunk != null ? consumeChunk(input, chunk) : consumeLine(input);
     }
 
-    void abortTransaction() {
+    void closeSession() {
+        sourceSession.setRequestExpected(false);
+        abortTransaction();
+    }
+
+    private void abortTransaction() {
         temporaryRefusal = null;
         if (transaction != null) {
             transaction.abort();

@@ -7,17 +7,12 @@ import java.util.List;
 /**
  * The settings of an {@link SmtpServer}. {@code hostname} appears in the greeting and in Received headers. Connections
  * from {@code loadBalancers}, and no others, start with a PROXY protocol header.
- *
- * @param hasStrictSenderPriority prefers good senders even in a surge of their own mail. That accepts more legitimate
- *     mail, but goodput can fall below 80% of peak, so it is off by default. Turn it on if deferred spam does not
- *     matter; see {@code journal/sender-admission.md}.
  */
 public record SmtpSettings(
         InetSocketAddress listenAddress,
         String hostname,
         long maxMessageSizeBytes,
         int maxConnectionCount,
-        boolean hasStrictSenderPriority,
         List<IpRange> trustedRelays,
         List<IpRange> loadBalancers) {
     public static final long DEFAULT_MAX_MESSAGE_SIZE_BYTES = 50L << 20;

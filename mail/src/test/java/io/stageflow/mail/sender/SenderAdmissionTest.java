@@ -8,7 +8,6 @@ import io.stageflow.mail.net.IpRange;
 import io.stageflow.mail.proto.Envelope;
 import io.stageflow.mail.smtp.SmtpFixture;
 import java.time.Instant;
-import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -23,23 +22,21 @@ class SenderAdmissionTest {
     private static final String RELAY = "2001:db8::1";
 
     private final InMemorySource<Envelope> source = SmtpFixture.createRuntime().getSource();
-    private final SenderRegistry registry =
-            new SenderRegistry(List.of(IpRange.parseRange(RELAY)), InstantSource.fixed(Instant.EPOCH));
     private long nowNanos;
-    private long eventLoopDelayNanos;
-    private final SenderAdmission admission = new SenderAdmission(
-            registry, new LoadEstimator(source, () -> eventLoopDelayNanos), 1000, false, () -> nowNanos);
+    private final SenderRegistry registry =
+            new SenderRegistry(List.of(IpRange.parseRange(RELAY)), () -> Instant.EPOCH.plusNanos(nowNanos));
+    private final SenderAdmission admission = new SenderAdmission(registry, source, 1000, () -> nowNanos);
     private int unknownCount;
 
     SenderAdmissionTest() {
-        registry.recordVerdict(IpRange.parseRange(GOOD), false);
+        IntStream.range(0, 3).forEach(_ -> registry.recordVerdict(IpRange.parseRange(GOOD), false));
         registry.recordVerdict(IpRange.parseRange(SPAM), true);
         registry.recordVerdict(IpRange.parseRange(SPAM), true);
     }
 
     @Test
     void refusesSpamFirstAndNobodyWhileThereIsCapacity() {
-        assertThat(listAdmitted(0.5)).containsExactly(SPAM, "10.0.0.1", GOOD, RELAY);
+        assertThat(listAdmitted(0.4)).containsExactly(SPAM, "10.0.0.1", GOOD, RELAY);
         assertThat(listAdmitted(0.8)).containsExactly("10.0.0.1", GOOD, RELAY);
         assertThat(listAdmitted(1)).containsExactly(GOOD, RELAY);
         assertThat(listAdmitted(1.5)).containsExactly(RELAY);
@@ -49,32 +46,47 @@ class SenderAdmissionTest {
     }
 
     @Test
-    void absorbsAShortBurstForTheClassesAboveTheSustainedLoad() {
-        holdLoad(0.75);
-        assertThat(listAdmitted(1.9)).containsExactly(GOOD, RELAY);
-        holdLoad(2);
-        assertThat(listAdmitted(1.9)).isEmpty();
-    }
-
-    @Test
-    void admitsGoodSendersWhileLowerClassesCauseTheLoad() {
-        source.setWindowSize(10);
-        SenderAdmission.Permit spam = openConnection(SPAM).orElseThrow();
-        IntStream.range(0, 100).forEach(_ -> assertThat(sendMessage(spam)).isTrue());
-        holdLoad(2);
-        assertThat(listAdmitted(2)).containsExactly(GOOD, RELAY);
-    }
-
-    @Test
     void guaranteesUnknownSendersAShare() {
+        source.setLoad(1.49);
+        assertThat(countAdmitted(6400, this::createUnknownAddress)).isEqualTo(100);
+    }
+
+    @Test
+    void raisesThePriorityOfAReturningSenderWithItsWaitUntilASpamVerdict() {
+        assertThat(listAdmitted(1.2)).doesNotContain("10.0.0.1");
+        nowNanos += 30_000_000_000L;
+        assertThat(listAdmitted(1.2)).doesNotContain("10.0.0.1");
+        nowNanos += 30_000_000_000L;
+        assertThat(listAdmitted(1.2)).containsExactly("10.0.0.1", GOOD, RELAY);
+        assertThat(listAdmitted(1.49)).doesNotContain("10.0.0.1");
+        nowNanos += 900_000_000_000L;
+        assertThat(listAdmitted(1.49)).contains("10.0.0.1");
+        registry.recordVerdict(IpRange.parseRange("10.0.0.1"), true);
+        assertThat(listAdmitted(0.8)).doesNotContain("10.0.0.1");
+    }
+
+    @Test
+    void keepsThePriorityOfAConnectionUntilItsSenderSendsSpam() {
         SenderAdmission.Permit good = openConnection(GOOD).orElseThrow();
-        source.setLoad(1.25);
-        long admittedCount = 0;
-        for (int index = 0; index < 1005; index++) {
-            assertThat(sendMessage(good)).isTrue();
-            admittedCount += countAdmitted(10, this::createUnknownAddress);
+        source.setLoad(1.7);
+        List<Boolean> outcomes = new ArrayList<>();
+        for (int index = 0; index < 8; index++) {
+            outcomes.add(sendMessage(good));
+            registry.recordVerdict(IpRange.parseRange(GOOD), true);
         }
-        assertThat(admittedCount).isEqualTo(100);
+        assertThat(outcomes).containsExactly(true, true, true, true, true, true, false, false);
+    }
+
+    @Test
+    void countsFailedCommandsOnlyOnAConnectionWithoutAMessage() {
+        for (boolean sendsMessage : List.of(true, false)) {
+            SenderAdmission.Permit permit = openConnection("10.0.0.1").orElseThrow();
+            permit.recordFailedCommand();
+            assertThat(!sendsMessage || sendMessage(permit)).isTrue();
+            permit.releaseConnection();
+            assertThat(registry.describeSender(IpRange.parseRange("10.0.0.1")).spamCount())
+                    .isEqualTo(sendsMessage ? 0 : 1);
+        }
     }
 
     @Test
@@ -83,10 +95,11 @@ class SenderAdmissionTest {
         assertThat(sendMessage(heavy)).isTrue();
         assertThat(countAdmitted(50, () -> "10.9.0.1") + countAdmitted(50, () -> RELAY))
                 .isEqualTo(100);
-        source.setLoad(0.84);
+        source.setLoad(0.9);
         assertThat(openConnection("10.9.0.1")).isEmpty();
-        assertThat(sendMessage(heavy)).isFalse();
         assertThat(sendMessage(openConnection("10.9.0.2").orElseThrow())).isTrue();
+        source.setLoad(1.2);
+        assertThat(sendMessage(heavy)).isFalse();
         source.setLoad(1.79);
         assertThat(openConnection(RELAY)).isPresent();
     }
@@ -100,126 +113,15 @@ class SenderAdmissionTest {
     }
 
     @Test
-    void anticipatesABurstButNotIdleClients() {
-        source.setWindowSize(100);
-        assertThat(countAdmitted(500, this::createUnknownAddress)).isEqualTo(85);
-        nowNanos += 1_000_000_000L;
-        assertThat(countAdmitted(500, this::createUnknownAddress)).isEqualTo(85);
-    }
-
-    @Test
     void refusesStallingSendersWhileBodyMemoryIsScarce() {
         SenderAdmission.Permit stalled = openConnection("10.0.0.1").orElseThrow();
-        stalled.reportStall();
-        stalled.reportStall();
+        stalled.reportMisuse();
+        stalled.reportMisuse();
         stalled.reportMemoryPressure();
         assertThat(listAdmitted(0)).containsExactly(GOOD, RELAY);
-        assertThat(openConnection("10.0.0.2")).isPresent();
+        assertThat(openConnection("10.0.1.2")).isPresent();
         nowNanos += 3_000_000_000L;
         assertThat(listAdmitted(0)).hasSize(4);
-    }
-
-    @Test
-    void ignoresAShortEventLoopDelayOnAnIdleNode() {
-        eventLoopDelayNanos = 300_000_000;
-        assertThat(listAdmitted(0)).hasSize(4);
-        eventLoopDelayNanos = 2_000_000_000;
-        assertThat(listAdmitted(0)).containsExactly(GOOD, RELAY);
-    }
-
-    @Test
-    void countsTheEventLoopDelayAsLoad() {
-        IntStream.range(0, 16)
-                .forEach(_ -> assertThat(openConnection(createUnknownAddress())).isPresent());
-        nowNanos += 3_000_000_000L;
-        eventLoopDelayNanos = 100_000_000;
-        holdLoad(0);
-        assertThat(listAdmitted(0)).containsExactly(GOOD, RELAY);
-    }
-
-    @Test
-    void refusesTheFirstMessageUnderSustainedLoadButNotInABurst() {
-        for (double load : new double[] {1.85, 2.5, 3.55}) {
-            holdLoad(0);
-            SenderAdmission.Permit duringBurst =
-                    openConnection(createUnknownAddress()).orElseThrow();
-            SenderAdmission.Permit duringOverload =
-                    openConnection(createUnknownAddress()).orElseThrow();
-            source.setLoad(load);
-            assertThat(sendMessage(duringBurst)).isTrue();
-            holdLoad(load);
-            assertThat(sendMessage(duringOverload)).isFalse();
-        }
-    }
-
-    @Test
-    void refusesConnectionsWhileThoseOfTheSameClassOfferASurplus() {
-        source.setWindowSize(100);
-        SenderAdmission.Permit good = openConnection(GOOD).orElseThrow();
-        source.setLoad(4);
-        IntStream.range(0, 20).forEach(_ -> assertThat(sendMessage(good)).isFalse());
-        assertThat(listAdmitted(1)).containsExactly(RELAY);
-        nowNanos += 200_000_000;
-        assertThat(listAdmitted(1)).containsExactly(GOOD, RELAY);
-    }
-
-    @Test
-    void countsFurtherMessagesAgainstTheShareOfUnknownSenders() {
-        SenderAdmission.Permit good = openConnection(GOOD).orElseThrow();
-        SenderAdmission.Permit unknown = openConnection(createUnknownAddress()).orElseThrow();
-        IntStream.range(0, 100)
-                .forEach(_ ->
-                        assertThat(sendMessage(good) && sendMessage(unknown)).isTrue());
-        assertThat(listAdmitted(1)).containsExactly(GOOD, RELAY);
-    }
-
-    @Test
-    void admitsGoodSendersThroughAStallInAStormButNotInTheirOwnSurge() {
-        source.setWindowSize(100);
-        SenderAdmission.Permit good = openConnection(GOOD).orElseThrow();
-        SenderAdmission.Permit spam = openConnection(SPAM).orElseThrow();
-        for (; nowNanos < 22_000_000_000L; nowNanos += 2_000_000) {
-            source.setLoad(nowNanos < 20_000_000_000L ? 0.65 : 3);
-            sendMessage(spam);
-            assertThat(sendMessage(good)).isTrue();
-        }
-        assertThat(IntStream.range(0, 1000).filter(_ -> sendMessage(good)).count())
-                .isLessThan(150);
-    }
-
-    @Test
-    void expectsMoreLoadFromABurstOfLongConnections() {
-        source.setWindowSize(100);
-        SenderAdmission.Permit spam = openConnection(SPAM).orElseThrow();
-        IntStream.range(0, 1000).forEach(_ -> sendMessage(spam));
-        assertThat(countAdmitted(500, this::createUnknownAddress)).isEqualTo(28);
-    }
-
-    @Test
-    void refusesOnlyItsOwnConnectionsForTheSurplusOfASenderAboveItsShare() {
-        source.setWindowSize(100);
-        SenderAdmission.Permit heavy = openConnection("10.9.0.1").orElseThrow();
-        assertThat(countAdmitted(10, () -> "10.9.0.1")).isEqualTo(10);
-        source.setLoad(4);
-        IntStream.range(0, 20).forEach(_ -> assertThat(sendMessage(heavy)).isFalse());
-        source.setLoad(0);
-        assertThat(openConnection("10.9.0.1")).isEmpty();
-        assertThat(openConnection("10.9.0.2")).isPresent();
-    }
-
-    @Test
-    void ignoresTheHistoryOfASenderWithMostOfTheConnections() {
-        assertThat(countAdmitted(20, () -> GOOD)).isEqualTo(20);
-        assertThat(listAdmitted(0.8)).containsExactly("10.0.0.1", RELAY);
-        assertThat(countAdmitted(30, this::createUnknownAddress)).isEqualTo(30);
-        assertThat(listAdmitted(0.8)).containsExactly("10.0.0.1", GOOD, RELAY);
-    }
-
-    private void holdLoad(double load) {
-        for (int step = 0; step < 100; step++) {
-            nowNanos += 100_000_000;
-            listAdmitted(load);
-        }
     }
 
     private String createUnknownAddress() {

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -36,7 +37,7 @@ class SenderRegistryTest {
     @Test
     void usesTheNetworkOnlyForAnAddressWithoutHistory() {
         recordVerdicts("192.0.2.1", true, 20);
-        recordVerdicts("192.0.2.2", false, 1);
+        recordVerdicts("192.0.2.2", false, 3);
         recordVerdicts("2001:db8:0:1::1", true, 20);
         assertThat(Stream.of("192.0.2.2", "192.0.2.3", "192.0.3.1", "2001:db8:0:2::1", "2001:db8:1::1")
                         .map(address -> classifySender(first, address)))
@@ -46,7 +47,7 @@ class SenderRegistryTest {
 
     @Test
     void staysBoundedAndKeepsGoodHistoriesInAStorm() {
-        recordVerdicts("192.0.2.1", false, 1);
+        recordVerdicts("192.0.2.1", false, 3);
         for (long index = 1; index <= 400_000; index++) {
             first.recordVerdict(new IpRange((index / 2) << 18, 0, 64), true);
         }
@@ -58,7 +59,7 @@ class SenderRegistryTest {
         }
         assertThatThrownBy(() -> first.getRules().setRule(parseRange("::2"), Action.BLOCK, 1))
                 .hasMessageContaining("limit");
-        assertThat(first.getHistoryCount()).isLessThan(75_000);
+        assertThat(first.getHistoryCount()).isLessThan(100_000);
         byte[] gossip = first.createGossip();
         assertThat(gossip.length).isLessThan(64 * 1024);
         last.mergeGossip(gossip);
@@ -91,14 +92,36 @@ class SenderRegistryTest {
         assertThat(classifySender(first, "192.0.2.2")).isEqualTo(SenderClass.UNKNOWN);
     }
 
+    @Test
+    void needsSeveralHamVerdictsForTheGoodClass() {
+        recordVerdicts("192.0.2.1", false, 2);
+        assertThat(classifySender(first, "192.0.2.1")).isEqualTo(SenderClass.PROBATIONARY);
+        recordVerdicts("192.0.2.1", false, 1);
+        assertThat(classifySender(first, "192.0.2.1")).isEqualTo(SenderClass.GOOD);
+    }
+
+    @Test
+    void recognizesARetryOnAnyNodeAfterAStormOfOtherRefusals() {
+        first.countAttempt(SenderKeys.createKey(parseRange("192.0.2.1")), false);
+        runGossip();
+        now = now.plusSeconds(30);
+        LongStream.rangeClosed(1, 300_000).forEach(key -> last.countAttempt(key, false));
+        now = now.plusSeconds(30);
+        assertThat(classifySender(last, "192.0.2.1")).isEqualTo(SenderClass.PROBATIONARY);
+        assertThat(classifySender(last, "192.0.3.1")).isEqualTo(SenderClass.UNKNOWN);
+        now = now.plus(Duration.ofHours(3));
+        assertThat(classifySender(last, "192.0.2.1")).isEqualTo(SenderClass.UNKNOWN);
+    }
+
     /** The nodes form a chain. */
     private void runGossip() {
         for (int step = 0; step < 40; step++) {
             int index = step % nodes.size();
-            byte[] gossip = nodes.get(index).createGossip();
+            List<byte[]> gossip =
+                    List.of(nodes.get(index).createGossip(), nodes.get(index).createRefusalGossip());
             IntStream.of(index - 1, index + 1)
                     .filter(partner -> partner >= 0 && partner < nodes.size())
-                    .forEach(partner -> nodes.get(partner).mergeGossip(gossip));
+                    .forEach(partner -> gossip.forEach(nodes.get(partner)::mergeGossip));
         }
     }
 

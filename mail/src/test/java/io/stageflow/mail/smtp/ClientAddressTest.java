@@ -32,7 +32,6 @@ class ClientAddressTest {
                     "mx.example.test",
                     1000,
                     100,
-                    false,
                     List.of(),
                     List.of(IpRange.parseRange("127.0.0.1"))),
             SmtpFixture.DIRECTORY);

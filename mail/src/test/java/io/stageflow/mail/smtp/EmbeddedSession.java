@@ -10,7 +10,6 @@ import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.testing.InMemoryRuntime;
 import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.proto.Envelope;
-import io.stageflow.mail.sender.LoadEstimator;
 import io.stageflow.mail.sender.SenderAdmission;
 import io.stageflow.mail.sender.SenderRegistry;
 import java.net.InetAddress;
@@ -28,15 +27,10 @@ final class EmbeddedSession implements AutoCloseable {
     final SenderAdmission.Permit permit;
     final SmtpConnection connection;
     String lastReplyLine = "";
-    long nowNanos;
 
     EmbeddedSession(UserDirectory directory) {
         permit = (SenderAdmission.Permit) new SenderAdmission(
-                        new SenderRegistry(List.of(), InstantSource.system()),
-                        new LoadEstimator(runtime.getSource(), () -> 0),
-                        100,
-                        false,
-                        () -> nowNanos)
+                        new SenderRegistry(List.of(), InstantSource.system()), runtime.getSource(), 100, () -> 0)
                 .admitConnection(0, 1);
         SessionContext context = SessionContext.createContext(
                 SmtpFixture.createSettings(SmtpFixture.SETTINGS.listenAddress(), MAX_MESSAGE_SIZE_BYTES),

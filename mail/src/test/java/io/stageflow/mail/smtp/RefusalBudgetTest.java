@@ -7,7 +7,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class RefusalBudgetTest {
     @ParameterizedTest
-    @CsvSource({"20000, false, 0.5", "200000, false, 0.5", "90000000, false, 0.5", "200000, true, 0.05"})
+    @CsvSource({"20000, false, 0.5", "200000, false, 0.5", "90000000, false, 0.5", "200000, true, 0.3"})
     void limitsAnEndlessBacklogToItsShareOfTime(long nanosPerRefusal, boolean isCpuStarved, double expectedShare) {
         RefusalBudget budget = new RefusalBudget(0);
         long refusalNanos = 0;

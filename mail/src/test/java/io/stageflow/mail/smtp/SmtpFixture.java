@@ -51,7 +51,6 @@ public final class SmtpFixture implements AutoCloseable {
                 "mx.example.test",
                 maxMessageSizeBytes,
                 SmtpSettings.DEFAULT_MAX_CONNECTION_COUNT,
-                false,
                 List.of(),
                 List.of());
     }

@@ -214,11 +214,7 @@ class SmtpSessionTest {
     @Test
     void closesAConnectionAfterPersistentRefusals() {
         source.setLoad(4);
-        IntStream.range(0, 12).forEach(_ -> expectCodes(MAIL, 451));
-        for (int second = 0; second < 10; second++) {
-            expectCodes(MAIL, 451);
-            session.nowNanos += 1_000_000_000;
-        }
+        IntStream.range(0, 20).forEach(_ -> expectCodes(MAIL, 451));
         expectCodes(MAIL, 421);
         assertThat(session.channel.isOpen()).isFalse();
     }
@@ -308,9 +304,10 @@ class SmtpSessionTest {
     }
 
     @Test
-    void closesAConnectionOfAHeavyFlood() {
+    void closesAConnectionThatMostlyFloods() {
         source.setKeyRefusal("user1@example.test", OverloadReason.KEY_FLOODED);
-        IntStream.range(0, 250).forEach(_ -> expectCodes(ENVELOPE, 250, 452, 452));
+        expectCodes(ENVELOPE, 250, 452, 452);
+        source.setLoad(0.5);
         expectCodes(ENVELOPE, 250, 452, 421);
         assertThat(session.channel.isOpen()).isFalse();
     }
@@ -318,10 +315,7 @@ class SmtpSessionTest {
     @Test
     void countsOneRefusalPerPipelinedEnvelope() {
         source.setLoad(4);
-        for (int second = 0; second < 20; second++) {
-            expectCodes(ENVELOPE, 451, 451, 451);
-            session.nowNanos += 1_000_000_000;
-        }
+        IntStream.range(0, 20).forEach(_ -> expectCodes(ENVELOPE, 451, 451, 451));
     }
 
     private void advanceSeconds(int count) {

@@ -3,9 +3,12 @@ package io.stageflow.server.node;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.util.concurrent.EventExecutor;
 import io.stageflow.cluster.ClusterNode;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.Membership;
+import io.stageflow.control.ControlSettings;
+import io.stageflow.control.load.LoadMonitor;
 import io.stageflow.core.graph.Graph;
 import io.stageflow.server.admin.AdminServer;
 import io.stageflow.server.admin.AgentCheckServer;
@@ -13,6 +16,7 @@ import io.stageflow.server.admin.NodeOperations;
 import io.stageflow.server.config.Settings;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.LoggerFactory;
 import org.slf4j.bridge.SLF4JBridgeHandler;
 
@@ -90,8 +94,23 @@ public final class NodeProcess {
 
     private static EventLoopGroup createFrontEndLoops(ProductionEnvironment environment) {
         int coreCount = Runtime.getRuntime().availableProcessors();
-        return coreCount < MIN_CORES_FOR_FRONT_END_LOOPS
-                ? environment.getEventLoop().getNettyLoop()
-                : new MultiThreadIoEventLoopGroup(coreCount / 2, EpollIoHandler.newFactory());
+        if (coreCount < MIN_CORES_FOR_FRONT_END_LOOPS) {
+            return environment.getEventLoop().getNettyLoop();
+        }
+        EventLoopGroup loops = new MultiThreadIoEventLoopGroup(coreCount / 2, EpollIoHandler.newFactory());
+        loops.forEach(loop -> measureDelay(loop, environment.getLoadMonitor()));
+        return loops;
+    }
+
+    private static void measureDelay(EventExecutor loop, LoadMonitor monitor) {
+        long intervalNanos = ControlSettings.LOAD_TICK_NANOS / 2;
+        long dueNanos = System.nanoTime() + intervalNanos;
+        var _ = loop.schedule(
+                () -> {
+                    monitor.recordFrontEndDelay(System.nanoTime() - dueNanos);
+                    measureDelay(loop, monitor);
+                },
+                intervalNanos,
+                TimeUnit.NANOSECONDS);
     }
 }

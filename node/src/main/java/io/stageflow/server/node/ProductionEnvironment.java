@@ -1,5 +1,6 @@
 package io.stageflow.server.node;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.stageflow.cluster.io.Compression;
 import io.stageflow.cluster.io.Disk;
 import io.stageflow.cluster.io.DuplicateProcessException;
@@ -22,6 +23,7 @@ import io.stageflow.core.scheduler.ThreadPool;
 import io.stageflow.core.scheduler.TieredExecutor;
 import io.stageflow.server.tls.NodeCredentials;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -138,6 +140,17 @@ final class ProductionEnvironment implements NodeEnvironment {
     @Override
     public LoadMonitor getLoadMonitor() {
         return loadMonitor;
+    }
+
+    @Override
+    public long getProcessCpuNanos() {
+        return ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getProcessCpuTime()
+                / workers.getThreadCount();
+    }
+
+    @Override
+    public long getThreadCpuNanos() {
+        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     }
 
     @Override

@@ -58,7 +58,7 @@ final class DeferredFixture {
     long lossGeneration;
     int leaderId;
     int fullDiskNodeId = -1;
-    double sourceLoad;
+    boolean isOverloaded;
 
     DeferredFixture(long seed) {
         this(seed, false);
@@ -118,7 +118,7 @@ final class DeferredFixture {
                 replica,
                 new RecordPush(environment, membership, environment.getWorkers(), () -> false),
                 () -> environment.getNodeId() == fullDiskNodeId,
-                () -> sourceLoad,
+                () -> isOverloaded,
                 List.of(new Graph.DeferredVertex("export", replica)));
         runner.start();
         return runner;

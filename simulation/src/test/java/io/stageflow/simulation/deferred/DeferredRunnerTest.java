@@ -98,7 +98,7 @@ class DeferredRunnerTest {
     @Test
     void defersUnderOverloadUpToTheCap() {
         fixture.emitOutputs(2000, 10);
-        fixture.sourceLoad = 1;
+        fixture.isOverloaded = true;
         fixture.emitOutputs(500, 3);
         long processedCount = fixture.sumProcessedCounts();
         fixture.emitOutputs(500, 45);
@@ -110,7 +110,7 @@ class DeferredRunnerTest {
             assertThat(fixture.sumProcessedCounts() - processedCount).isBetween(850L, 1150L);
             assertThat(fixture.cluster.getNode(0).getBacklogPressure()).isBetween(0.95, 1.05);
         }
-        fixture.sourceLoad = 0;
+        fixture.isOverloaded = false;
         fixture.awaitTwoCopies(Duration.ofSeconds(30));
     }
 

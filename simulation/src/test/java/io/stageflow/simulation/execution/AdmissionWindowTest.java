@@ -2,8 +2,10 @@ package io.stageflow.simulation.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stageflow.core.graph.Source;
 import io.stageflow.simulation.SimulatedProcess;
 import java.time.Duration;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The admission window under delays that it does not cause, with clients that never fill it. */
@@ -35,23 +37,14 @@ class AdmissionWindowTest {
     }
 
     @Test
-    void shortensTheTargetDelayOnlyWhileTheWindowIsFull() {
+    void countsGreetedClientsAsLoadOnlyBriefly() {
         LoadFixture fixture = createFixture(3);
-        fixture.maxLoad = 1.3;
-        fixture.runLoad(10 * NODE_CAPACITY, 3);
-        assertThat(fixture.cluster.readMetric("admission_target_delay_seconds")).containsOnly(0.28);
-        fixture.runLoad(30, 2);
-        assertThat(fixture.cluster.readMetric("admission_target_delay_seconds")).containsOnly(0.3);
-    }
-
-    @Test
-    void doesNotTakeTheCompletionsOfOneRoundForItsRate() {
-        LoadFixture fixture = new LoadFixture(20, false, (_, _) -> {});
-        fixture.entryNodeCount = 1;
-        fixture.runLoad(2000, 3);
-        assertThat(fixture.cluster.getNode(0).getSource().getWindowSize())
-                .as("300 ms of 2,000 requests/s")
-                .isBetween(600, 750);
+        Source<Integer> source = fixture.cluster.getNode(0).getSource();
+        IntStream.range(0, 2 * source.getWindowSize())
+                .forEach(_ -> source.openSession().setRequestExpected(true));
+        assertThat(source.getLoad()).isGreaterThanOrEqualTo(1);
+        fixture.simulation.advanceTime(Duration.ofSeconds(1));
+        assertThat(source.getLoad()).isZero();
     }
 
     private static LoadFixture createFixture(int nodeCount) {

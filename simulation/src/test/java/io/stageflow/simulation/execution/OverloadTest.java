@@ -62,7 +62,6 @@ class OverloadTest {
         Runnable runStalledSecond = () -> {
             for (int nodeId : slowNodeIds) {
                 var machine = fixture.cluster.getMachine(nodeId);
-                machine.getNode().getSource().reportRefusal();
                 for (int startMillis = 0; startMillis < 1000; startMillis += 250) {
                     fixture.simulation.schedule(Duration.ofMillis(startMillis), machine::pause);
                     fixture.simulation.schedule(Duration.ofMillis(startMillis + 225L), machine::resume);

@@ -93,7 +93,7 @@ final class RaftCluster {
         long intervalNanos = environment.getRandom().nextLong(25_000_000, 75_000_000);
         long dueNanos = environment.getEventLoop().getNanoTime() + intervalNanos;
         environment.getEventLoop().schedule(intervalNanos, () -> {
-            environment.getLoadMonitor().endTick(environment.getEventLoop().getNanoTime() - dueNanos);
+            environment.getLoadMonitor().endTick(environment.getEventLoop().getNanoTime() - dueNanos, 0, 0, 0, 0);
             scheduleLoadTick(environment);
         });
     }

@@ -57,7 +57,8 @@ public final class LogStore {
     private static final Duration SPACE_CHECK_INTERVAL = Duration.ofMillis(250);
     private static final int FAILURE_CHECK_COUNT = 8;
 
-    private record PendingEntry(SegmentFiles.Entry entry, int sizeBytes, CompletableFuture<Void> durable) {}
+    private record PendingEntry(
+            SegmentFiles.Entry entry, int sizeBytes, long arrivalNanos, CompletableFuture<Void> durable) {}
 
     private final NodeEnvironment environment;
     private final SegmentFiles segments;
@@ -277,6 +278,7 @@ public final class LogStore {
         PendingEntry pending = new PendingEntry(
                 entry,
                 entry.records().stream().mapToInt(record -> record.length).sum(),
+                environment.getEventLoop().getNanoTime(),
                 new CompletableFuture<>());
         pendingEntries.add(pending);
         lastEntryDurable = pending.durable();
@@ -299,6 +301,13 @@ public final class LogStore {
             group.add(pendingEntries.remove());
             pendingBytes -= group.getLast().sizeBytes();
         }
+        environment
+                .getLoadMonitor()
+                .setLogDelay(
+                        pendingEntries.isEmpty()
+                                ? 0
+                                : environment.getEventLoop().getNanoTime()
+                                        - pendingEntries.element().arrivalNanos());
         writtenBytes += startBytes - pendingBytes;
         syncCount++;
         Futures.handleResult(

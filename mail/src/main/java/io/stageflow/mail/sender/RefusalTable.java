@@ -1,0 +1,99 @@
+package io.stageflow.mail.sender;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+import java.util.function.LongConsumer;
+
+/**
+ * When senders without a history were first refused, for about a million of them in 4 MiB. Its caller synchronizes
+ * access.
+ *
+ * <p>A key maps to a bucket of one cache line, in which a new entry replaces the oldest. An entry is one int: a
+ * fingerprint of the key (17 bits), whether its network is suspected (1), and the time in units of 4 s (14).
+ */
+final class RefusalTable {
+    /** What one gossip message carries. */
+    private static final int MAX_UNSHARED_KEY_COUNT = 2500;
+
+    private static final int ENTRY_COUNT = 1 << 20;
+    private static final int BUCKET_SIZE = 16;
+    private static final int SECONDS_PER_UNIT = 4;
+    private static final int SUSPECTED_BIT = 1 << 14;
+    private static final int TIME_MASK = SUSPECTED_BIT - 1;
+    private static final int FINGERPRINT_MASK = ~(SUSPECTED_BIT | TIME_MASK);
+    private static final int MAX_AGE_SECONDS = 2 * 3600;
+
+    /** An entry of a suspected network is replaced like another that is this many times older. */
+    private static final int SUSPECTED_AGE_FACTOR = 8;
+
+    private final int[] entries = new int[ENTRY_COUNT];
+    private final LongArrayFIFOQueue unsharedKeys = new LongArrayFIFOQueue();
+
+    /** Returns the time since the first refusal of {@code key}, or 0 if none is known. */
+    int getWaitSeconds(long key, long epochSecond) {
+        long hash = HashCommon.murmurHash3(key);
+        int entry = entries[findIndex(hash, epochSecond)];
+        return isMatch(entry, hash, epochSecond) ? getAgeSeconds(entry, epochSecond) : 0;
+    }
+
+    /** Records a refusal by this node or another. A first one is passed on, so it spreads beyond the partners. */
+    void recordRefusal(long key, boolean isSuspected, long epochSecond) {
+        long hash = HashCommon.murmurHash3(key);
+        int index = findIndex(hash, epochSecond);
+        if (isMatch(entries[index], hash, epochSecond)) {
+            return;
+        }
+        entries[index] = getFingerprint(hash)
+                | (isSuspected ? SUSPECTED_BIT : 0)
+                | ((int) (epochSecond / SECONDS_PER_UNIT) & TIME_MASK);
+        if (isSuspected) {
+            unsharedKeys.enqueue(key);
+        } else {
+            unsharedKeys.enqueueFirst(key);
+        }
+        if (unsharedKeys.size() > MAX_UNSHARED_KEY_COUNT) {
+            unsharedKeys.dequeueLastLong();
+        }
+    }
+
+    /** Removes the keys that partners have not seen, and passes them to {@code consumer}. */
+    void takeUnsharedKeys(LongConsumer consumer) {
+        while (!unsharedKeys.isEmpty()) {
+            consumer.accept(unsharedKeys.dequeueLong());
+        }
+    }
+
+    /** Returns the index of the entry for {@code hash}, or else of the entry that it would replace. */
+    private int findIndex(long hash, long epochSecond) {
+        int startIndex = (int) (hash >>> Integer.SIZE) & (ENTRY_COUNT - BUCKET_SIZE);
+        int oldestIndex = startIndex;
+        int oldestAge = -1;
+        for (int index = startIndex; index < startIndex + BUCKET_SIZE; index++) {
+            int entry = entries[index];
+            if (entry == 0 || (entry & FINGERPRINT_MASK) == getFingerprint(hash)) {
+                return index;
+            }
+            int age = getAgeSeconds(entry, epochSecond) * ((entry & SUSPECTED_BIT) == 0 ? 1 : SUSPECTED_AGE_FACTOR);
+            if (age > oldestAge) {
+                oldestAge = age;
+                oldestIndex = index;
+            }
+        }
+        return oldestIndex;
+    }
+
+    private static boolean isMatch(int entry, long hash, long epochSecond) {
+        return (entry & FINGERPRINT_MASK) == getFingerprint(hash)
+                && getAgeSeconds(entry, epochSecond) < MAX_AGE_SECONDS;
+    }
+
+    /** Never 0, which marks an empty entry. */
+    private static int getFingerprint(long hash) {
+        int fingerprint = (int) hash & FINGERPRINT_MASK;
+        return fingerprint == 0 ? FINGERPRINT_MASK : fingerprint;
+    }
+
+    private static int getAgeSeconds(int entry, long epochSecond) {
+        return (((int) (epochSecond / SECONDS_PER_UNIT) - entry) & TIME_MASK) * SECONDS_PER_UNIT;
+    }
+}
