@@ -28,7 +28,7 @@ public final class ControlSettings {
      * The mean time from a complete body to the end of the stateless stages on an overloaded node. A shorter one leaves
      * the CPU idle. journal/admission-cutoff.md.
      */
-    public static final long TARGET_LATENCY_NANOS = 150_000_000;
+    public static final long TARGET_LATENCY_NANOS = 100_000_000;
 
     /** How often a request waits for an event loop until it is scored. journal/admission-cutoff.md. */
     public static final int QUEUE_VISIT_COUNT = 8;

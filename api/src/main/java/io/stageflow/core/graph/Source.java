@@ -6,9 +6,17 @@ import org.jspecify.annotations.Nullable;
 public interface Source<I> {
     /**
      * Returns the cutoff: the priority that a request must exceed now. It is 0 on an idle node, and infinite while
-     * nothing can be admitted. Does not allocate, so an accept loop can call it for every connection.
+     * nothing can be admitted.
      */
     double getLoad();
+
+    /**
+     * Returns whether {@code priority} is above the cutoff, for a front end that refuses clients before their first
+     * request. Does not allocate, so an accept loop can call it for every connection.
+     */
+    default boolean admitPriority(double priority) {
+        return priority > getLoad();
+    }
 
     /** Returns the number of concurrent requests that saturates the node. */
     int getWindowSize();

@@ -92,13 +92,18 @@ final class AdmissionWindow {
     }
 
     /** Thread-safe. */
+    boolean admitPriority(double priority) {
+        return controller.admitPriority(priority, getInFlightCount());
+    }
+
+    /** Thread-safe. */
     boolean isOverloaded() {
         return controller.isOverloaded();
     }
 
     /** Returns false if {@code key} has had its share, and other requests need the capacity. Thread-safe. */
     boolean admitKey(String key) {
-        if (keyShares.exceedsShare(key) && getCutoff() >= OVER_SHARE_KEY_PRIORITY) {
+        if (keyShares.exceedsShare(key) && !admitPriority(OVER_SHARE_KEY_PRIORITY)) {
             return false;
         }
         keyShares.recordAdmission(key);

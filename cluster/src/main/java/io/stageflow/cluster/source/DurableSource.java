@@ -119,11 +119,20 @@ public final class DurableSource<I> implements Source<I> {
 
     @Override
     public double getLoad() {
-        // A full disk or an unavailable stage is reported per request, where the protocol can name the cause.
-        if (closedReason == OverloadReason.NOT_READY || memory.getLoad() >= 1) {
+        if (isClosed()) {
             return Double.POSITIVE_INFINITY;
         }
         return isAdmissionControlEnabled ? window.getCutoff() : 0;
+    }
+
+    @Override
+    public boolean admitPriority(double priority) {
+        return !isClosed() && (!isAdmissionControlEnabled || window.admitPriority(priority));
+    }
+
+    /** A full disk or an unavailable stage is reported per request, where the protocol can name the cause. */
+    private boolean isClosed() {
+        return closedReason == OverloadReason.NOT_READY || memory.getLoad() >= 1;
     }
 
     @Override
@@ -156,7 +165,7 @@ public final class DurableSource<I> implements Source<I> {
                 || (declaredSizeBytes > BodyMemory.SMALL_BODY_SIZE_BYTES && memory.isNearlyExhausted())) {
             return OverloadReason.MEMORY_FULL;
         }
-        return getLoad() < Math.min(priority, SourceSession.MAX_LOAD) ? null : OverloadReason.WINDOW_FULL;
+        return admitPriority(Math.min(priority, SourceSession.MAX_LOAD)) ? null : OverloadReason.WINDOW_FULL;
     }
 
     private OverloadReason countRefusal(OverloadReason reason) {

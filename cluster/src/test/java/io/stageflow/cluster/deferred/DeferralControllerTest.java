@@ -39,9 +39,9 @@ class DeferralControllerTest {
     @Test
     void defersAgainOnceHalfOfTheBacklogIsGone() {
         runOverload(400, 500_000, true);
-        deferredCount = 40_000;
+        deferredCount = 20_000;
         runOverload(10, 500_000, true);
-        assertThat(deferredCount).isEqualTo(50_000);
+        assertThat(deferredCount).isEqualTo(30_000);
     }
 
     @Test

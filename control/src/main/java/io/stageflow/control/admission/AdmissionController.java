@@ -23,7 +23,7 @@ import io.stageflow.control.load.NodeLoad;
  * integrates the occupancy's distance from 1, so it settles one step below the lowest priority that fits. That priority
  * then fills the window, lower ones get nothing, and higher ones may exceed the window in a burst.
  *
- * <p>Owned by the event loop; the getters and {@link #computeCutoff} are thread-safe.
+ * <p>Owned by the event loop; the getters and {@link #admitPriority} are thread-safe.
  */
 public final class AdmissionController {
     /** Under sustained overload, a priority excludes those that are at least this much lower. */
@@ -38,6 +38,7 @@ public final class AdmissionController {
 
     private volatile double windowSize = INITIAL_WINDOW_SIZE;
     private volatile double baseCutoff;
+    private volatile double maxRefusedPriority;
 
     /** The occupancy of the limits other than the window. */
     private volatile double minOccupancy;
@@ -49,7 +50,6 @@ public final class AdmissionController {
 
     private double meanInFlightCount;
     private double recentInFlightCount;
-    private double previousCutoff;
     private double latencySumNanos;
     private double completionCount;
 
@@ -64,6 +64,15 @@ public final class AdmissionController {
     public double computeCutoff(int inFlightCount) {
         double occupancy = Math.max(inFlightCount / windowSize, minOccupancy);
         return baseCutoff + PRIORITY_STEP * occupancy * occupancy;
+    }
+
+    /** Returns whether {@code priority} is above the cutoff, and records a refusal. */
+    public boolean admitPriority(double priority, int inFlightCount) {
+        boolean isAdmitted = priority > computeCutoff(inFlightCount);
+        if (!isAdmitted && priority > maxRefusedPriority) {
+            maxRefusedPriority = priority; // A lost update delays the base by one tick.
+        }
+        return isAdmitted;
     }
 
     /** Whether the window has been full for longer than a burst, so that deferred work must yield. */
@@ -95,9 +104,8 @@ public final class AdmissionController {
         double starvedOccupancy = isOverloaded() ? loopPressure : 0;
         minOccupancy = Math.max(
                 Math.max(starvedOccupancy, 2 * load.memoryShare()), Math.max(backlogPressure, deferredPressure));
-        moveBase(Math.max(inFlightCount / fittingSize, minOccupancy), inFlightCount);
         resizeWindow(fittingSize, inFlightCount);
-        previousCutoff = computeCutoff(inFlightCount);
+        moveBase(Math.max(inFlightCount / fittingSize, minOccupancy), inFlightCount);
         latencySumNanos *= 1 - LOAD_SMOOTHING;
         completionCount *= 1 - LOAD_SMOOTHING;
     }
@@ -126,16 +134,20 @@ public final class AdmissionController {
         return Math.max(loadedSize, (1 - pressure) * Math.max(saturatedSize, drainableCount));
     }
 
-    /** While the queue already moves toward its target, the base only holds the cutoff. More would overshoot. */
+    /**
+     * The base rises quickly until it excludes the priorities that are already being refused. Otherwise it holds while
+     * the queue moves toward its target, and approaches the next priority slowly.
+     */
     private void moveBase(double occupancy, int inFlightCount) {
         double trend = inFlightCount - recentInFlightCount;
-        recentInFlightCount += trend / 2;
+        recentInFlightCount += 2 * LOAD_SMOOTHING * trend;
         double ratio = Math.clamp(occupancy, 1 / MAX_ERROR_RATIO, MAX_ERROR_RATIO);
-        double change = CUTOFF_GAIN * (ratio - 1 / ratio);
-        if (change > 0 ? trend <= -1 : trend >= 1) {
-            change =
-                    Math.clamp(previousCutoff - computeCutoff(inFlightCount), Math.min(0, change), Math.max(0, change));
-        }
+        double excludingRise = maxRefusedPriority + PRIORITY_STEP / 2 - computeCutoff(inFlightCount);
+        maxRefusedPriority = 0;
+        double change = Math.clamp(
+                CUTOFF_GAIN * (ratio - 1 / ratio),
+                trend < 1 ? -MAX_PRIORITY : 0,
+                Math.max(excludingRise, trend > -1 ? CUTOFF_GAIN : 0));
         double previousBase = baseCutoff;
         baseCutoff = Math.clamp(previousBase + change, 0, MAX_PRIORITY - PRIORITY_STEP);
     }

@@ -45,17 +45,19 @@ public final class LoadMonitor {
         starvationNanosLeft = isStarved ? STARVATION_HOLD_NANOS : Math.max(0, starvationNanosLeft - LOAD_TICK_NANOS);
         NodeLoad previous = load;
         load = new NodeLoad(
-                addSample(previous.eventLoopDelayNanos(), Math.max(timerDelayNanos, frontEndDelayNanos.getAndSet(0))),
-                addSample(previous.logDelayNanos(), logDelayNanos),
-                addSample(previous.stageDelayNanos(), stageDelayNanos),
+                addSample(
+                        previous.eventLoopDelayNanos(),
+                        limitSample(Math.max(timerDelayNanos, frontEndDelayNanos.getAndSet(0)))),
+                addSample(previous.logDelayNanos(), (double) logDelayNanos),
+                addSample(previous.stageDelayNanos(), (double) stageDelayNanos),
                 backlogAgeNanos,
                 memoryShare,
                 starvationNanosLeft > 0);
         return load;
     }
 
-    private static long addSample(long meanNanos, long sampleNanos) {
-        return (long) (meanNanos + LOAD_SMOOTHING * (limitSample(sampleNanos) - meanNanos));
+    private static long addSample(long meanNanos, double sampleNanos) {
+        return (long) (meanNanos + LOAD_SMOOTHING * (sampleNanos - (double) meanNanos));
     }
 
     /** One pause of the process is not a standing queue, however long it is. */

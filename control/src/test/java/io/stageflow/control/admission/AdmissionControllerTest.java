@@ -37,11 +37,11 @@ class AdmissionControllerTest {
     @Test
     void closesWhileTheEventLoopStaysLateWithoutRequests() {
         NodeLoad starved = new NodeLoad(100_000_000, 0, 0, 0, 0, true);
-        IntStream.range(0, 100).forEach(_ -> controller.endTick(starved, 0, 0, 0));
+        IntStream.range(0, 200).forEach(_ -> controller.endTick(starved, 0, 0, 0));
         assertThat(controller.computeCutoff(0)).as("without overload").isZero();
         assertThat(controller.getWindowSize()).isEqualTo(INITIAL_WINDOW_SIZE);
         runQueue(1, 1);
-        IntStream.range(0, 100).forEach(_ -> controller.endTick(starved, 0, 0, 0));
+        IntStream.range(0, 200).forEach(_ -> controller.endTick(starved, 0, 0, 0));
         assertThat(controller.computeCutoff(0)).isGreaterThan(AdmissionController.MAX_PRIORITY);
     }
 
@@ -53,7 +53,7 @@ class AdmissionControllerTest {
         int admittedCount = 0;
         for (int millis = 1; millis <= 20_000; millis++) {
             for (int index = 0; index < priorities.length; index++) {
-                while (priorities[index] > controller.computeCutoff(admissionNanos.size())) {
+                while (controller.admitPriority(priorities[index], admissionNanos.size())) {
                     admissionNanos.add(nowNanos);
                     admittedCount += index == 0 ? 1 : 0;
                 }

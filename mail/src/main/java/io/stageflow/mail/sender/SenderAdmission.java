@@ -120,7 +120,7 @@ public final class SenderAdmission {
                 && !isOverShare
                 && ++unknownConnectionCount % PROMOTION_INTERVAL == 0;
         double priority = isPromoted ? SenderClass.GOOD.priority : computePriority(senderClass, senderKey);
-        if (applyFairShare(priority, isOverShare) <= source.getLoad()
+        if (!source.admitPriority(applyFairShare(priority, isOverShare))
                 || connectionCount >= getConnectionLimit(senderClass, isOverShare, nanoClock.getAsLong())) {
             registry.countAttempt(senderKey, false);
             getCounts(senderClass).refusedConnections.increment();

@@ -33,7 +33,7 @@ class OverloadTest {
         LoadFixture fixture = createFixture(3);
         fixture.shortenRounds();
         for (int cycle = 0; cycle < 2; cycle++) {
-            fixture.runLoad(30 * NODE_CAPACITY, cycle == 0 ? 3 : 1);
+            fixture.runLoad(30 * NODE_CAPACITY, cycle == 0 ? 2 : 1);
             for (int second = 0; second < 3; second++) {
                 LoadFixture.Period period = fixture.runLoad(30 * NODE_CAPACITY, 1);
                 assertThat(period.goodput).isGreaterThan(0.9 * 3 * NODE_CAPACITY);
@@ -62,6 +62,10 @@ class OverloadTest {
         Runnable runStalledSecond = () -> {
             for (int nodeId : slowNodeIds) {
                 var machine = fixture.cluster.getMachine(nodeId);
+                // A burst of clients overloads the node.
+                IntStream.range(0, 256)
+                        .forEach(
+                                _ -> machine.getNode().getSource().openSession().setRequestExpected(true));
                 for (int startMillis = 0; startMillis < 1000; startMillis += 250) {
                     fixture.simulation.schedule(Duration.ofMillis(startMillis), machine::pause);
                     fixture.simulation.schedule(Duration.ofMillis(startMillis + 225L), machine::resume);
