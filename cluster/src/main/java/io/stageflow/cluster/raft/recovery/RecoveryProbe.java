@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
@@ -37,7 +38,7 @@ public final class RecoveryProbe {
 
     private final RaftContext context;
     private final int groupId;
-    private final NavigableMap<Integer, ReplicaReport> reports = new TreeMap<>();
+    private NavigableMap<Integer, ReplicaReport> reports = new TreeMap<>();
     private int tickCount;
 
     public RecoveryProbe(RaftContext context, int groupId) {
@@ -53,6 +54,13 @@ public final class RecoveryProbe {
         // A lost node may have been the only one that knew the map epoch in its report.
         ClusterMap map = context.membership.getMap();
         reports.keySet().removeIf(nodeId -> map.nodes().containsKey(nodeId) && map.isLost(nodeId));
+        ReplicaReport previous = reports.getOrDefault(context.nodeId, ownReport);
+        if (!previous.getLast().equals(ownReport.getLast())
+                || !previous.getApplied().equals(ownReport.getApplied())) {
+            // Compared with earlier reports, this replica would seem to hold committed entries that every voter has
+            // lost.
+            reports = new TreeMap<>();
+        }
         reports.put(context.nodeId, ownReport);
         long mapEpoch = ownReport.getMapEpoch();
         if (findBestNodeId().isEmpty()) {
@@ -207,10 +215,11 @@ public final class RecoveryProbe {
     }
 
     private void requestReport(int nodeId) {
+        Map<Integer, ReplicaReport> reportsAtRequest = reports;
         Futures.handleResult(
                 context.environment,
                 context.rpc.call(nodeId, RaftMethods.PROBE, RaftMethods.createRequest(groupId, List.of()), TIMEOUT),
-                response -> reports.put(nodeId, response.message()),
+                response -> reportsAtRequest.put(nodeId, response.message()),
                 _ -> {});
     }
 
