@@ -212,6 +212,7 @@
       <id>examples</id>
       <modules>
         <module>examples/event-totals</module>
+        <module>examples/ledger</module>
       </modules>
     </profile>
     <profile>

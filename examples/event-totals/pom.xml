@@ -12,10 +12,18 @@
     <stageflow.home>${project.basedir}/../..</stageflow.home>
   </properties>
 
+  <repositories>
+    <repository>
+      <!-- Only a release has this directory. In a checkout, bin/mvn install provides the artifacts. -->
+      <id>stageflow-release</id>
+      <url>file://${stageflow.home}/repository</url>
+    </repository>
+  </repositories>
+
   <dependencies>
     <dependency>
       <groupId>io.stageflow</groupId>
-      <artifactId>stageflow-server</artifactId>
+      <artifactId>stageflow-node</artifactId>
       <version>0.1.0</version>
       <scope>provided</scope>
     </dependency>

@@ -18,7 +18,7 @@
     </dependency>
     <dependency>
       <groupId>io.stageflow</groupId>
-      <artifactId>stageflow-server</artifactId>
+      <artifactId>stageflow-node</artifactId>
       <version>0.1.0</version>
     </dependency>
     <dependency>

@@ -1,5 +1,6 @@
 // @ts-check
 // Polls GET /cluster and renders it. Text from the cluster enters the page only as text nodes.
+import { renderGraph } from "./graph.js";
 import { CONDITIONS, SIGNALS, NodeView, createNodeViews, formatCount, formatSeconds } from "./model.js";
 
 const HISTORY_MILLIS = 120_000;
@@ -47,7 +48,7 @@ function describeStage({ name, kind }) {
   const label = `{stage=${name}}`;
   switch (kind) {
     case "source":
-      return [sumRates("source_accepted_requests"), {
+      return [sumRates(`source_committed_requests${label}`), {
         "In flight": formatSum("admission_in_flight_requests"),
         "Admission window": formatSum("admission_window_requests"),
         "Target delay": formatMaxSeconds("admission_target_delay_seconds"),
@@ -61,8 +62,9 @@ function describeStage({ name, kind }) {
         "To other nodes/s": formatCount(sumRates(`stage_remote_items${label}`)),
       }];
     case "keyed":
-      return [sumRates("source_delivered_requests"), {
-        "Queued": formatSum("delivery_queued_items"),
+      return [sumRates(`keyed_applied_items${label}`) / REPLICA_COUNT, {
+        "In outboxes": formatSum(`keyed_outbox_items${label}`),
+        "At writers": formatSum("delivery_queued_items"),
         "Oldest": formatMaxSeconds("source_oldest_undelivered_seconds"),
         "Batch size": (sumRates("keyed_applied_items") / REPLICA_COUNT / (sumRates("delivery_requests") || 1)).toFixed(1),
         "Retries/s": formatCount(sumRates("raft_request_retries")),
@@ -78,7 +80,7 @@ function describeStage({ name, kind }) {
 
 /** @param {import("./model.js").Stage[]} stages @returns {void} */
 function renderStages(stages) {
-  getElement("stages").replaceChildren(...stages.map((stage) => {
+  renderGraph(getElement("stages"), getElement("edges"), stages, stages.map((stage) => {
     const [rate, details] = describeStage(stage);
     return createElement("li", [
       createElement("h3", [`${stage.name} `, createElement("small", [stage.kind])]),

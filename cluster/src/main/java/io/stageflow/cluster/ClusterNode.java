@@ -3,6 +3,7 @@ package io.stageflow.cluster;
 import io.stageflow.cluster.deferred.DeferredRunner;
 import io.stageflow.cluster.delivery.DeliveryForwarder;
 import io.stageflow.cluster.delivery.UndeliveredRequest;
+import io.stageflow.cluster.io.AttemptJournal;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.io.StoreMonitor;
 import io.stageflow.cluster.keyed.proto.LostItemsResponse;
@@ -29,6 +30,7 @@ import io.stageflow.cluster.topology.ClusterAdministration;
 import io.stageflow.cluster.topology.MapStateMachine;
 import io.stageflow.cluster.topology.StopCheck;
 import io.stageflow.core.graph.BodyReader;
+import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.DeferredClient;
 import io.stageflow.core.graph.Graph;
 import io.stageflow.core.graph.GraphRuntime;
@@ -53,13 +55,15 @@ import java.util.stream.Stream;
  */
 public final class ClusterNode<I> implements GraphRuntime<I> {
     private final NodeEnvironment environment;
+    private final Graph<I> graph;
+    private final Source<I> mainSource;
     private final Rpc rpc;
     private final MembershipService membership;
     private final MicroRaftGroups groups;
     private final ReplicatedLog log;
     private final PartitionClient keyedClient;
     private final DeliveryForwarder deliveryForwarder;
-    private final GraphExecutor<I> executor;
+    private final GraphExecutor executor;
     private final DeferredRunner deferredRunner;
     private final PartitionReplay replay;
     private final LostItemFinder lostItemFinder;
@@ -72,19 +76,40 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
 
     public ClusterNode(NodeEnvironment environment, ClusterMap initialMap, Graph<I> graph) {
         this.environment = environment;
+        this.graph = graph;
         rpc = new Rpc(environment);
         membership = new MembershipService(environment, rpc, initialMap);
-        KeyedStateMachine<?> stateMachine = new KeyedStateMachine<>(graph.keyedVertex(), environment.getMetrics());
+        KeyedStateMachine stateMachine =
+                new KeyedStateMachine(graph, initialMap::findPartitionId, environment.getMetrics());
         groups = new MicroRaftGroups(environment, rpc, membership, stateMachine, new MapStateMachine());
         log = new ReplicatedLog(environment, rpc, membership);
         KeyWatchers watchers = new KeyWatchers(environment, rpc, membership, groups, stateMachine);
-        keyedClient = new PartitionClient(environment.getEventLoop(), membership, groups, log, watchers, stateMachine);
+        keyedClient = new PartitionClient(
+                environment.getEventLoop(),
+                membership,
+                groups,
+                log,
+                watchers,
+                stateMachine,
+                graph.keyedVertices().getFirst().name());
+        AttemptJournal attempts = new AttemptJournal(environment);
+        LocalPartitionOutputs outputs = new LocalPartitionOutputs(groups, stateMachine);
         deliveryForwarder = new DeliveryForwarder(environment, rpc, membership, groups, log.getRecordPush());
-        executor = new GraphExecutor<>(
-                environment, rpc, membership, groups, deliveryForwarder, log, log.getRecovery(), graph);
+        executor = new GraphExecutor(
+                environment,
+                rpc,
+                membership,
+                groups,
+                deliveryForwarder,
+                log,
+                log.getRecovery(),
+                stateMachine,
+                attempts,
+                graph);
+        mainSource = executor.createSource(graph.source());
         replay =
                 new PartitionReplay(environment, membership, groups, log.getInventory(), executor::processStoredRecord);
-        lostItemFinder = new LostItemFinder(environment, rpc, groups, log);
+        lostItemFinder = new LostItemFinder(environment, rpc, groups, log, outputs);
         failedItemClient = new FailedItemClient(environment, groups);
         versionActivator = new VersionActivator(environment, rpc, membership, groups, stateMachine);
         sharedState = new SharedState(environment.getEventLoop(), membership);
@@ -95,11 +120,12 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
                 rpc,
                 membership,
                 groups,
-                new LocalPartitionOutputs(groups),
+                outputs,
                 log,
                 log.getRecordPush(),
                 log::isDiskExhausted,
                 executor::isOverloaded,
+                attempts,
                 graph.deferredVertices());
         administration =
                 new ClusterAdministration(environment, rpc, membership, groups, this::isCopysetComplete, log::isFull);
@@ -260,12 +286,22 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
 
     @Override
     public Source<I> getSource() {
-        return executor.getSource();
+        return mainSource;
+    }
+
+    @Override
+    public <T> Source<T> getSource(String sourceName, Codec<T> codec) {
+        return executor.createSource(graph.getSourceVertex(sourceName, codec));
     }
 
     @Override
     public KeyedClient getKeyedClient() {
         return keyedClient;
+    }
+
+    @Override
+    public KeyedClient getKeyedClient(String stageName) {
+        return new PartitionClient(keyedClient, graph.getKeyedVertex(stageName).name());
     }
 
     @Override

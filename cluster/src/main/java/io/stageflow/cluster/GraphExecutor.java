@@ -5,18 +5,25 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.stageflow.cluster.deferred.DeferredRunner;
 import io.stageflow.cluster.delivery.DeliveryForwarder;
 import io.stageflow.cluster.delivery.DeliveryRouter;
+import io.stageflow.cluster.delivery.OutboxSender;
 import io.stageflow.cluster.delivery.UndeliveredRequest;
 import io.stageflow.cluster.execution.proto.ExecutionHeartbeat;
+import io.stageflow.cluster.graph.proto.RoutedItems;
+import io.stageflow.cluster.io.AttemptJournal;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.log.MessageLog;
 import io.stageflow.cluster.log.RecordContent;
 import io.stageflow.cluster.log.StreamRecovery;
 import io.stageflow.cluster.membership.Membership;
+import io.stageflow.cluster.partition.KeyedStateMachine;
 import io.stageflow.cluster.queue.ExecutionContext;
+import io.stageflow.cluster.queue.OutputRouter;
 import io.stageflow.cluster.queue.StatelessPipeline;
 import io.stageflow.cluster.raft.RaftGroups;
 import io.stageflow.cluster.rpc.Rpc;
 import io.stageflow.cluster.source.DurableSource;
+import io.stageflow.cluster.source.OutcomeReader;
+import io.stageflow.cluster.source.VertexSource;
 import io.stageflow.cluster.takeover.TakeoverCoordinator;
 import io.stageflow.control.batch.BatchController;
 import io.stageflow.core.graph.Graph;
@@ -27,15 +34,16 @@ import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Connects the source, the stateless stages, delivery and takeover of one node. Owned by the event loop. */
-public final class GraphExecutor<I> {
+/** Connects the sources, the stateless stages, delivery, outboxes and takeover of one node. Owned by the event loop. */
+public final class GraphExecutor {
     private static final int MAX_REPORTED_PARTITION_COUNT = 16;
 
-    private final ExecutionContext<I> context;
+    private final ExecutionContext context;
     private final RaftGroups groups;
     private final DeliveryForwarder forwarder;
-    private final DurableSource<I> source;
-    private final TakeoverCoordinator<I> takeovers;
+    private final DurableSource source;
+    private final TakeoverCoordinator takeovers;
+    private final OutboxSender outboxSender;
 
     public GraphExecutor(
             NodeEnvironment environment,
@@ -45,14 +53,19 @@ public final class GraphExecutor<I> {
             DeliveryForwarder forwarder,
             MessageLog log,
             StreamRecovery recovery,
-            Graph<I> graph) {
+            KeyedStateMachine stateMachine,
+            AttemptJournal attempts,
+            Graph<?> graph) {
         this.groups = groups;
         this.forwarder = forwarder;
-        StatelessPipeline<I> pipeline = new StatelessPipeline<>(environment, rpc, membership, log, graph);
+        StatelessPipeline pipeline = new StatelessPipeline(environment, rpc, membership, log, graph);
         DeliveryRouter router = new DeliveryRouter(environment, membership, forwarder);
-        context = new ExecutionContext<>(environment, graph.source().codec(), log, pipeline, router);
-        source = new DurableSource<>(context);
-        takeovers = new TakeoverCoordinator<>(context, rpc, membership, groups, recovery);
+        OutputRouter outputs = new OutputRouter(graph, pipeline, log, attempts);
+        context = new ExecutionContext(environment, log, pipeline, outputs, router);
+        source = new DurableSource(context, graph, new OutcomeReader(environment, membership, groups));
+        outboxSender = new OutboxSender(environment, groups, forwarder, outputs, graph);
+        stateMachine.setOutboxListener(outboxSender::onItemAdded);
+        takeovers = new TakeoverCoordinator(context, rpc, membership, groups, recovery);
         membership.registerHeartbeatExtension(Membership.HeartbeatTopic.EXECUTION, new Membership.HeartbeatExtension() {
             @Override
             public ByteString createPayload(int partnerNodeId) {
@@ -77,6 +90,7 @@ public final class GraphExecutor<I> {
     public void start(DeferredRunner deferredRunner) {
         source.start(deferredRunner);
         takeovers.start();
+        outboxSender.start();
         context.environment().getEventLoop().scheduleRepeatedly(Membership.HEARTBEAT_INTERVAL, () -> {
             double load =
                     BatchController.computeLoad(source.isOverloaded() ? 1 : 0, deferredRunner.getBacklogAgeNanos());
@@ -86,19 +100,17 @@ public final class GraphExecutor<I> {
         });
     }
 
-    /**
-     * Runs a record of the message log through the stateless stages, and returns the encoded input of the keyed stage.
-     */
-    public CompletableFuture<byte[]> processStoredRecord(RecordContent content) {
-        return context.processStoredRecord(content, false);
+    /** Runs a record of the message log through the stateless stages, and returns the inputs of the keyed stages. */
+    public CompletableFuture<RoutedItems> processStoredRecord(RecordContent content) {
+        return context.outputs().routeStoredRecord(content, false);
     }
 
     public Stream<UndeliveredRequest> streamUndeliveredRequests() {
         return Stream.concat(takeovers.streamUndeliveredRequests(), source.streamUndeliveredRequests());
     }
 
-    public Source<I> getSource() {
-        return source;
+    public <I> Source<I> createSource(Graph.SourceVertex<I> vertex) {
+        return new VertexSource<>(source, vertex);
     }
 
     /** See {@link DurableSource#isOverloaded}. */

@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
  * Applications store {@code encoded} and do not interpret it.
  */
 public record BodyReference(byte[] encoded) {
+    /** The body of an emitted item. It has no bytes and needs no release. */
+    public static final BodyReference EMPTY = new BodyReference(new byte[0]);
+
     @Override
     public boolean equals(@Nullable Object other) {
         return other instanceof BodyReference reference && Arrays.equals(encoded, reference.encoded);

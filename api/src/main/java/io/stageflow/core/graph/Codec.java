@@ -1,5 +1,7 @@
 package io.stageflow.core.graph;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +10,9 @@ import org.jspecify.annotations.Nullable;
  * Converts the items of one edge to and from bytes. Encoded items are stored, so every later version must decode them.
  */
 public interface Codec<T> {
+    /** Strings in UTF-8. */
+    Codec<String> TEXT = of(text -> text.getBytes(UTF_8), bytes -> new String(bytes, UTF_8));
+
     byte[] encode(T item);
 
     T decode(byte[] bytes) throws IOException;

@@ -6,9 +6,16 @@ import java.util.function.Supplier;
 
 /** What the protocol front ends of an application use on one node. Thread-safe. */
 public interface GraphRuntime<I> {
+    /** Returns the graph's main source. */
     Source<I> getSource();
 
+    /** Returns the source that was added with {@code sourceName} and {@code codec}. All sources share admission. */
+    <T> Source<T> getSource(String sourceName, Codec<T> codec);
+
+    /** Returns the client of the graph's first keyed stage. */
     KeyedClient getKeyedClient();
+
+    KeyedClient getKeyedClient(String stageName);
 
     BodyReader getBodyReader();
 

@@ -3,15 +3,25 @@ package io.stageflow.core.graph;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Access to the state of any key from any node. Thread-safe. Futures complete on the node's event loop, and fail with
- * {@link UnavailableException} while the key's partition has no majority.
+ * Access to one keyed stage, for any key and from any node. Thread-safe. Futures complete on the node's event loop, and
+ * fail with {@link UnavailableException} while the key's partition has no majority.
  */
 public interface KeyedClient {
     /** Runs {@link KeyedStage#applyCommand}: exactly once if the future succeeds, at most once if it fails. */
     CompletableFuture<byte[]> executeCommand(String key, byte[] command);
 
+    default <A, R> CompletableFuture<R> executeCommand(String key, KeyedCall.Command<A, R> command, A argument) {
+        return executeCommand(key, CallEncoding.encodeCall(command, argument))
+                .thenApply(result -> CallEncoding.decodeResult(command, result));
+    }
+
     /** Runs {@link KeyedStage#runQuery} as a linearizable read. */
     CompletableFuture<byte[]> runQuery(String key, byte[] query);
+
+    default <A, R> CompletableFuture<R> runQuery(String key, KeyedCall.Query<A, R> query, A argument) {
+        return runQuery(key, CallEncoding.encodeCall(query, argument))
+                .thenApply(result -> CallEncoding.decodeResult(query, result));
+    }
 
     /**
      * Like {@link #runQuery}, but the result may lack recent writes. It is much cheaper on a node that has a replica.

@@ -1,5 +1,7 @@
 package io.stageflow.core.graph;
 
+import java.util.List;
+
 /**
  * A deterministic state machine per key, replicated on three nodes. Each item is applied exactly once to each of its
  * keys, in the order of its {@link SourceSession}.
@@ -14,11 +16,18 @@ public interface KeyedStage<I> {
 
     /** Applies a command of {@link KeyedClient#executeCommand} and returns its result. */
     default byte[] applyCommand(KeyedState state, byte[] command) {
-        return new byte[0];
+        return listCalls().isEmpty() ? new byte[0] : CallEncoding.runCall(listCalls(), state, command, true);
     }
 
     /** Answers a query of {@link KeyedClient#runQuery}. */
-    byte[] runQuery(KeyedView state, byte[] query);
+    default byte[] runQuery(KeyedView state, byte[] query) {
+        return CallEncoding.runCall(listCalls(), state, query, false);
+    }
+
+    /** Returns the typed calls that {@link #applyCommand} and {@link #runQuery} serve, unless they are overridden. */
+    default List<KeyedCall<?, ?>> listCalls() {
+        return List.of();
+    }
 
     /**
      * Returns the version of this code. Every change needs a higher one, or the node refuses to start. A partition

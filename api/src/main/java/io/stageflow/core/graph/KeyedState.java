@@ -10,9 +10,24 @@ public interface KeyedState extends KeyedView, KeyValueTransaction {
      */
     long emitOutput(byte[] value, BodyReference body);
 
+    default <T> long emitOutput(Codec<T> codec, T value, BodyReference body) {
+        return emitOutput(codec.encode(value), body);
+    }
+
+    /** The untyped part of {@link EmittingStage#emitItem}. */
+    default void emitEncodedItem(String key, byte[] item) {
+        throw new UnsupportedOperationException("this state belongs to no graph");
+    }
+
     /**
-     * Declares that this key no longer refers to {@code body}. The body is reclaimed once all its keys have released
-     * it, and the deferred stages have processed the outputs of this call and of all earlier ones.
+     * Sets the result of the request from which this call's item descends; see {@link Upload#commitTracked}. The first
+     * result counts. The call has no effect if the request awaits none.
+     */
+    default <T> void setResult(Codec<T> codec, T result) {}
+
+    /**
+     * Declares that this key no longer refers to {@code body}. The body is reclaimed once every item that got it has
+     * released it, and the deferred stages have processed the outputs of this call and of all earlier ones.
      */
     void releaseBody(BodyReference body);
 

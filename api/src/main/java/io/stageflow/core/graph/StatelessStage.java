@@ -1,5 +1,7 @@
 package io.stageflow.core.graph;
 
+import java.util.function.Function;
+
 /** A stage that runs on any node, possibly more than once for one item. Worker threads call it concurrently. */
 public interface StatelessStage<I, O> {
     O processItem(I input, Body body) throws Exception;
@@ -20,5 +22,20 @@ public interface StatelessStage<I, O> {
      */
     default boolean isAvailable() {
         return true;
+    }
+
+    /** Returns a stage that neither reads the body nor blocks. */
+    static <I, O> StatelessStage<I, O> of(Function<I, O> function, Function<I, O> fallback) {
+        return new StatelessStage<>() {
+            @Override
+            public O processItem(I input, Body body) {
+                return function.apply(input);
+            }
+
+            @Override
+            public O createFallback(I input) {
+                return fallback.apply(input);
+            }
+        };
     }
 }

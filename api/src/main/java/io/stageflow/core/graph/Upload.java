@@ -31,6 +31,14 @@ public interface Upload<I> {
      */
     CompletableFuture<String> commit(List<String> keys, I input, Runnable onApplied);
 
+    /**
+     * Commits a request with one key, and returns its outcome once it is applied. If that takes about 10 seconds, the
+     * outcome says only that the request is stored. A failure means the same as one of {@link #commit}.
+     */
+    default CompletableFuture<RequestOutcome> commitTracked(String key, I input, TrackingOptions options) {
+        throw new UnsupportedOperationException("this source keeps no outcomes");
+    }
+
     /** Discards the request. Has no effect after a commit or an abort. */
     void abort();
 }

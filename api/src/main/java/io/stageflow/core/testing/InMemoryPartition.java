@@ -1,31 +1,47 @@
 package io.stageflow.core.testing;
 
 import io.stageflow.core.graph.BodyReference;
+import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.Graph;
 import io.stageflow.core.graph.KeyedClient;
 import io.stageflow.core.graph.KeyedOutput;
 import io.stageflow.core.graph.KeyedState;
 import io.stageflow.core.graph.UnavailableException;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The only partition of an {@link InMemoryRuntime}: it holds the state of every key. */
+/** One keyed stage of an {@link InMemoryRuntime}, whose only partition holds the state of every key. */
 public final class InMemoryPartition<T> implements KeyedClient {
     /** One call of {@link KeyedState#releaseBody}. */
     public record Release(String key, BodyReference body) {}
 
-    private final Object lock;
+    /** One call of {@link KeyedState#emitEncodedItem}. */
+    public record EmittedItem(String key, byte[] value) {}
+
+    /** The state of one key, which stages may share. */
+    static final class KeyEntries {
+        private final NavigableMap<byte[], byte[]> entries = new TreeMap<>(Arrays::compareUnsigned);
+        private CompletableFuture<Void> nextChange = new CompletableFuture<>();
+
+        void notifyWatchers() {
+            CompletableFuture<Void> change = nextChange;
+            nextChange = new CompletableFuture<>();
+            change.complete(null);
+        }
+    }
+
+    private final InMemoryRuntime<?> runtime;
     private final Graph.KeyedVertex<T> vertex;
-    private final Map<String, State> states = new HashMap<>();
+    private final Map<String, KeyEntries> states;
+    private final List<EmittedItem> emittedItems = new ArrayList<>();
     private final List<KeyedOutput> outputs = new ArrayList<>();
     private final List<Release> releases = new ArrayList<>();
     private volatile boolean isAvailable = true;
@@ -34,8 +50,9 @@ public final class InMemoryPartition<T> implements KeyedClient {
     private volatile int stageVersion;
     private int failedCallCount;
 
-    InMemoryPartition(Object lock, Graph.KeyedVertex<T> vertex) {
-        this.lock = lock;
+    InMemoryPartition(InMemoryRuntime<?> runtime, Graph.KeyedVertex<T> vertex, Map<String, KeyEntries> states) {
+        this.runtime = runtime;
+        this.states = states;
         this.vertex = vertex;
         this.stageVersion = vertex.stage().getVersion();
     }
@@ -52,9 +69,9 @@ public final class InMemoryPartition<T> implements KeyedClient {
 
     /** Sets the value that {@link KeyedState#getLossGeneration} returns. The entries are kept. */
     public void setLossGeneration(long lossGeneration) {
-        synchronized (lock) {
+        synchronized (runtime) {
             this.lossGeneration = lossGeneration;
-            List.copyOf(states.values()).forEach(State::notifyWatchers);
+            List.copyOf(states.values()).forEach(KeyEntries::notifyWatchers);
         }
     }
 
@@ -65,19 +82,25 @@ public final class InMemoryPartition<T> implements KeyedClient {
 
     /** Returns the number of commands and queries that failed because the partition was unavailable. */
     public int getFailedCallCount() {
-        synchronized (lock) {
+        synchronized (runtime) {
             return failedCallCount;
         }
     }
 
     public List<KeyedOutput> listOutputs() {
-        synchronized (lock) {
+        synchronized (runtime) {
             return List.copyOf(outputs);
         }
     }
 
+    public List<EmittedItem> listEmittedItems() {
+        synchronized (runtime) {
+            return List.copyOf(emittedItems);
+        }
+    }
+
     public List<Release> listReleases() {
-        synchronized (lock) {
+        synchronized (runtime) {
             return List.copyOf(releases);
         }
     }
@@ -86,7 +109,8 @@ public final class InMemoryPartition<T> implements KeyedClient {
     public CompletableFuture<byte[]> executeCommand(String key, byte[] command) {
         return callStage(key, state -> {
             byte[] result = vertex.stage().applyCommand(state, command);
-            state.notifyWatchers();
+            state.stored.notifyWatchers();
+            runtime.runPendingSteps();
             return result;
         });
     }
@@ -99,49 +123,58 @@ public final class InMemoryPartition<T> implements KeyedClient {
     /** Completes at the next write to {@code key}; there is no periodic completion. */
     @Override
     public CompletableFuture<Void> awaitChange(String key, byte[] query, byte[] knownResult) {
-        synchronized (lock) {
-            State state = states.computeIfAbsent(key, State::new);
+        synchronized (runtime) {
+            State state = new State(key, _ -> {});
             return Arrays.equals(knownResult, vertex.stage().runQuery(state, query))
-                    ? state.nextChange.copy()
+                    ? state.stored.nextChange.copy()
                     : CompletableFuture.completedFuture(null);
         }
     }
 
     Map<byte[], byte[]> copyEntries(String key) {
-        synchronized (lock) {
-            return new TreeMap<>(states.computeIfAbsent(key, State::new).entries);
+        synchronized (runtime) {
+            return new TreeMap<>(new State(key, _ -> {}).entries);
         }
     }
 
-    /** The caller holds the lock. */
-    void applyItem(String key, byte[] item, BodyReference body) throws IOException {
-        State state = states.computeIfAbsent(key, State::new);
-        vertex.stage().applyItem(state, vertex.inputCodec().decode(item), body);
-        state.notifyWatchers();
+    /** The caller holds the runtime's monitor. */
+    void applyItem(String key, byte[] item, BodyReference body, Consumer<byte[]> resultConsumer) {
+        State state = new State(key, resultConsumer);
+        vertex.stage().applyItem(state, Codec.decodeTrusted(vertex.inputCodec()::decode, item), body);
+        state.stored.notifyWatchers();
     }
 
     private CompletableFuture<byte[]> callStage(String key, Function<State, byte[]> call) {
-        synchronized (lock) {
+        synchronized (runtime) {
             failedCallCount += isAvailable ? 0 : 1;
             return isAvailable
-                    ? CompletableFuture.completedFuture(call.apply(states.computeIfAbsent(key, State::new)))
+                    ? CompletableFuture.completedFuture(call.apply(new State(key, _ -> {})))
                     : CompletableFuture.failedFuture(new UnavailableException("the partition is unavailable"));
         }
     }
 
     private final class State implements KeyedState {
         private final String key;
-        private final NavigableMap<byte[], byte[]> entries = new TreeMap<>(Arrays::compareUnsigned);
-        private CompletableFuture<Void> nextChange = new CompletableFuture<>();
+        private final KeyEntries stored;
+        private final NavigableMap<byte[], byte[]> entries;
+        private final Consumer<byte[]> resultConsumer;
 
-        State(String key) {
+        State(String key, Consumer<byte[]> resultConsumer) {
             this.key = key;
+            this.stored = states.computeIfAbsent(key, _ -> new KeyEntries());
+            this.entries = stored.entries;
+            this.resultConsumer = resultConsumer;
         }
 
-        void notifyWatchers() {
-            CompletableFuture<Void> change = nextChange;
-            nextChange = new CompletableFuture<>();
-            change.complete(null);
+        @Override
+        public void emitEncodedItem(String itemKey, byte[] item) {
+            emittedItems.add(new EmittedItem(itemKey, item));
+            runtime.queueEmittedItem(vertex.name(), itemKey, item, resultConsumer);
+        }
+
+        @Override
+        public <R> void setResult(Codec<R> codec, R result) {
+            resultConsumer.accept(codec.encode(result));
         }
 
         @Override

@@ -1,25 +1,30 @@
 package io.stageflow.core.testing;
 
-import io.stageflow.core.graph.Admission;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.BodyReader;
 import io.stageflow.core.graph.BodyReference;
+import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.Graph;
 import io.stageflow.core.graph.GraphRuntime;
+import io.stageflow.core.graph.RequestOutcome;
+import io.stageflow.core.graph.TrackingOptions;
 import io.stageflow.core.graph.Upload;
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import io.stageflow.core.stage.GraphTraversal;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link GraphRuntime} that runs every stage on the calling thread: when a commit returns, its request has been
@@ -29,12 +34,16 @@ public final class InMemoryRuntime<I> implements GraphRuntime<I> {
     /** A request that has been committed and applied. */
     public record Request<I>(List<String> keys, I input, byte[] body) {}
 
+    private record FirstRequest(RequestOutcome outcome, long contentHash) {}
+
     private final Graph<I> graph;
-    private final InMemorySource<I> source = new InMemorySource<>(this);
-    private final InMemoryPartition<?> partition;
+    private final Map<String, InMemorySource<?>> sources = new ConcurrentHashMap<>();
+    private final Map<String, InMemoryPartition<?>> keyedStages = new HashMap<>();
+    private final Map<List<String>, FirstRequest> firstRequestsByIdempotencyKey = new HashMap<>();
+    private final Queue<Runnable> pendingSteps = new ArrayDeque<>();
     private final List<Body> bodies = new ArrayList<>();
     private final Map<Integer, RuntimeException> readFailures = new ConcurrentHashMap<>();
-    private final List<Request<I>> requests = new ArrayList<>();
+
     private final Map<String, BiConsumer<Object, Object>> outputListeners = new HashMap<>();
     private final Map<String, InMemoryDeferredStage> deferredStages = new HashMap<>();
     private final Map<String, Supplier<byte[]>> stateProducers = new TreeMap<>();
@@ -42,43 +51,60 @@ public final class InMemoryRuntime<I> implements GraphRuntime<I> {
 
     public InMemoryRuntime(Graph<I> graph) {
         this.graph = graph;
-        this.partition = new InMemoryPartition<>(this, graph.keyedVertex());
+        Map<String, Map<String, InMemoryPartition.KeyEntries>> states = new HashMap<>();
+        for (Graph.KeyedVertex<?> vertex : graph.keyedVertices()) {
+            keyedStages.put(
+                    vertex.name(),
+                    new InMemoryPartition<>(
+                            this, vertex, states.computeIfAbsent(vertex.stateName(), _ -> new HashMap<>())));
+        }
         for (Graph.DeferredVertex vertex : graph.deferredVertices()) {
             deferredStages.put(
-                    vertex.name(), new InMemoryDeferredStage(vertex.stage(), partition::listOutputs, getBodyReader()));
+                    vertex.name(),
+                    new InMemoryDeferredStage(
+                            vertex.stage(), getKeyedClient(vertex.keyedStageName())::listOutputs, getBodyReader()));
         }
     }
 
-    /** Uploads and commits one request, as a front end does. The source must admit it and not hold commits. */
+    /** Calls {@link InMemorySource#submitRequest} of the main source. */
     public void submitRequest(List<String> keys, I input, byte[] body) {
-        uploadBody(body).commit(keys, input).join();
+        getSource().submitRequest(keys, input, body);
     }
 
-    /** Uploads a body and leaves the commit to the caller. The source must admit the request. */
+    /** Calls {@link InMemorySource#uploadBody} of the main source. */
     public Upload<I> uploadBody(byte[] body) {
-        Admission<I> admission = getSource().openSession().admitRequest(body.length, 1);
-        if (!(admission instanceof Admission.Admitted<I>(Upload<I> upload))) {
-            throw new IllegalStateException("The source refused the request: admission=" + admission);
-        }
-        upload.writeBody(ByteBuffer.wrap(body)).join();
-        return upload;
+        return getSource().uploadBody(body);
     }
 
     @Override
     public InMemorySource<I> getSource() {
-        return source;
+        return getSource(graph.source().name(), graph.source().codec());
+    }
+
+    @Override
+    @SuppressWarnings("unchecked") // Graph.getSourceVertex has compared the codec.
+    public <T> InMemorySource<T> getSource(String sourceName, Codec<T> codec) {
+        Graph.SourceVertex<T> vertex = graph.getSourceVertex(sourceName, codec);
+        return (InMemorySource<T>) sources.computeIfAbsent(sourceName, _ -> new InMemorySource<>(this, vertex));
     }
 
     @Override
     public InMemoryPartition<?> getKeyedClient() {
-        return partition;
+        return getKeyedClient(graph.keyedVertices().getFirst().name());
+    }
+
+    @Override
+    public InMemoryPartition<?> getKeyedClient(String stageName) {
+        return Objects.requireNonNull(
+                keyedStages.get(graph.getKeyedVertex(stageName).name()));
     }
 
     @Override
     public BodyReader getBodyReader() {
         return (reference, _) -> {
-            RuntimeException failure =
-                    readFailures.get(ByteBuffer.wrap(reference.encoded()).getInt());
+            RuntimeException failure = reference.equals(BodyReference.EMPTY)
+                    ? null
+                    : readFailures.get(ByteBuffer.wrap(reference.encoded()).getInt());
             return failure == null
                     ? CompletableFuture.completedFuture(getBody(reference))
                     : CompletableFuture.failedFuture(failure);
@@ -90,7 +116,7 @@ public final class InMemoryRuntime<I> implements GraphRuntime<I> {
         bodies.set(requestIndex, body);
     }
 
-    /** Fails later reads of the body of the request at {@code requestIndex} of {@link #listRequests}. */
+    /** Fails later reads of the body of the request at {@code requestIndex} among those of all sources. */
     public void setReadFailure(int requestIndex, RuntimeException failure) {
         readFailures.put(requestIndex, failure);
     }
@@ -122,9 +148,9 @@ public final class InMemoryRuntime<I> implements GraphRuntime<I> {
                 partner.stateConsumers.getOrDefault(name, _ -> {}).accept(producer.get()));
     }
 
-    /** Returns the applied requests in commit order. */
-    public synchronized List<Request<I>> listRequests() {
-        return List.copyOf(requests);
+    /** Returns the main source's applied requests in commit order. */
+    public List<Request<I>> listRequests() {
+        return getSource().listRequests();
     }
 
     private BodyReference storeBody(byte[] body) {
@@ -133,37 +159,89 @@ public final class InMemoryRuntime<I> implements GraphRuntime<I> {
                 ByteBuffer.allocate(Integer.BYTES).putInt(bodies.size() - 1).array());
     }
 
-    /** Runs {@code request} through the graph and returns its id. */
-    synchronized String applyRequest(Request<I> request) {
+    /** Runs {@code request} through the graph, unless it repeats an idempotency key. Those never expire here. */
+    synchronized <T> RequestOutcome applyRequest(
+            Graph.SourceVertex<T> source, Request<T> request, @Nullable TrackingOptions options) {
         BodyReference reference = storeBody(request.body());
-        try {
-            byte[] item = graph.source().codec().encode(request.input());
-            for (Graph.StatelessVertex<?, ?> vertex : graph.statelessVertices()) {
-                item = runStage(vertex, item, getBody(reference));
-            }
-            for (String key : request.keys()) {
-                partition.applyItem(key, item, reference);
-            }
-        } catch (IOException failure) {
-            throw new UncheckedIOException("a codec cannot decode its own output", failure);
+        String requestId = "0-0-" + bodies.size();
+        String idempotencyKey = options == null ? null : options.idempotencyKey();
+        long contentHash = options == null ? 0 : options.contentHash();
+        List<String> scope = idempotencyKey == null
+                ? List.of()
+                : List.of(source.name(), request.keys().getFirst(), idempotencyKey);
+        FirstRequest first = firstRequestsByIdempotencyKey.get(scope);
+        if (first != null) {
+            return first.contentHash() == contentHash
+                    ? first.outcome()
+                    : new RequestOutcome(first.outcome().requestId(), null, true);
         }
-        requests.add(request);
-        return "0-0-" + requests.size();
+        List<byte[]> results = new ArrayList<>();
+        Consumer<byte[]> resultConsumer = options != null && options.awaitsResult() ? results::add : _ -> {};
+        routeOutput(source.name(), source.codec().encode(request.input()), request.keys(), reference, resultConsumer);
+        runPendingSteps();
+        RequestOutcome outcome = new RequestOutcome(requestId, results.isEmpty() ? null : results.getFirst(), false);
+        if (idempotencyKey != null) {
+            firstRequestsByIdempotencyKey.put(scope, new FirstRequest(outcome, contentHash));
+        }
+        return outcome;
     }
 
-    private <S, O> byte[] runStage(Graph.StatelessVertex<S, O> vertex, byte[] item, Body body) throws IOException {
-        S input = vertex.inputCodec().decode(item);
+    /** The item of a stage without successors, as in a {@link KeyedStageHarness}, goes no further. */
+    void queueEmittedItem(String stageName, String key, byte[] item, Consumer<byte[]> resultConsumer) {
+        if (!graph.listEdgesFrom(stageName).isEmpty()) {
+            pendingSteps.add(() -> routeOutput(stageName, item, List.of(key), BodyReference.EMPTY, resultConsumer));
+        }
+    }
+
+    void runPendingSteps() {
+        while (!pendingSteps.isEmpty()) {
+            pendingSteps.remove().run();
+        }
+    }
+
+    /** As in a cluster, the items that keep their key are applied before those that move to a computed one. */
+    private void routeOutput(
+            String vertexName, byte[] output, List<String> keys, BodyReference body, Consumer<byte[]> resultConsumer) {
+        Codec<?> codec = graph.findOutputCodec(vertexName).orElseThrow();
+        List<GraphTraversal.KeyedInput> inputs = GraphTraversal.computeKeyedInputs(
+                        graph,
+                        vertexName,
+                        Codec.decodeTrusted(codec::decode, output),
+                        (vertex, input) -> CompletableFuture.completedFuture(runStage(vertex, input, getBody(body))))
+                .join();
+        for (String key : keys) {
+            for (GraphTraversal.KeyedInput input : inputs) {
+                String targetKey = Objects.requireNonNullElse(input.key(), key);
+                Runnable step = () ->
+                        getKeyedClient(input.stageName()).applyItem(targetKey, input.value(), body, resultConsumer);
+                if (targetKey.equals(key)) {
+                    step.run();
+                } else {
+                    pendingSteps.add(step);
+                }
+            }
+        }
+    }
+
+    private <S, O> O runStage(Graph.StatelessVertex<S, O> vertex, S item, Body body) {
+        S input = copyItem(vertex.inputCodec(), item);
         O output;
         try {
             output = vertex.stage().processItem(input, body);
         } catch (Exception _) {
-            return vertex.outputCodec().encode(vertex.stage().createFallback(input));
+            return copyItem(vertex.outputCodec(), vertex.stage().createFallback(input));
         }
         outputListeners.getOrDefault(vertex.name(), (_, _) -> {}).accept(input, output);
-        return vertex.outputCodec().encode(output);
+        return copyItem(vertex.outputCodec(), output);
+    }
+
+    private static <T> T copyItem(Codec<T> codec, T item) {
+        return Codec.decodeTrusted(codec::decode, codec.encode(item));
     }
 
     private synchronized Body getBody(BodyReference reference) {
-        return bodies.get(ByteBuffer.wrap(reference.encoded()).getInt());
+        return reference.equals(BodyReference.EMPTY)
+                ? Body.wrap(new byte[0])
+                : bodies.get(ByteBuffer.wrap(reference.encoded()).getInt());
     }
 }

@@ -1,14 +1,18 @@
 package io.stageflow.core.testing;
 
 import io.stageflow.core.graph.Admission;
+import io.stageflow.core.graph.Graph;
 import io.stageflow.core.graph.OverloadReason;
+import io.stageflow.core.graph.RequestOutcome;
 import io.stageflow.core.graph.Source;
 import io.stageflow.core.graph.SourceSession;
+import io.stageflow.core.graph.TrackingOptions;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.graph.Upload;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -20,13 +24,18 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The source of an {@link InMemoryRuntime}. A test sets its load and refusals, and delays or fails its writes and
+ * A source of an {@link InMemoryRuntime}. A test sets its load and refusals, and delays or fails its writes and
  * commits.
  */
 public final class InMemorySource<I> implements Source<I> {
-    private record HeldCommit<I>(InMemoryRuntime.Request<I> request, CompletableFuture<String> future) {}
+    private record HeldCommit<I>(
+            InMemoryRuntime.Request<I> request,
+            @Nullable TrackingOptions options,
+            CompletableFuture<RequestOutcome> future) {}
 
-    private final InMemoryRuntime<I> runtime;
+    private final InMemoryRuntime<?> runtime;
+    private final Graph.SourceVertex<I> vertex;
+    private final List<InMemoryRuntime.Request<I>> requests = new ArrayList<>();
     private final Map<String, OverloadReason> keyRefusals = new ConcurrentHashMap<>();
     private final AtomicInteger openUploadCount = new AtomicInteger();
     private final Queue<HeldCommit<I>> heldCommits = new ArrayDeque<>();
@@ -35,8 +44,31 @@ public final class InMemorySource<I> implements Source<I> {
     private volatile int windowSize = Integer.MAX_VALUE;
     private volatile CompletableFuture<Void> writeResult = CompletableFuture.completedFuture(null);
 
-    InMemorySource(InMemoryRuntime<I> runtime) {
+    InMemorySource(InMemoryRuntime<?> runtime, Graph.SourceVertex<I> vertex) {
         this.runtime = runtime;
+        this.vertex = vertex;
+    }
+
+    /** Uploads and commits one request, as a front end does. The source must admit it and not hold commits. */
+    public void submitRequest(List<String> keys, I input, byte[] body) {
+        uploadBody(body).commit(keys, input).join();
+    }
+
+    /** Uploads a body and leaves the commit to the caller. The source must admit the request. */
+    public Upload<I> uploadBody(byte[] body) {
+        Admission<I> admission = openSession().admitRequest(body.length, 1);
+        if (!(admission instanceof Admission.Admitted<I>(Upload<I> upload))) {
+            throw new IllegalStateException("The source refused the request: admission=" + admission);
+        }
+        upload.writeBody(ByteBuffer.wrap(body)).join();
+        return upload;
+    }
+
+    /** Returns this source's applied requests in commit order. */
+    public List<InMemoryRuntime.Request<I>> listRequests() {
+        synchronized (runtime) {
+            return List.copyOf(requests);
+        }
     }
 
     public void setLoad(double load) {
@@ -77,7 +109,11 @@ public final class InMemorySource<I> implements Source<I> {
 
     /** Applies and acknowledges the held commits in order, and stops holding. */
     public void releaseCommits() {
-        endHold(commit -> commit.future().complete(runtime.applyRequest(commit.request())));
+        endHold(commit -> {
+            RequestOutcome outcome = runtime.applyRequest(vertex, commit.request(), commit.options());
+            requests.add(commit.request());
+            commit.future().complete(outcome);
+        });
     }
 
     /** Fails the held commits, and stops holding. */
@@ -134,18 +170,28 @@ public final class InMemorySource<I> implements Source<I> {
 
         @Override
         public CompletableFuture<String> commit(List<String> keys, I input, Runnable onApplied) {
+            return commitRequest(keys, input, null).thenApply(outcome -> {
+                onApplied.run();
+                return outcome.requestId();
+            });
+        }
+
+        @Override
+        public CompletableFuture<RequestOutcome> commitTracked(String key, I input, TrackingOptions options) {
+            return commitRequest(List.of(key), input, options);
+        }
+
+        private CompletableFuture<RequestOutcome> commitRequest(
+                List<String> keys, I input, @Nullable TrackingOptions options) {
             var request = new InMemoryRuntime.Request<>(keys.stream().distinct().toList(), input, endUpload());
-            CompletableFuture<String> future = new CompletableFuture<>();
+            CompletableFuture<RequestOutcome> future = new CompletableFuture<>();
             synchronized (runtime) {
-                heldCommits.add(new HeldCommit<>(request, future));
+                heldCommits.add(new HeldCommit<>(request, options, future));
                 if (!isHoldingCommits) {
                     releaseCommits();
                 }
             }
-            return future.thenApply(id -> {
-                onApplied.run();
-                return id;
-            });
+            return future;
         }
 
         @Override

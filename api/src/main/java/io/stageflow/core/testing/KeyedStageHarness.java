@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.stageflow.core.graph.BodyReference;
 import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.Graph;
+import io.stageflow.core.graph.KeyedCall;
 import io.stageflow.core.graph.KeyedOutput;
 import io.stageflow.core.graph.KeyedStage;
 import io.stageflow.core.graph.KeyedState;
@@ -22,14 +23,17 @@ import java.util.function.Supplier;
  * replicas of a cluster diverge.
  */
 public final class KeyedStageHarness<I> {
+    private static final String SOURCE_NAME = "source";
+
     private final Codec<I> codec;
     private final InMemoryRuntime<I> replica;
     private final InMemoryRuntime<I> restartingReplica;
 
     public KeyedStageHarness(Supplier<KeyedStage<I>> factory, Codec<I> codec) {
         this.codec = codec;
-        replica = createReplica(factory.get(), codec);
-        restartingReplica = createReplica(new RestartingStage<>(factory), codec);
+        KeyedStage<I> stage = factory.get();
+        replica = createReplica(new SuppliedStage<>(() -> stage), codec);
+        restartingReplica = createReplica(new SuppliedStage<>(factory), codec);
     }
 
     /** Makes later calls run with {@code version} in effect. The default is the stage's own version. */
@@ -42,7 +46,11 @@ public final class KeyedStageHarness<I> {
     /** Applies {@code item} to {@code key}, after passing it through the codec. */
     public KeyedStageHarness<I> applyItem(String key, I item) {
         var request = new InMemoryRuntime.Request<>(List.of(key), item, codec.encode(item));
-        callReplicas(key, runtime -> runtime.applyRequest(request).getBytes(UTF_8));
+        callReplicas(
+                key,
+                runtime -> runtime.applyRequest(new Graph.SourceVertex<>(SOURCE_NAME, codec), request, null)
+                        .requestId()
+                        .getBytes(UTF_8));
         return this;
     }
 
@@ -52,6 +60,28 @@ public final class KeyedStageHarness<I> {
                 runtime -> runtime.getKeyedClient().executeCommand(key, command).join());
     }
 
+    public <A, R> R executeCommand(String key, KeyedCall.Command<A, R> command, A argument) {
+        Codec<R> resultCodec = command.resultCodec();
+        return Codec.decodeTrusted(
+                resultCodec::decode,
+                callReplicas(
+                        key,
+                        runtime -> resultCodec.encode(runtime.getKeyedClient()
+                                .executeCommand(key, command, argument)
+                                .join())));
+    }
+
+    public <A, R> R runQuery(String key, KeyedCall.Query<A, R> query, A argument) {
+        Codec<R> resultCodec = query.resultCodec();
+        return Codec.decodeTrusted(
+                resultCodec::decode,
+                callReplicas(
+                        key,
+                        runtime -> resultCodec.encode(runtime.getKeyedClient()
+                                .runQuery(key, query, argument)
+                                .join())));
+    }
+
     public byte[] runQuery(String key, byte[] query) {
         return callReplicas(
                 key, runtime -> runtime.getKeyedClient().runQuery(key, query).join());
@@ -59,6 +89,10 @@ public final class KeyedStageHarness<I> {
 
     public List<KeyedOutput> listOutputs() {
         return replica.getKeyedClient().listOutputs();
+    }
+
+    public List<InMemoryPartition.EmittedItem> listEmittedItems() {
+        return replica.getKeyedClient().listEmittedItems();
     }
 
     public List<InMemoryPartition.Release> listReleases() {
@@ -79,7 +113,7 @@ public final class KeyedStageHarness<I> {
     private static String describeReplica(InMemoryRuntime<?> runtime, String key, byte[] result) {
         HexFormat hex = HexFormat.of();
         InMemoryPartition<?> partition = runtime.getKeyedClient();
-        return "result=%s, entries=%s, outputs=%s, releases=%s"
+        return "result=%s, entries=%s, outputs=%s, emittedItems=%s, releases=%s"
                 .formatted(
                         hex.formatHex(result),
                         partition.copyEntries(key).entrySet().stream()
@@ -88,14 +122,17 @@ public final class KeyedStageHarness<I> {
                         partition.listOutputs().stream()
                                 .map(output -> hex.formatHex(output.value()) + "@" + output.body())
                                 .toList(),
+                        partition.listEmittedItems().stream()
+                                .map(item -> item.key() + ":" + hex.formatHex(item.value()))
+                                .toList(),
                         partition.listReleases());
     }
 
     private static <I> InMemoryRuntime<I> createReplica(KeyedStage<I> stage, Codec<I> codec) {
-        return new InMemoryRuntime<>(Graph.fromSource("source", codec).addKeyedStage("stage", stage));
+        return new InMemoryRuntime<>(Graph.fromSource(SOURCE_NAME, codec).addKeyedStage("stage", stage));
     }
 
-    private record RestartingStage<I>(Supplier<KeyedStage<I>> factory) implements KeyedStage<I> {
+    private record SuppliedStage<I>(Supplier<KeyedStage<I>> factory) implements KeyedStage<I> {
         @Override
         public int getVersion() {
             return factory.get().getVersion();

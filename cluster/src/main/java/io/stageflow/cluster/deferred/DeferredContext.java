@@ -1,5 +1,6 @@
 package io.stageflow.cluster.deferred;
 
+import io.stageflow.cluster.io.AttemptJournal;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.log.read.RecordPush;
 import io.stageflow.cluster.membership.Membership;
@@ -18,6 +19,7 @@ record DeferredContext(
         PartitionOutputs outputs,
         RecordPush recordPush,
         BooleanSupplier isDiskExhausted,
+        AttemptJournal attempts,
         Graph.DeferredVertex vertex) {
     long getNanoTime() {
         return environment.getEventLoop().getNanoTime();

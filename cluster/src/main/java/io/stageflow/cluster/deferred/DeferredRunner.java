@@ -1,5 +1,6 @@
 package io.stageflow.cluster.deferred;
 
+import io.stageflow.cluster.io.AttemptJournal;
 import io.stageflow.cluster.io.MemoryShare;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.log.read.RecordPush;
@@ -34,10 +35,11 @@ public final class DeferredRunner {
             RecordPush recordPush,
             BooleanSupplier isDiskExhausted,
             BooleanSupplier isOverloaded,
+            AttemptJournal attempts,
             List<Graph.DeferredVertex> vertices) {
         for (Graph.DeferredVertex vertex : vertices) {
-            DeferredContext context =
-                    new DeferredContext(environment, rpc, membership, outputs, recordPush, isDiskExhausted, vertex);
+            DeferredContext context = new DeferredContext(
+                    environment, rpc, membership, outputs, recordPush, isDiskExhausted, attempts, vertex);
             long memoryBytes = MemoryShare.DEFERRED_STAGES.getBytes(environment) / vertices.size();
             drivers.put(vertex.name(), new StageDriver(context, groups, bodyReader, isOverloaded, memoryBytes));
         }

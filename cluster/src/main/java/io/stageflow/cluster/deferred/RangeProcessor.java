@@ -1,5 +1,6 @@
 package io.stageflow.cluster.deferred;
 
+import io.stageflow.cluster.io.AttemptJournal;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.proto.HolderOutcome;
@@ -14,6 +15,7 @@ import io.stageflow.core.graph.BodyReclaimedException;
 import io.stageflow.core.graph.DeferredBatch;
 import io.stageflow.core.graph.DeferredStore;
 import io.stageflow.core.graph.KeyedOutput;
+import io.stageflow.core.graph.StageFailureException;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.Priority;
 import io.stageflow.core.scheduler.PriorityTaskQueue;
@@ -149,6 +151,8 @@ final class RangeProcessor {
         private byte[] lastReference = new byte[0];
         private @Nullable CompletableFuture<Body> lastRead;
         private int addedCount;
+        private long endSequence;
+        private boolean isFatal;
         private long deadlineNanos;
         private long workerNanos;
 
@@ -171,11 +175,27 @@ final class RangeProcessor {
                 return CompletableFuture.failedFuture(new UnavailableException(
                         "the range at startSequence=" + request.getStartSequence() + " has expired or left this node"));
             }
+            AttemptJournal attempts = context.attempts();
+            long startSequence = request.getStartSequence();
+            String scope = "deferred " + context.vertex().name() + " " + partitionId + " "
+                    + request.getTarget().getLossGeneration();
+            endSequence = attempts.selectEndSequence(scope, startSequence, request.getEndSequence());
+            isFatal = attempts.isFatal(scope, startSequence);
             for (KeyedOutput output : range) {
-                if (stage.findRetractedSequence(output) == 0) {
+                if (output.sequence() < endSequence
+                        && context.vertex().receivesOutput(output)
+                        && stage.findRetractedSequence(output) == 0) {
                     outputs.add(output);
                 }
             }
+            // A process that ends while it waits for a suspect output's body was not killed by the stage.
+            CompletableFuture<?> prefetch = !outputs.isEmpty() && attempts.isSuspect(scope, startSequence)
+                    ? readItem(outputs.getFirst())
+                    : CompletableFuture.allOf();
+            return prefetch.thenCompose(_ -> attempts.runAttempt(scope, startSequence, endSequence, this::runBatch));
+        }
+
+        private CompletableFuture<List<DeferredStore.Result>> runBatch() {
             deadlineNanos = context.getNanoTime() + MAX_JOB_NANOS;
             return runNextStep(stage.startBatch(partitionId));
         }
@@ -275,6 +295,9 @@ final class RangeProcessor {
         private void processItem(DeferredBatch batch, Item item) throws IOException {
             Body body = item.body();
             try {
+                if (isFatal) {
+                    throw new StageFailureException("the process ended in three attempts at the output");
+                }
                 if (body != null) {
                     batch.addOutput(item.output(), body);
                     return;
@@ -309,7 +332,7 @@ final class RangeProcessor {
                     .setEndSequence(
                             addedCount < outputs.size()
                                     ? outputs.get(addedCount).sequence()
-                                    : request.getEndSequence());
+                                    : endSequence);
             SequenceSet ordinarySequences = new SequenceSet();
             outputs.forEach(output -> ordinarySequences.add(output.sequence()));
             builder.addAllOrdinarySequences(ordinarySequences.toDeltas());

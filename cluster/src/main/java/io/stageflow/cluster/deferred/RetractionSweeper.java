@@ -78,7 +78,9 @@ final class RetractionSweeper {
         List<DeferredStore.Retraction> retractions = new ArrayList<>();
         SequenceSet ordinarySequences = new SequenceSet();
         for (KeyedOutput output : outputs) {
-            long sequence = context.vertex().stage().findRetractedSequence(output);
+            long sequence = context.vertex().receivesOutput(output)
+                    ? context.vertex().stage().findRetractedSequence(output)
+                    : 0;
             if (sequence != 0) {
                 retractions.add(new DeferredStore.Retraction(sequence, output.key()));
             } else {

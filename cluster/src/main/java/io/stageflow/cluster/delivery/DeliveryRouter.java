@@ -2,6 +2,7 @@ package io.stageflow.cluster.delivery;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.stageflow.cluster.graph.proto.RoutedItems;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.keyed.proto.BatchOutcome;
 import io.stageflow.cluster.keyed.proto.DeliveryBatch;
@@ -35,8 +36,6 @@ import java.util.stream.Collectors;
  * the only layer that repeats a delivery, and a retry that waits for the next round adds no request.
  */
 public final class DeliveryRouter {
-    /** The largest encoded item, and the largest total size of the keys of one request. Both fit in one operation. */
-    public static final int MAX_ITEM_SIZE_BYTES = 448 * 1024;
 
     static final long SLOW_PARTITION_AGE_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -134,14 +133,14 @@ public final class DeliveryRouter {
      * Queues the message behind all earlier ones; {@code onApplied} runs when every partition of the route has applied
      * it.
      */
-    public void deliverItem(Route route, byte[] item, BodyReference body, Runnable onApplied) {
+    public void deliverItem(Route route, RoutedItems items, BodyReference body, Runnable onApplied) {
         route.onApplied = onApplied;
         route.unappliedCount = route.entries.size();
         long dueNanos = eventLoop.getNanoTime() + getExtraLingerNanos();
         for (PartitionQueue.Entry entry : route.entries.values()) {
             entry.record
                     .setSequence(route.messageId.sequence())
-                    .setItem(UnsafeByteOperations.unsafeWrap(item))
+                    .setItems(items)
                     .setBodyReference(UnsafeByteOperations.unsafeWrap(body.encoded()));
             entry.queue.addReadyEntry(entry, dueNanos);
             if (!entry.queue.isBusy) {

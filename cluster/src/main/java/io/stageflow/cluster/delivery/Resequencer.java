@@ -1,5 +1,6 @@
 package io.stageflow.cluster.delivery;
 
+import io.stageflow.cluster.graph.proto.RoutedItems;
 import io.stageflow.cluster.log.MessageId;
 import io.stageflow.cluster.log.MessageLog;
 import io.stageflow.core.graph.BodyReference;
@@ -48,8 +49,8 @@ public final class Resequencer {
     }
 
     /** Delivers {@code request} once all earlier requests have been released. */
-    public void releaseRequest(Request request, DeliveryRouter.Route route, byte[] item, BodyReference body) {
-        request.delivery = () -> router.deliverItem(route, item, body, () -> {
+    public void releaseRequest(Request request, DeliveryRouter.Route route, RoutedItems items, BodyReference body) {
+        request.delivery = () -> router.deliverItem(route, items, body, () -> {
             log.markApplied(request.messageId, body, route.mayBeDuplicate());
             markApplied(request);
         });

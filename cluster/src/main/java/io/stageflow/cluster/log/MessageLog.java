@@ -46,6 +46,9 @@ public interface MessageLog extends BodyReader {
     /** Reclaims the chunks of an aborted upload, which no record lists. */
     void discardChunks(List<BodyReference> chunks);
 
+    /** Reads the record of {@code reference}. Thread-safe. */
+    CompletableFuture<RecordContent> readContent(BodyReference reference, Priority priority);
+
     /** Returns the body of {@code content} without reading its tail again. */
     Body createBody(RecordContent content, Priority priority);
 

@@ -2,6 +2,7 @@ package io.stageflow.cluster.log;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
+import io.stageflow.cluster.graph.proto.StoredRequest;
 import io.stageflow.cluster.io.Compression;
 import io.stageflow.cluster.log.proto.RecordHeader;
 import io.stageflow.core.graph.Body;
@@ -10,6 +11,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /** The bytes of one record. The writer computes the checksum, and every replica verifies it when it reads. */
 public final class RecordCodec {
@@ -33,7 +35,7 @@ public final class RecordCodec {
                 .setTailSize(content.tail().length);
         byte[] input = content.input();
         if (input != null) {
-            builder.setInput(UnsafeByteOperations.unsafeWrap(input));
+            builder.setRequest(UnsafeByteOperations.unsafeWrap(input));
         }
         content.chunks().forEach(chunk -> builder.addChunkReferences(UnsafeByteOperations.unsafeWrap(chunk.encoded())));
         byte[] tail = content.tail();
@@ -70,7 +72,7 @@ public final class RecordCodec {
         return new RecordContent(
                 header.getPredecessorSequence(),
                 header.getKeysList(),
-                header.hasInput() ? header.getInput().toByteArray() : null,
+                decodeRequest(header),
                 chunks,
                 decodeTail(record));
     }
@@ -97,6 +99,16 @@ public final class RecordCodec {
         } catch (IOException exception) {
             throw new IllegalStateException("a record with a correct checksum has a malformed tail", exception);
         }
+    }
+
+    private static byte @Nullable [] decodeRequest(RecordHeader header) {
+        if (header.hasMainSourceInput()) {
+            return StoredRequest.newBuilder()
+                    .setInput(header.getMainSourceInput())
+                    .build()
+                    .toByteArray();
+        }
+        return header.hasRequest() ? header.getRequest().toByteArray() : null;
     }
 
     private static int getHeaderSize(byte[] record) {

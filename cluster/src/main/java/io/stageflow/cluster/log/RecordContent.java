@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param predecessorSequence the previous unfinished record of the same ordering key in the same stream, or 0 (I9)
  * @param keys the distinct keys that will refer to the body
- * @param input the encoded input of the graph, or null for a body that is stored without running the graph
+ * @param input an encoded {@code StoredRequest}, or null for a body that is stored without running the graph
  * @param chunks results of {@link MessageLog#appendChunk}
  * @param tail at most {@link io.stageflow.core.graph.Body#CHUNK_SIZE_BYTES}
  */

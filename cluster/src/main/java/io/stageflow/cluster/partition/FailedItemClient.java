@@ -19,10 +19,10 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** Lists, retries and discards the items for which the keyed stage threw an exception. Thread-safe. */
+/** Lists, retries and discards the items for which a keyed stage or an edge threw an exception. Thread-safe. */
 public final class FailedItemClient {
-    /** The delivery of one message to one key. */
-    public record Item(MessageId messageId, String key, String exceptionClass) {}
+    /** An item of the request {@code messageId} at one key and vertex. {@code number} is unique in its partition. */
+    public record Item(MessageId messageId, long number, String key, String vertexName, String exceptionClass) {}
 
     /** Some items of a partition that has {@code totalCount} failed ones. */
     public record Page(List<Item> items, long totalCount) {}
@@ -49,10 +49,10 @@ public final class FailedItemClient {
                                 .sum());
     }
 
-    /** Returns the first items from {@code startId} and {@code startKey} on. The last page is empty. */
-    public CompletableFuture<Page> readPage(int partitionId, MessageId startId, String startKey) {
+    /** Returns the first items from {@code startId} and {@code startNumber} on. The last page is empty. */
+    public CompletableFuture<Page> readPage(int partitionId, MessageId startId, long startNumber) {
         byte[] query = KeyedQuery.newBuilder()
-                .setFailedItemsFrom(encodeId(startId, startKey))
+                .setFailedItemsFrom(encodeId(startId, startNumber))
                 .build()
                 .toByteArray();
         return sendRequest(() -> groups.runQuery(partitionId, query, TIMEOUT));
@@ -84,7 +84,9 @@ public final class FailedItemClient {
                 page.getItemsList().stream()
                         .map(item -> new Item(
                                 PartitionLayout.decodeMessageId(item.getId()),
-                                item.getId().getKey(),
+                                item.getId().getNumber(),
+                                item.getPending().getItem().getKey(),
+                                item.getPending().getItem().getPosition().getVertexName(),
                                 item.getExceptionClass()))
                         .toList(),
                 page.getTotalCount());
@@ -93,16 +95,16 @@ public final class FailedItemClient {
     private static ItemIds encodeIds(List<Item> items) {
         return ItemIds.newBuilder()
                 .addAllIds(items.stream()
-                        .map(item -> encodeId(item.messageId(), item.key()))
+                        .map(item -> encodeId(item.messageId(), item.number()))
                         .toList())
                 .build();
     }
 
-    private static ItemId encodeId(MessageId messageId, String key) {
+    private static ItemId encodeId(MessageId messageId, long number) {
         return ItemId.newBuilder()
                 .setStream(PartitionLayout.encodeStreamId(messageId.streamId()))
                 .setSequence(messageId.sequence())
-                .setKey(key)
+                .setNumber(number)
                 .build();
     }
 }

@@ -3,19 +3,23 @@ package io.stageflow.cluster.partition;
 import static io.stageflow.cluster.partition.PartitionLayout.FAILED_ITEM_COUNT_KEY;
 import static io.stageflow.cluster.partition.PartitionLayout.createFailedItemKey;
 
+import io.stageflow.cluster.graph.proto.ItemLineage;
+import io.stageflow.cluster.graph.proto.PendingItem;
 import io.stageflow.cluster.keyed.proto.FailedItem;
 import io.stageflow.cluster.keyed.proto.FailedItems;
 import io.stageflow.cluster.keyed.proto.ItemId;
 import io.stageflow.cluster.keyed.proto.ItemIds;
+import io.stageflow.cluster.keyed.proto.StreamKey;
 import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.KeyValueReader;
 import io.stageflow.core.graph.KeyValueTransaction;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The items of a partition for which the keyed stage threw an exception, ordered by message id and key. */
+/** The items of a partition for which a keyed stage or an edge threw an exception, ordered by request id and number. */
 final class FailedItemTable {
     private static final int PAGE_SIZE = 32;
+    private static final byte[] LAST_NUMBER_KEY = {40};
 
     private FailedItemTable() {}
 
@@ -23,9 +27,32 @@ final class FailedItemTable {
         return PartitionLayout.readNumber(state, FAILED_ITEM_COUNT_KEY);
     }
 
-    static void addItem(KeyValueTransaction state, FailedItem item) {
+    static FailedItem addItem(KeyValueTransaction state, PendingItem pending, String exceptionClass) {
+        ItemLineage lineage = pending.getLineage();
+        long number = lineage.getFailureNumber();
+        if (number == 0) {
+            number = PartitionLayout.readNumber(state, LAST_NUMBER_KEY) + 1;
+            PartitionLayout.writeNumber(state, LAST_NUMBER_KEY, number);
+        }
+        FailedItem item = FailedItem.newBuilder()
+                .setId(ItemId.newBuilder()
+                        .setStream(StreamKey.newBuilder()
+                                .setNodeId(lineage.getNodeId())
+                                .setEpoch(lineage.getEpoch()))
+                        .setSequence(lineage.getSequence())
+                        .setNumber(number))
+                .setPending(pending.toBuilder().setLineage(lineage.toBuilder().setFailureNumber(number)))
+                .setExceptionClass(exceptionClass)
+                .build();
         state.put(createFailedItemKey(item.getId()), item.toByteArray());
         PartitionLayout.writeNumber(state, FAILED_ITEM_COUNT_KEY, countItems(state) + 1);
+        return item;
+    }
+
+    static FailedItem removeContent(FailedItem item) {
+        FailedItem.Builder summary = item.toBuilder();
+        summary.getPendingBuilder().getItemBuilder().clearValue();
+        return summary.build();
     }
 
     /** Removes and returns those of the items that exist, so a repeated operation finds none. */
@@ -47,8 +74,7 @@ final class FailedItemTable {
     static FailedItems readPage(KeyValueReader state, ItemId startId) {
         FailedItems.Builder page = FailedItems.newBuilder().setTotalCount(countItems(state));
         state.scan(createFailedItemKey(startId), FAILED_ITEM_COUNT_KEY, (_, value) -> {
-            page.addItems(Codec.decodeTrusted(FailedItem::parseFrom, value).toBuilder()
-                    .clearItem());
+            page.addItems(removeContent(Codec.decodeTrusted(FailedItem::parseFrom, value)));
             return page.getItemsCount() < PAGE_SIZE;
         });
         return page.build();

@@ -36,7 +36,7 @@ public final class KeyWatchers {
     private final Rpc rpc;
     private final Membership membership;
     private final RaftGroups groups;
-    private final KeyedStateMachine<?> stateMachine;
+    private final KeyedStateMachine stateMachine;
     private final FairShareLimiter<String> watcherShares;
     private final Map<String, Set<CompletableFuture<Packet<Empty>>>> watchersByKey = new HashMap<>();
 
@@ -48,7 +48,7 @@ public final class KeyWatchers {
             Rpc rpc,
             Membership membership,
             RaftGroups groups,
-            KeyedStateMachine<?> stateMachine) {
+            KeyedStateMachine stateMachine) {
         this.environment = environment;
         this.rpc = rpc;
         this.membership = membership;

@@ -7,6 +7,7 @@ import static io.stageflow.cluster.partition.PartitionLayout.readNumber;
 import static io.stageflow.cluster.partition.PartitionLayout.writeNumber;
 
 import com.google.protobuf.ByteString;
+import io.stageflow.cluster.graph.proto.ForwardedRecord;
 import io.stageflow.cluster.keyed.proto.AppliedSequences;
 import io.stageflow.cluster.keyed.proto.BatchOutcome;
 import io.stageflow.cluster.keyed.proto.BatchOutcomes;
@@ -23,7 +24,6 @@ import io.stageflow.cluster.keyed.proto.MergedBatches;
 import io.stageflow.cluster.keyed.proto.PartitionOperation;
 import io.stageflow.cluster.keyed.proto.ReplayEnd;
 import io.stageflow.cluster.keyed.proto.Restore;
-import io.stageflow.cluster.keyed.proto.StageVersion;
 import io.stageflow.cluster.keyed.proto.StreamDeliveries;
 import io.stageflow.cluster.keyed.proto.StreamKey;
 import io.stageflow.cluster.raft.GroupStateMachine;
@@ -37,39 +37,45 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 
-/** Runs a keyed stage in a partition, and makes every operation idempotent. Owned by the event loop. */
-public final class KeyedStateMachine<I> implements GroupStateMachine {
+/** Runs the keyed stages in a partition, and makes every operation idempotent. Owned by the event loop. */
+public final class KeyedStateMachine implements GroupStateMachine {
     private static final byte[] NO_RESULT = {};
 
-    private final StageCalls<I> stage;
-    private final StageVersions versions;
+    final StageVersions versions;
+
+    private final ItemApplier applier;
     private long duplicateCount;
     private volatile long copyEpochMicros;
 
-    public KeyedStateMachine(Graph.KeyedVertex<I> vertex, Metrics metrics) {
-        this.stage = new StageCalls<>(vertex, metrics);
-        this.versions = new StageVersions(vertex);
+    /** {@code partitioner} maps a key to its partition. */
+    public KeyedStateMachine(Graph<?> graph, ToIntFunction<String> partitioner, Metrics metrics) {
+        this.versions = new StageVersions(graph);
+        this.applier = new ItemApplier(graph, versions, partitioner, metrics);
         metrics.registerCounter(
                 "keyed_duplicate_items", "Repeated deliveries that the replicas on this node ignored", () ->
                         (double) duplicateCount);
     }
 
-    /** See {@link StageCalls#setChangeListener}. */
+    public void setOutboxListener(OutboxTable.Listener listener) {
+        applier.outboxListener = listener;
+    }
+
+    /**
+     * Sets the receiver of the keys that an operation may have changed. It is called before the operation is written.
+     */
     void setChangeListener(Consumer<String> changeListener) {
-        stage.setChangeListener(changeListener);
+        applier.changeListener = changeListener;
     }
 
     /** Returns the stage's result, or no bytes if it throws. */
     byte[] runStageQuery(KeyValueReader state, KeyedQuery query) {
-        return stage.runQuery(state, query).getResult().toByteArray();
-    }
-
-    StageVersion getOwnVersion() {
-        return versions.ownVersion;
+        return applier.runQuery(state, query).getResult().toByteArray();
     }
 
     void setCopyEpochMicros(long copyEpochMicros) {
@@ -134,7 +140,13 @@ public final class KeyedStateMachine<I> implements GroupStateMachine {
                 versions.recordVersion(groupId, state, operation.getNextVersion(), /* isInitial= */ false);
                 yield NO_RESULT;
             }
-            case RETRIED_ITEMS -> stage.retryItems(openTransaction(groupId, state), operation.getRetriedItems());
+            case RETRIED_ITEMS ->
+                applier.retryItems(openTransaction(groupId, state), operation.getRetriedItems())
+                        .toByteArray();
+            case OUTBOX_PROGRESS -> {
+                OutboxTable.applyProgress(state, operation.getOutboxProgress());
+                yield NO_RESULT;
+            }
             case DISCARDED_ITEMS -> discardItems(groupId, state, operation.getDiscardedItems());
             case KIND_NOT_SET -> {
                 if (!operation.hasRestore()) {
@@ -169,8 +181,12 @@ public final class KeyedStateMachine<I> implements GroupStateMachine {
         if (query.hasFailedItemsFrom()) {
             return FailedItemTable.readPage(state, query.getFailedItemsFrom()).toByteArray();
         }
+        if (!query.getOutcomeToken().isEmpty()) {
+            return Objects.requireNonNullElse(
+                    OutcomeTable.readOutcome(state, query.getKey(), query.getOutcomeToken()), NO_RESULT);
+        }
         return query.hasKey() && getReplayId(state) == 0
-                ? stage.runQuery(state, query).toByteArray()
+                ? applier.runQuery(state, query).toByteArray()
                 : NO_RESULT;
     }
 
@@ -190,7 +206,7 @@ public final class KeyedStateMachine<I> implements GroupStateMachine {
     }
 
     private StageTransaction openTransaction(int groupId, KeyValueTransaction state) {
-        return new StageTransaction(state, versions.requireApplicableNumber(groupId, state));
+        return new StageTransaction(groupId, state, versions.requireApplicableVersion(groupId, state));
     }
 
     /** Returns the id of the replay in progress, or 0. */
@@ -225,7 +241,7 @@ public final class KeyedStateMachine<I> implements GroupStateMachine {
         for (ByteString encodedBatch : merged.getBatchesList()) {
             DeliveryBatch batch = Codec.decodeTrusted(DeliveryBatch::parseFrom, encodedBatch.toByteArray());
             outcomes.addOutcomes(
-                    batch.getReplayId() == replayId
+                    batch.getReplayId() == replayId && ItemApplier.canApply(transaction, batch)
                             ? applyBatch(state, transaction, batch)
                             : BatchOutcome.BATCH_REJECTED);
         }
@@ -258,7 +274,7 @@ public final class KeyedStateMachine<I> implements GroupStateMachine {
                         writeNumber(state, PartitionLayout.CONFIRMED_LOSS_KEY, 1);
                     }
                     applied.add(record.getSequence());
-                    stage.applyRecord(transaction, deliveries.getStream(), record);
+                    applier.applyRecord(transaction, deliveries.getStream(), record);
                 }
             }
         }
@@ -273,6 +289,12 @@ public final class KeyedStateMachine<I> implements GroupStateMachine {
                             .build()
                             .toByteArray());
         });
+        if (batch.hasForwarded()) {
+            List<ForwardedRecord> records = OutboxTable.takeNewRecords(state, batch.getForwarded());
+            duplicateCount += batch.getForwarded().getRecordsCount() - records.size();
+            records.forEach(record -> applier.applyItems(
+                    transaction, record.getKey(), record.getItems(), record.getBodyReference(), record.getLineage()));
+        }
         batch.getFloorsList().forEach(floor -> raiseFloor(state, floor));
         return hasDuplicates ? BatchOutcome.BATCH_APPLIED_WITH_DUPLICATES : BatchOutcome.BATCH_APPLIED;
     }
@@ -280,7 +302,8 @@ public final class KeyedStateMachine<I> implements GroupStateMachine {
     private byte[] discardItems(int groupId, KeyValueTransaction state, ItemIds ids) {
         StageTransaction transaction = openTransaction(groupId, state);
         FailedItemTable.removeItems(state, ids)
-                .forEach(item -> transaction.addRelease(item.getId().getKey(), item.getBodyReference()));
+                .forEach(item -> transaction.addRelease(
+                        item.getPending().getItem().getKey(), item.getPending().getBodyReference()));
         return NO_RESULT;
     }
 
@@ -301,7 +324,7 @@ public final class KeyedStateMachine<I> implements GroupStateMachine {
             writeNumber(state, lowestPendingKey, command.getLowestPendingId());
         }
         byte[] result =
-                stage.applyCommand(openTransaction(groupId, state), command).toByteArray();
+                applier.applyCommand(openTransaction(groupId, state), command).toByteArray();
         state.put(resultKey, result);
         return result;
     }

@@ -14,8 +14,10 @@ import java.util.List;
 /** Reads output sequences from the replicas on this node. */
 public final class LocalPartitionOutputs implements PartitionOutputs {
     private final RaftGroups groups;
+    private final StageVersions versions;
 
-    public LocalPartitionOutputs(RaftGroups groups) {
+    public LocalPartitionOutputs(RaftGroups groups, KeyedStateMachine stateMachine) {
+        this.versions = stateMachine.versions;
         this.groups = groups;
     }
 
@@ -38,6 +40,7 @@ public final class LocalPartitionOutputs implements PartitionOutputs {
         if (state == null) {
             return outputs;
         }
+        String firstStageName = versions.readVersion(state).getStages(0).getStageName();
         state.scan(
                 PartitionLayout.createOutputKey(startSequence), PartitionLayout.LAST_OUTPUT_KEY, (entryKey, value) -> {
                     List<StoredOutput> stored =
@@ -49,7 +52,8 @@ public final class LocalPartitionOutputs implements PartitionOutputs {
                                     sequence,
                                     output.getKey(),
                                     output.getValue().toByteArray(),
-                                    new BodyReference(output.getBodyReference().toByteArray())));
+                                    new BodyReference(output.getBodyReference().toByteArray()),
+                                    output.getStageName().isEmpty() ? firstStageName : output.getStageName()));
                         }
                         sequence++;
                     }

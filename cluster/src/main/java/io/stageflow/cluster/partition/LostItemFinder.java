@@ -41,8 +41,15 @@ public final class LostItemFinder {
     private final Rpc rpc;
     private final RaftGroups groups;
     private final ReplicatedLog log;
+    private final PartitionOutputs partitionOutputs;
 
-    public LostItemFinder(NodeEnvironment environment, Rpc rpc, RaftGroups groups, ReplicatedLog log) {
+    public LostItemFinder(
+            NodeEnvironment environment,
+            Rpc rpc,
+            RaftGroups groups,
+            ReplicatedLog log,
+            PartitionOutputs partitionOutputs) {
+        this.partitionOutputs = partitionOutputs;
         this.environment = environment;
         this.rpc = rpc;
         this.groups = groups;
@@ -116,8 +123,8 @@ public final class LostItemFinder {
                     "partitionId=" + request.getPartitionId() + " is replaying, or its leader has changed");
         }
         long endSequence = request.getStartSequence() + PAGE_SIZE;
-        List<KeyedOutput> outputs = new LocalPartitionOutputs(groups)
-                .readOutputs(request.getPartitionId(), request.getStartSequence(), endSequence);
+        List<KeyedOutput> outputs =
+                partitionOutputs.readOutputs(request.getPartitionId(), request.getStartSequence(), endSequence);
         LostItemsResponse.Builder response = LostItemsResponse.newBuilder();
         if (outputs.size() < PAGE_SIZE) {
             state.scan(PartitionLayout.GAPS_START_KEY, PartitionLayout.GAPS_END_KEY, (_, value) -> {

@@ -13,6 +13,7 @@ import io.stageflow.cluster.log.StreamId;
 import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.raft.RaftGroups;
 import io.stageflow.core.graph.Codec;
+import io.stageflow.core.graph.Graph;
 import io.stageflow.core.graph.KeyedClient;
 import io.stageflow.core.graph.StageFailureException;
 import io.stageflow.core.graph.UnavailableException;
@@ -29,10 +30,8 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Commands and queries of the keyed stage, from any thread. */
+/** Commands and queries of one keyed stage, from any thread. */
 public final class PartitionClient implements KeyedClient {
-    /** The longest key, in UTF-16 code units. */
-    public static final int MAX_KEY_LENGTH = 512;
 
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
@@ -41,10 +40,11 @@ public final class PartitionClient implements KeyedClient {
     private final RaftGroups groups;
     private final MessageLog log;
     private final KeyWatchers watchers;
-    private final KeyedStateMachine<?> stateMachine;
+    private final KeyedStateMachine stateMachine;
+    private final String stageName;
 
-    /** Owned by the event loop. */
-    private final Map<Integer, CommandIds> commandIdsByPartition = new HashMap<>();
+    /** Owned by the event loop, and shared by the clients of all stages. */
+    private final Map<Integer, CommandIds> commandIdsByPartition;
 
     /** A partition gets consecutive ids, so it can delete the results of finished commands without a scan. */
     private static final class CommandIds {
@@ -58,7 +58,10 @@ public final class PartitionClient implements KeyedClient {
             RaftGroups groups,
             MessageLog log,
             KeyWatchers watchers,
-            KeyedStateMachine<?> stateMachine) {
+            KeyedStateMachine stateMachine,
+            String stageName) {
+        this.stageName = stageName;
+        this.commandIdsByPartition = new HashMap<>();
         this.stateMachine = stateMachine;
         this.eventLoop = eventLoop;
         this.membership = membership;
@@ -67,11 +70,16 @@ public final class PartitionClient implements KeyedClient {
         this.watchers = watchers;
     }
 
-    /** Rejects a key that the partition layout cannot store. */
-    public static void checkKeyLength(String key) {
-        if (key.length() > MAX_KEY_LENGTH) {
-            throw new IllegalArgumentException("keyLength=%d exceeds %d".formatted(key.length(), MAX_KEY_LENGTH));
-        }
+    /** Creates the client of another stage on the same node. */
+    public PartitionClient(PartitionClient other, String stageName) {
+        this.stageName = stageName;
+        this.commandIdsByPartition = other.commandIdsByPartition;
+        this.stateMachine = other.stateMachine;
+        this.eventLoop = other.eventLoop;
+        this.membership = other.membership;
+        this.groups = other.groups;
+        this.log = other.log;
+        this.watchers = other.watchers;
     }
 
     @Override
@@ -88,6 +96,7 @@ public final class PartitionClient implements KeyedClient {
             KeyedCommand.Builder keyedCommand = KeyedCommand.newBuilder()
                     .setStream(PartitionLayout.encodeStreamId(streamId))
                     .setCommandId(commandId)
+                    .setStageName(stageName)
                     .setLowestPendingId(commandIds.pendingIds.first())
                     .setKey(key)
                     .setCommand(ByteString.copyFrom(command));
@@ -175,7 +184,7 @@ public final class PartitionClient implements KeyedClient {
     }
 
     private int findPartitionId(String key) {
-        checkKeyLength(key);
+        Graph.checkKeyLength(key);
         return membership.getMap().findPartitionId(key);
     }
 
@@ -183,8 +192,9 @@ public final class PartitionClient implements KeyedClient {
         return CompletableFuture.supplyAsync(task, eventLoop).thenCompose(Function.identity());
     }
 
-    private static KeyedQuery createQuery(String key, byte[] query) {
+    private KeyedQuery createQuery(String key, byte[] query) {
         return KeyedQuery.newBuilder()
+                .setStageName(stageName)
                 .setKey(key)
                 .setQuery(ByteString.copyFrom(query))
                 .build();
@@ -197,7 +207,7 @@ public final class PartitionClient implements KeyedClient {
         }
         if (!result.hasResult()) {
             throw new UnavailableException(
-                    "the partition is replaying lost deliveries, or this node's stream was closed");
+                    "the partition is replaying lost deliveries, has a full outbox or has not switched to the stage, or this node's stream was closed");
         }
         return result.getResult().toByteArray();
     }

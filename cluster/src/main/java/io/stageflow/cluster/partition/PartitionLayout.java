@@ -2,7 +2,10 @@ package io.stageflow.cluster.partition;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.stageflow.cluster.graph.proto.ItemLineage;
+import io.stageflow.cluster.keyed.proto.GraphVersion;
 import io.stageflow.cluster.keyed.proto.ItemId;
+import io.stageflow.cluster.keyed.proto.StageVersion;
 import io.stageflow.cluster.keyed.proto.StreamKey;
 import io.stageflow.cluster.log.MessageId;
 import io.stageflow.cluster.log.StreamId;
@@ -48,7 +51,7 @@ public final class PartitionLayout {
             List<String> listedKeys = keys.isEmpty() ? previousKeys : keys;
             byte[] startKey = {1};
             if (!listedKeys.isEmpty()) {
-                startKey = createStatePrefix(listedKeys.getLast());
+                startKey = createTextKey((byte) 1, listedKeys.getLast());
                 startKey[startKey.length - 1]++; // UTF-8 has no byte 0xFF.
             }
             state.scan(startKey, new byte[] {2}, (entryKey, _) -> {
@@ -59,13 +62,25 @@ public final class PartitionLayout {
         return keys;
     }
 
-    static byte[] createStatePrefix(String key) {
-        byte[] keyBytes = key.getBytes(UTF_8);
-        return ByteBuffer.allocate(3 + keyBytes.length)
-                .put((byte) 1)
-                .putShort((short) keyBytes.length)
-                .put(keyBytes)
-                .array();
+    /** Returns the prefix of the entries that {@code stage} of {@code version} keeps for {@code key}. */
+    static byte[] createStatePrefix(GraphVersion version, StageVersion stage, String key) {
+        return stage.getStateName().equals(version.getStages(0).getStateName())
+                ? createTextKey((byte) 1, key)
+                : createTextKey((byte) 32, stage.getStateName(), key);
+    }
+
+    /** Returns {@code table}, followed by the length (2) and the UTF-8 bytes of each text. */
+    static byte[] createTextKey(byte table, String... texts) {
+        byte[] entryKey = {table};
+        for (String text : texts) {
+            byte[] bytes = text.getBytes(UTF_8);
+            entryKey = ByteBuffer.allocate(entryKey.length + Short.BYTES + bytes.length)
+                    .put(entryKey)
+                    .putShort((short) bytes.length)
+                    .put(bytes)
+                    .array();
+        }
+        return entryKey;
     }
 
     static byte[] createOutputKey(long lastSequence) {
@@ -105,12 +120,12 @@ public final class PartitionLayout {
     }
 
     static byte[] createFailedItemKey(ItemId id) {
-        return ByteBuffer.allocate(21 + id.getKeyBytes().size())
+        return ByteBuffer.allocate(29)
                 .put((byte) 16)
                 .putInt(id.getStream().getNodeId())
                 .putLong(id.getStream().getEpoch())
                 .putLong(id.getSequence())
-                .put(id.getKeyBytes().asReadOnlyByteBuffer())
+                .putLong(id.getNumber())
                 .array();
     }
 
@@ -119,6 +134,10 @@ public final class PartitionLayout {
                 .setNodeId(streamId.nodeId())
                 .setEpoch(streamId.epoch())
                 .build();
+    }
+
+    static MessageId decodeMessageId(ItemLineage lineage) {
+        return new MessageId(new StreamId(lineage.getNodeId(), lineage.getEpoch()), lineage.getSequence());
     }
 
     static MessageId decodeMessageId(ItemId id) {

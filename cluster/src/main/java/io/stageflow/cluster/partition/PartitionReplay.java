@@ -1,6 +1,7 @@
 package io.stageflow.cluster.partition;
 
 import com.google.protobuf.ByteString;
+import io.stageflow.cluster.graph.proto.RoutedItems;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.keyed.proto.BatchOutcome;
@@ -63,7 +64,7 @@ public final class PartitionReplay {
     private final Membership membership;
     private final RaftGroups groups;
     private final LogInventory inventory;
-    private final Function<RecordContent, CompletableFuture<byte[]>> itemFactory;
+    private final Function<RecordContent, CompletableFuture<RoutedItems>> itemFactory;
     private final Set<Integer> busyPartitionIds = new HashSet<>();
     private final Map<Integer, Replay> replays = new HashMap<>();
     private String lastFailure = "";
@@ -75,7 +76,7 @@ public final class PartitionReplay {
             Membership membership,
             RaftGroups groups,
             LogInventory inventory,
-            Function<RecordContent, CompletableFuture<byte[]>> itemFactory) {
+            Function<RecordContent, CompletableFuture<RoutedItems>> itemFactory) {
         this.environment = environment;
         this.membership = membership;
         this.groups = groups;
@@ -249,7 +250,7 @@ public final class PartitionReplay {
                                             .setSequence(record.getMessageId().sequence())
                                             .addAllKeys(
                                                     recovered.get().content().keys())
-                                            .setItem(ByteString.copyFrom(item))
+                                            .setItems(item)
                                             .setBodyReference(ByteString.copyFrom(
                                                     recovered.get().reference().encoded()))
                                             .build())));

@@ -3,14 +3,17 @@ package io.stageflow.cluster.partition;
 import io.stageflow.cluster.raft.wal.PrefixedReader;
 import io.stageflow.core.graph.KeyValueReader;
 import io.stageflow.core.graph.KeyedView;
+import java.util.function.IntSupplier;
 
 /** The entries of one key, which share a prefix within the partition. */
 class PrefixedView extends PrefixedReader implements KeyedView {
     private final KeyValueReader partition;
     private final String key;
+    private final IntSupplier stageVersion;
 
-    PrefixedView(KeyValueReader partition, String key) {
-        super(partition, PartitionLayout.createStatePrefix(key));
+    PrefixedView(KeyValueReader partition, String key, byte[] prefix, IntSupplier stageVersion) {
+        super(partition, prefix);
+        this.stageVersion = stageVersion;
         this.partition = partition;
         this.key = key;
     }
@@ -22,7 +25,7 @@ class PrefixedView extends PrefixedReader implements KeyedView {
 
     @Override
     public int getStageVersion() {
-        return StageVersions.readNumber(partition);
+        return stageVersion.getAsInt();
     }
 
     @Override

@@ -1,54 +1,62 @@
 package io.stageflow.cluster.partition;
 
 import com.google.protobuf.ByteString;
+import io.stageflow.cluster.graph.proto.GraphItem;
+import io.stageflow.cluster.keyed.proto.GraphVersion;
 import io.stageflow.cluster.keyed.proto.Release;
+import io.stageflow.cluster.keyed.proto.StageVersion;
 import io.stageflow.cluster.keyed.proto.StoredOutput;
 import io.stageflow.cluster.keyed.proto.StoredOutputs;
 import io.stageflow.core.graph.BodyReference;
+import io.stageflow.core.graph.Codec;
+import io.stageflow.core.graph.Graph;
 import io.stageflow.core.graph.KeyValueTransaction;
 import io.stageflow.core.graph.KeyedState;
 import io.stageflow.core.graph.OverlayTransaction;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The calls of the keyed stage within one Raft operation. Each takes effect completely or not at all, and their outputs
+ * The calls of keyed stages within one Raft operation. Each takes effect completely or not at all, and their outputs
  * share store entries.
  */
 final class StageTransaction {
     private static final int MAX_OUTPUTS_PER_ENTRY = 64;
 
+    final int partitionId;
+    final GraphVersion version;
     final StageInvoker invoker;
     final KeyValueTransaction partition;
 
     private final StoredOutputs.Builder outputs = StoredOutputs.newBuilder();
-    private final int stageVersion;
+
     private final long replayCount;
     private long lastOutputSequence;
 
-    StageTransaction(KeyValueTransaction partition, int stageVersion) {
+    StageTransaction(int partitionId, KeyValueTransaction partition, GraphVersion version) {
+        this.partitionId = partitionId;
         this.partition = partition;
         this.invoker = new StageInvoker(partition);
-        this.stageVersion = stageVersion;
+        this.version = version;
         this.replayCount = PartitionLayout.readNumber(partition, PartitionLayout.REPLAY_COUNT_KEY);
         this.lastOutputSequence = PartitionLayout.readNumber(partition, PartitionLayout.LAST_OUTPUT_KEY);
     }
 
-    /** Runs {@code call} on the state of {@code key}. Returns null, or what it threw, and then nothing has changed. */
-    @Nullable
-    Throwable applyCall(String key, Consumer<KeyedState> call) {
-        KeyState state = new KeyState(new OverlayTransaction(invoker), key);
-        Throwable failure = invoker.invokeStage(() -> call.accept(state));
-        if (failure == null) {
-            state.commitChanges();
-        }
-        return failure;
+    /** Whether the partition has switched to a graph with the keyed stage {@code stageName}. */
+    boolean hasStage(String stageName) {
+        return StageVersions.findStage(version, stageName).getNumber() != 0;
+    }
+
+    KeyState openState(String stageName, String key) {
+        return new KeyState(new OverlayTransaction(invoker), key, StageVersions.findStage(version, stageName));
     }
 
     /** Releases a body as soon as the deferred stages have processed the outputs so far. */
     void addRelease(String key, ByteString bodyReference) {
+        if (bodyReference.isEmpty()) {
+            return;
+        }
         long releaseId = PartitionLayout.readNumber(partition, PartitionLayout.LAST_RELEASE_KEY) + 1;
         PartitionLayout.writeNumber(partition, PartitionLayout.LAST_RELEASE_KEY, releaseId);
         Release release = Release.newBuilder()
@@ -72,16 +80,24 @@ final class StageTransaction {
     }
 
     /** Buffers the changes of one call. */
-    private final class KeyState extends PrefixedView implements KeyedState {
+    final class KeyState extends PrefixedView implements KeyedState {
+        final List<GraphItem> emittedItems = new ArrayList<>();
+
+        @Nullable
+        ByteString result;
+
+        private final String stageName;
         private final OverlayTransaction writes;
         private final List<StoredOutput> newOutputs = new ArrayList<>(1);
         private final List<ByteString> releasedBodies = new ArrayList<>();
 
-        KeyState(OverlayTransaction writes, String key) {
-            super(writes, key);
+        KeyState(OverlayTransaction writes, String key, StageVersion stage) {
+            super(writes, key, PartitionLayout.createStatePrefix(version, stage, key), stage::getNumber);
+            this.stageName = stage.getStageName();
             this.writes = writes;
         }
 
+        /** Takes over the writes, outputs and releases. The caller passes on the emitted items and the result. */
         void commitChanges() {
             writes.copyWritesTo(partition);
             for (StoredOutput output : newOutputs) {
@@ -95,8 +111,19 @@ final class StageTransaction {
         }
 
         @Override
-        public int getStageVersion() {
-            return stageVersion;
+        public void emitEncodedItem(String key, byte[] item) {
+            emittedItems.add(GraphItem.newBuilder()
+                    .setPosition(ItemApplier.createOutputPosition(stageName))
+                    .setKey(key)
+                    .setValue(ByteString.copyFrom(item))
+                    .build());
+        }
+
+        @Override
+        public <T> void setResult(Codec<T> codec, T value) {
+            if (result == null) {
+                result = ByteString.copyFrom(Graph.checkItemSize(codec.encode(value)));
+            }
         }
 
         @Override
@@ -118,6 +145,7 @@ final class StageTransaction {
         public long emitOutput(byte[] value, BodyReference body) {
             newOutputs.add(StoredOutput.newBuilder()
                     .setKey(getKey())
+                    .setStageName(stageName.equals(version.getStages(0).getStageName()) ? "" : stageName)
                     .setValue(ByteString.copyFrom(value))
                     .setBodyReference(ByteString.copyFrom(body.encoded()))
                     .build());

@@ -1,5 +1,6 @@
 package io.stageflow.cluster.partition;
 
+import io.stageflow.cluster.keyed.proto.GraphVersion;
 import io.stageflow.cluster.keyed.proto.StageVersion;
 import io.stageflow.cluster.raft.IncompatibleCodeException;
 import io.stageflow.core.graph.Codec;
@@ -7,110 +8,184 @@ import io.stageflow.core.graph.Graph;
 import io.stageflow.core.graph.KeyValueReader;
 import io.stageflow.core.graph.KeyValueTransaction;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.stream.Stream;
 
-/** Compares this node's keyed stage with the version that is in effect in a partition (I14). */
+/** Compares this node's keyed stages with the versions that are in effect in a partition (I14). */
 final class StageVersions {
-    final StageVersion ownVersion;
+    final GraphVersion ownVersion;
 
-    private final String stageName;
-    private final int oldestNumber;
+    private final Graph<?> graph;
+    private final GraphVersion unrecordedVersion;
 
-    StageVersions(Graph.KeyedVertex<?> vertex) {
-        stageName = vertex.name();
-        oldestNumber = vertex.stage().getOldestVersion();
-        int number = vertex.stage().getVersion();
-        if (oldestNumber < 1 || oldestNumber > number) {
-            throw new IncompatibleCodeException("stage=%s needs 1 <= getOldestVersion()=%d <= getVersion()=%d"
-                    .formatted(stageName, oldestNumber, number));
-        }
-        ownVersion = StageVersion.newBuilder()
-                .setNumber(number)
-                .setFingerprint(CodeFingerprint.computeFingerprint(vertex))
+    StageVersions(Graph<?> graph) {
+        this.graph = graph;
+        ownVersion = GraphVersion.newBuilder()
+                .addAllStages(graph.keyedVertices().stream()
+                        .map(StageVersions::describeStage)
+                        .toList())
+                .build();
+        unrecordedVersion = GraphVersion.newBuilder()
+                .addStages(ownVersion.getStages(0).toBuilder().setNumber(1))
                 .build();
     }
 
-    /** Returns the version in effect. Operations that precede the first recorded version belong to version 1. */
-    static int readNumber(KeyValueReader state) {
-        return Math.max(1, readVersion(state).getNumber());
+    /**
+     * Returns the stages in effect. Operations that precede the first record belong to version 1 of the first stage.
+     */
+    GraphVersion readVersion(KeyValueReader state) {
+        GraphVersion recorded = readRecordedVersion(state);
+        return recorded.getStagesCount() == 0 ? unrecordedVersion : recorded;
     }
 
-    /** Returns the version in effect, if this node can apply operations with it. */
-    int requireApplicableNumber(int partitionId, KeyValueReader state) {
-        int number = readNumber(state);
-        if (number < oldestNumber) {
-            throw createRefusal(
-                    partitionId,
-                    number,
-                    "this code implements only versions from %d. Return %d from getOldestVersion(), and keep the old results while getStageVersion() is %<d"
-                            .formatted(oldestNumber, number));
+    static GraphVersion readRecordedVersion(KeyValueReader state) {
+        return Codec.decodeTrusted(GraphVersion::parseFrom, state.get(PartitionLayout.STAGE_VERSION_KEY));
+    }
+
+    /** Returns the entry of {@code stageName}, or one with the number 0. */
+    static StageVersion findStage(GraphVersion version, String stageName) {
+        for (StageVersion stage : version.getStagesList()) {
+            if (stage.getStageName().equals(stageName)) {
+                return stage;
+            }
         }
-        return number;
+        return StageVersion.getDefaultInstance();
     }
 
-    /** Throws unless this node's code implements the recorded version, if there is one. */
+    /** Whether this node has a stage, or a version of one, that is not in effect. */
+    boolean isOutdated(KeyValueReader state) {
+        GraphVersion version = readVersion(state);
+        return ownVersion.getStagesList().stream()
+                .anyMatch(own -> findStage(version, own.getStageName()).getNumber() < own.getNumber());
+    }
+
+    /** Returns the stages in effect, if this node can apply operations with them. */
+    GraphVersion requireApplicableVersion(int partitionId, KeyValueReader state) {
+        GraphVersion version = readVersion(state);
+        for (StageVersion stage : version.getStagesList()) {
+            if (stage.getNumber() < getOldestNumber(stage)) {
+                throw createRefusal(
+                        partitionId,
+                        stage,
+                        "this code implements only versions from %d. Return %d from getOldestVersion(), and keep the old results while getStageVersion() is %<d"
+                                .formatted(getOldestNumber(stage), stage.getNumber()));
+            }
+        }
+        return version;
+    }
+
+    /** Throws unless this node's code implements the recorded versions, if there are any. */
     void checkRecordedVersion(int partitionId, KeyValueReader state) {
-        if (readVersion(state).getNumber() != 0) {
-            requireApplicableNumber(partitionId, state);
-            checkDeclared(partitionId, readVersion(state));
+        GraphVersion recorded = readRecordedVersion(state);
+        if (recorded.getStagesCount() > 0) {
+            recorded.getStagesList().forEach(stage -> checkDeclared(partitionId, stage));
+            requireApplicableVersion(partitionId, state);
         }
     }
 
-    /** Returns the version with which a partition starts, when its members have {@code memberVersions}. */
-    StageVersion selectInitialVersion(Stream<StageVersion> memberVersions) {
+    /** Returns the versions with which a partition starts: the oldest among its members that this node implements. */
+    GraphVersion selectInitialVersion(Stream<GraphVersion> memberVersions) {
         return Stream.concat(Stream.of(ownVersion), memberVersions)
-                .filter(version -> version.getNumber() >= oldestNumber)
-                .min(Comparator.comparingInt(StageVersion::getNumber))
+                .filter(version -> version.getStagesCount() > 0
+                        && version.getStagesList().stream().allMatch(this::isImplemented))
+                .min(Comparator.comparingLong(version -> version.getStagesList().stream()
+                        .mapToLong(StageVersion::getNumber)
+                        .sum()))
                 .orElseThrow();
     }
 
-    /** Records {@code version} if it is the partition's first, or if it is higher and not only an initial one. */
-    void recordVersion(int partitionId, KeyValueTransaction state, StageVersion version, boolean isInitial) {
-        int recordedNumber = readVersion(state).getNumber();
-        if (recordedNumber == 0 || (!isInitial && version.getNumber() > recordedNumber)) {
-            checkDeclared(partitionId, version);
-            state.put(PartitionLayout.STAGE_VERSION_KEY, version.toByteArray());
+    /** Records the new stages and higher numbers of {@code version}. An initial one counts only as the first record. */
+    void recordVersion(int partitionId, KeyValueTransaction state, GraphVersion version, boolean isInitial) {
+        GraphVersion recorded = readRecordedVersion(state);
+        if (isInitial && recorded.getStagesCount() > 0) {
+            return;
         }
+        Map<String, StageVersion> stages = new LinkedHashMap<>();
+        recorded.getStagesList().forEach(stage -> stages.put(stage.getStageName(), stage));
+        for (StageVersion stage : version.getStagesList()) {
+            if (stage.getNumber() > findStage(recorded, stage.getStageName()).getNumber()) {
+                checkDeclared(partitionId, stage);
+                stages.put(stage.getStageName(), stage);
+            }
+        }
+        state.put(
+                PartitionLayout.STAGE_VERSION_KEY,
+                GraphVersion.newBuilder().addAllStages(stages.values()).build().toByteArray());
     }
 
     /**
-     * Throws if newer code has changed the results of the version in effect. With that version's own code, the cause is
-     * nondeterminism, and a refusal would leave no code with which the node starts.
+     * Throws if newer code may have changed the results of a version in effect. With those versions' own code, the
+     * cause is nondeterminism, and a refusal would leave no code with which the node starts.
      */
     void checkChangedResults(int partitionId, KeyValueReader state) {
-        int number = readNumber(state);
-        if (number != ownVersion.getNumber()) {
-            throw createRefusal(
-                    partitionId,
-                    number,
-                    "this code changes the results of items that were applied with it. Keep the old results while getStageVersion() is "
-                            + number);
+        for (StageVersion stage : readVersion(state).getStagesList()) {
+            if (stage.getNumber() != findStage(ownVersion, stage.getStageName()).getNumber()) {
+                throw createRefusal(
+                        partitionId,
+                        stage,
+                        "this code changes the results of items that were applied with it. Keep the old results while getStageVersion() is "
+                                + stage.getNumber());
+            }
         }
     }
 
-    private void checkDeclared(int partitionId, StageVersion version) {
-        int number = version.getNumber();
-        if (number > ownVersion.getNumber()) {
-            throw createRefusal(
-                    partitionId,
-                    number,
-                    "this code has version=%d. Install the newer application".formatted(ownVersion.getNumber()));
+    private static StageVersion describeStage(Graph.KeyedVertex<?> vertex) {
+        int oldestNumber = vertex.stage().getOldestVersion();
+        int number = vertex.stage().getVersion();
+        if (oldestNumber < 1 || oldestNumber > number) {
+            throw new IncompatibleCodeException("stage=%s needs 1 <= getOldestVersion()=%d <= getVersion()=%d"
+                    .formatted(vertex.name(), oldestNumber, number));
         }
-        if (number == ownVersion.getNumber() && version.getFingerprint() != ownVersion.getFingerprint()) {
+        return StageVersion.newBuilder()
+                .setNumber(number)
+                .setFingerprint(CodeFingerprint.computeFingerprint(vertex))
+                .setStageName(vertex.name())
+                .setStateName(vertex.stateName())
+                .build();
+    }
+
+    private boolean isImplemented(StageVersion stage) {
+        return stage.getNumber() <= findStage(ownVersion, stage.getStageName()).getNumber()
+                && stage.getNumber() >= getOldestNumber(stage);
+    }
+
+    private int getOldestNumber(StageVersion stage) {
+        return graph.getKeyedVertex(stage.getStageName()).stage().getOldestVersion();
+    }
+
+    private void checkDeclared(int partitionId, StageVersion stage) {
+        StageVersion own = findStage(ownVersion, stage.getStageName());
+        if (own.getNumber() == 0) {
             throw createRefusal(
                     partitionId,
-                    number,
+                    stage,
+                    "this graph has no keyed stage of that name. Restore it, or install the newer application");
+        }
+        if (!own.getStateName().equals(stage.getStateName())) {
+            throw createRefusal(
+                    partitionId,
+                    stage,
+                    "this graph gives it the state of stage=%s instead of stage=%s"
+                            .formatted(own.getStateName(), stage.getStateName()));
+        }
+        if (stage.getNumber() > own.getNumber()) {
+            throw createRefusal(
+                    partitionId,
+                    stage,
+                    "this code has version=%d. Install the newer application".formatted(own.getNumber()));
+        }
+        if (stage.getNumber() == own.getNumber() && stage.getFingerprint() != own.getFingerprint()) {
+            throw createRefusal(
+                    partitionId,
+                    stage,
                     "its code or parameters have changed. Restore them, or return %d from getVersion()"
-                            .formatted(number + 1));
+                            .formatted(stage.getNumber() + 1));
         }
     }
 
-    private static StageVersion readVersion(KeyValueReader state) {
-        return Codec.decodeTrusted(StageVersion::parseFrom, state.get(PartitionLayout.STAGE_VERSION_KEY));
-    }
-
-    private IncompatibleCodeException createRefusal(int partitionId, int number, String reason) {
-        return new IncompatibleCodeException(
-                "partitionId=%d runs version=%d of stage=%s, but %s".formatted(partitionId, number, stageName, reason));
+    private static IncompatibleCodeException createRefusal(int partitionId, StageVersion stage, String reason) {
+        return new IncompatibleCodeException("partitionId=%d runs version=%d of stage=%s, but %s"
+                .formatted(partitionId, stage.getNumber(), stage.getStageName(), reason));
     }
 }

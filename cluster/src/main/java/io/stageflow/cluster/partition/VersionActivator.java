@@ -3,8 +3,8 @@ package io.stageflow.cluster.partition;
 import com.google.protobuf.Empty;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.keyed.proto.GraphVersion;
 import io.stageflow.cluster.keyed.proto.PartitionOperation;
-import io.stageflow.cluster.keyed.proto.StageVersion;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.Copyset;
 import io.stageflow.cluster.membership.Membership;
@@ -23,12 +23,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Switches the partitions that this node leads to its version of the keyed stage, once all their members have the same
- * code. Owned by the event loop.
+ * Switches the partitions that this node leads to its versions of the keyed stages, once all their members have the
+ * same code. Owned by the event loop.
  */
 public final class VersionActivator {
-    private static final RpcMethod<Empty, StageVersion> GET_VERSION =
-            new RpcMethod<>(91, "get-stage-version", Empty.parser(), StageVersion.parser());
+    private static final RpcMethod<Empty, GraphVersion> GET_VERSION =
+            new RpcMethod<>(91, "get-stage-version", Empty.parser(), GraphVersion.parser());
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
     private static final Logger LOGGER = LoggerFactory.getLogger(VersionActivator.class);
@@ -37,7 +37,8 @@ public final class VersionActivator {
     private final Rpc rpc;
     private final Membership membership;
     private final RaftGroups groups;
-    private final StageVersion ownVersion;
+    private final StageVersions versions;
+    private final GraphVersion ownVersion;
     private final Set<Integer> busyPartitionIds = new HashSet<>();
 
     public VersionActivator(
@@ -45,12 +46,13 @@ public final class VersionActivator {
             Rpc rpc,
             Membership membership,
             RaftGroups groups,
-            KeyedStateMachine<?> stateMachine) {
+            KeyedStateMachine stateMachine) {
         this.environment = environment;
         this.rpc = rpc;
         this.membership = membership;
         this.groups = groups;
-        this.ownVersion = stateMachine.getOwnVersion();
+        this.versions = stateMachine.versions;
+        this.ownVersion = versions.ownVersion;
         rpc.registerHandler(GET_VERSION, (_, _) -> CompletableFuture.completedFuture(Packet.of(ownVersion)));
         environment
                 .getMetrics()
@@ -78,7 +80,7 @@ public final class VersionActivator {
         return groups.listLocalGroups().stream()
                 .filter(groupId -> {
                     KeyValueReader state = groupId == ClusterMap.MAP_GROUP_ID ? null : groups.getLocalState(groupId);
-                    return state != null && StageVersions.readNumber(state) < ownVersion.getNumber();
+                    return state != null && versions.isOutdated(state);
                 })
                 .toList();
     }
@@ -99,9 +101,11 @@ public final class VersionActivator {
                             .toByteArray();
                     return groups.replicate(partitionId, operation, TIMEOUT)
                             .thenRun(() -> LOGGER.info(
-                                    "partitionId={} has switched to version={} of the keyed stage",
+                                    "partitionId={} has switched to versions={} of the keyed stages",
                                     partitionId,
-                                    ownVersion.getNumber()));
+                                    ownVersion.getStagesList().stream()
+                                            .map(stage -> stage.getStageName() + ":" + stage.getNumber())
+                                            .toList()));
                 });
     }
 }

@@ -1,11 +1,11 @@
 /**
- * The keyed stage on Raft partitions: the state machine that deduplicates (I6), and its clients.
+ * The keyed stages on Raft partitions: the state machine that deduplicates (I6), and its clients.
  *
  * <p>Entries of a partition. The first byte selects the table; integers are big-endian; values are defined in
- * {@code keyed.proto}. A new layout takes new table bytes.
+ * {@code keyed.proto}. Names, keys and tokens follow their length (2). A new layout takes new table bytes.
  *
  * <pre>{@code
- * 1 keyLength(2) key entryKey          -> the stage's value
+ * 1 keyLength(2) key entryKey          -> a value of the first stage's state
  * 2 lastSequence(8)                    -> StoredOutputs, ending at lastSequence
  * 3                                    -> last output sequence (8)
  * 4 nodeId(4) epoch(8) 0               -> AppliedSequences
@@ -20,9 +20,18 @@
  * 11                                  -> replay count (8)
  * 12                                  -> 1 (8), if the replay in progress has confirmed a loss
  * 13 nodeId(4) epoch(8)               -> StreamDeliveries, with the missing_deltas of all replays
- * 15                                  -> StageVersion in effect; if absent, version 1
- * 16 nodeId(4) epoch(8) sequence(8) key -> FailedItem
+ * 15                                  -> GraphVersion in effect; if absent, version 1 of the first stage
+ * 16 nodeId(4) epoch(8) sequence(8) number(8) -> FailedItem
  * 17                                  -> number of failed items (8)
+ * 32 stateName key entryKey           -> a value of another state
+ * 33 vertexName kind(1)               -> OutboxQueue
+ * 34 vertexName kind(1) target(4)     -> OutboxChannel
+ * 35 vertexName kind(1) target(4) sequence(8) -> PendingItem
+ * 36 vertexName kind(1) source(4)     -> ChannelCursor of the last applied item
+ * 37 key token                        -> StoredOutcome
+ * 38 expiryMillis(8) outcomeKey       -> nothing
+ * 39                                  -> time before which no outcome expires (8)
+ * 40                                  -> last number of a failed item (8)
  * 30                                  -> time of the last Restore (8)
  * }</pre>
  *

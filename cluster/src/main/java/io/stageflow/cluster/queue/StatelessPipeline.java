@@ -1,6 +1,5 @@
 package io.stageflow.cluster.queue;
 
-import io.stageflow.cluster.delivery.DeliveryRouter;
 import io.stageflow.cluster.execution.proto.ConsumerReport;
 import io.stageflow.cluster.io.MemoryShare;
 import io.stageflow.cluster.io.NodeEnvironment;
@@ -8,25 +7,27 @@ import io.stageflow.cluster.log.MessageLog;
 import io.stageflow.cluster.log.RecordContent;
 import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.rpc.Rpc;
-import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.Graph;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.TaskExecutor;
 import io.stageflow.core.stage.StageRunner;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
-/** The stateless stages of a graph in sequence, each behind a distributed queue. Owned by the event loop. */
-public final class StatelessPipeline<I> {
+/** The stateless stages of a graph, each behind a distributed queue. Owned by the event loop. */
+public final class StatelessPipeline {
     private final List<DistributedQueue<Object, Object>> queues = new ArrayList<>();
-    private final Codec<Object> keyedCodec;
+    private final Map<String, DistributedQueue<Object, Object>> queuesByName = new HashMap<>();
 
-    @SuppressWarnings("unchecked") // Graph.Builder has matched the output type of each vertex to the next input type.
+    @SuppressWarnings("unchecked") // Flow has matched the output type of each vertex to the next input type.
     public StatelessPipeline(
-            NodeEnvironment environment, Rpc rpc, Membership membership, MessageLog log, Graph<I> graph) {
-        keyedCodec = (Codec<Object>) graph.keyedVertex().inputCodec();
+            NodeEnvironment environment, Rpc rpc, Membership membership, MessageLog log, Graph<?> graph) {
+
         for (Graph.StatelessVertex<?, ?> typedVertex : graph.statelessVertices()) {
             Graph.StatelessVertex<Object, Object> vertex = (Graph.StatelessVertex<Object, Object>) typedVertex;
             TaskExecutor blocking =
@@ -40,6 +41,7 @@ public final class StatelessPipeline<I> {
             queues.add(new DistributedQueue<>(
                     environment, rpc, membership, vertex, new StageConsumer<>(environment, log, vertex, runner)));
         }
+        queues.forEach(queue -> queuesByName.put(queue.getVertex().name(), queue));
         rpc.registerHandler(
                 DistributedQueue.PROCESS,
                 (_, request) -> findQueue(request.message().getStageName())
@@ -49,27 +51,19 @@ public final class StatelessPipeline<I> {
                         .handleRequest(request));
     }
 
-    /** Runs all stages and calls {@code callback} once with the encoded input of the keyed stage. */
-    public void processItem(I input, RecordContent content, Consumer<byte[]> callback) {
-        runStage(0, input, content, output -> {
-            byte[] item = keyedCodec.encode(output);
-            callback.accept(item.length <= DeliveryRouter.MAX_ITEM_SIZE_BYTES ? item : createFallback(input));
-        });
-    }
-
-    /** Returns the encoded input of the keyed stage without running any stage. */
-    byte[] createFallback(I input) {
-        Object item = input;
-        for (DistributedQueue<Object, Object> queue : queues) {
-            item = queue.createFallback(item);
+    /** Returns the first output of the stage, or its fallback. With {@code usesFallback}, the stage does not run. */
+    CompletableFuture<Object> callStage(String stageName, Object input, RecordContent content, boolean usesFallback) {
+        DistributedQueue<Object, Object> queue = findQueue(stageName).orElseThrow();
+        if (usesFallback) {
+            return CompletableFuture.completedFuture(queue.createFallback(input));
         }
-        return keyedCodec.encode(item);
+        CompletableFuture<Object> output = new CompletableFuture<>();
+        queue.submitItem(input, content, output::complete);
+        return output;
     }
 
     public Optional<DistributedQueue<Object, Object>> findQueue(String stageName) {
-        return queues.stream()
-                .filter(queue -> queue.getVertex().name().equals(stageName))
-                .findFirst();
+        return Optional.ofNullable(queuesByName.get(stageName));
     }
 
     public boolean isAvailable() {

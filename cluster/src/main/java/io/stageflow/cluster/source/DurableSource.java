@@ -1,23 +1,28 @@
 package io.stageflow.cluster.source;
 
 import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.UnsafeByteOperations;
 import io.stageflow.cluster.deferred.DeferredRunner;
-import io.stageflow.cluster.delivery.DeliveryRouter;
 import io.stageflow.cluster.delivery.UndeliveredRequest;
+import io.stageflow.cluster.graph.proto.RequestTracking;
+import io.stageflow.cluster.graph.proto.StoredRequest;
 import io.stageflow.cluster.io.Mechanism;
 import io.stageflow.cluster.io.MemoryShare;
 import io.stageflow.cluster.io.NodeEnvironment;
-import io.stageflow.cluster.partition.PartitionClient;
 import io.stageflow.cluster.queue.ExecutionContext;
+import io.stageflow.cluster.queue.GraphRequest;
 import io.stageflow.control.ControlSettings;
 import io.stageflow.core.graph.Admission;
+import io.stageflow.core.graph.Graph;
 import io.stageflow.core.graph.OverloadReason;
-import io.stageflow.core.graph.Source;
+import io.stageflow.core.graph.RequestOutcome;
 import io.stageflow.core.graph.SourceSession;
+import io.stageflow.core.graph.TrackingOptions;
 import io.stageflow.core.graph.Upload;
 import io.stageflow.core.scheduler.EventLoop;
 import java.nio.ByteBuffer;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -29,23 +34,26 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which requests a node admits. Thread-safe: the event loop publishes its state once per update interval. */
-public final class DurableSource<I> implements Source<I> {
+public final class DurableSource {
     /** The deliveries that may wait for one partition, in windows. That covers their linger and an election. */
     private static final int MAX_PARTITION_WINDOW_COUNT = 16;
 
     private static final int MIN_PARTITION_QUEUE_LIMIT = 512;
 
-    private final ExecutionContext<I> context;
+    private final ExecutionContext context;
     private final AdmissionWindow window;
     private final BodyMemory memory;
     private final BodyBuffers buffers;
-    private final RequestWriter<I> writer;
+    private final RequestWriter writer;
+    private final OutcomeReader outcomes;
+    private final Map<String, LongAdder> commitCountsBySource = new HashMap<>();
     private final boolean isAdmissionControlEnabled;
     private final boolean isPartitionRefusalEnabled;
     private final Map<OverloadReason, LongAdder> refusalCounts = new EnumMap<>(OverloadReason.class);
     private volatile @Nullable OverloadReason closedReason = OverloadReason.NOT_READY;
 
-    public DurableSource(ExecutionContext<I> context) {
+    public DurableSource(ExecutionContext context, Graph<?> graph, OutcomeReader outcomes) {
+        this.outcomes = outcomes;
         this.context = context;
         NodeEnvironment environment = context.environment();
         window = new AdmissionWindow(environment);
@@ -54,9 +62,22 @@ public final class DurableSource<I> implements Source<I> {
                 environment.getEventLoop()::getNanoTime,
                 environment.getMetrics());
         buffers = new BodyBuffers(environment, context.log(), memory);
-        writer = new RequestWriter<>(context, window, memory);
+        writer = new RequestWriter(context, window, memory);
         isAdmissionControlEnabled = environment.isEnabled(Mechanism.ADMISSION_CONTROL);
         isPartitionRefusalEnabled = environment.isEnabled(Mechanism.PARTITION_REFUSAL);
+        for (Graph.Vertex vertex : graph.vertices()) {
+            if (vertex instanceof Graph.SourceVertex) {
+                LongAdder count = commitCountsBySource.computeIfAbsent(vertex.name(), _ -> new LongAdder());
+                environment
+                        .getMetrics()
+                        .registerCounter(
+                                "source_committed_requests",
+                                "Requests that front ends committed to the source",
+                                count::doubleValue,
+                                "stage",
+                                vertex.name());
+            }
+        }
         for (OverloadReason reason : OverloadReason.values()) {
             LongAdder count = new LongAdder();
             refusalCounts.put(reason, count);
@@ -108,8 +129,7 @@ public final class DurableSource<I> implements Source<I> {
         return isAdmissionControlEnabled && window.isOverloaded();
     }
 
-    @Override
-    public boolean isCpuStarved() {
+    boolean isCpuStarved() {
         return context.environment().getLoadMonitor().getLoad().isStarved();
     }
 
@@ -117,16 +137,14 @@ public final class DurableSource<I> implements Source<I> {
         return writer.streamUndeliveredRequests();
     }
 
-    @Override
-    public double getLoad() {
+    double getLoad() {
         if (isClosed()) {
             return Double.POSITIVE_INFINITY;
         }
         return isAdmissionControlEnabled ? window.getCutoff() : 0;
     }
 
-    @Override
-    public boolean admitPriority(double priority) {
+    boolean admitPriority(double priority) {
         return !isClosed() && (!isAdmissionControlEnabled || window.admitPriority(priority));
     }
 
@@ -135,13 +153,12 @@ public final class DurableSource<I> implements Source<I> {
         return closedReason == OverloadReason.NOT_READY || memory.getLoad() >= 1;
     }
 
-    @Override
-    public int getWindowSize() {
+    int getWindowSize() {
         return isAdmissionControlEnabled ? window.getSize() : Integer.MAX_VALUE;
     }
 
-    @Override
-    public @Nullable OverloadReason checkKey(String key) {
+    @Nullable
+    OverloadReason checkKey(String key) {
         if (!isPartitionRefusalEnabled) {
             return null;
         }
@@ -151,9 +168,8 @@ public final class DurableSource<I> implements Source<I> {
         return window.admitKey(key) ? null : countRefusal(OverloadReason.KEY_FLOODED);
     }
 
-    @Override
-    public SourceSession<I> openSession() {
-        return new Session();
+    <I> SourceSession<I> openSession(Graph.SourceVertex<I> vertex) {
+        return new Session<>(vertex);
     }
 
     private @Nullable OverloadReason checkCapacity(long declaredSizeBytes, double priority) {
@@ -174,9 +190,14 @@ public final class DurableSource<I> implements Source<I> {
         return reason;
     }
 
-    private final class Session implements SourceSession<I> {
-        private final RequestWriter<I>.Session writerSession = writer.openSession();
+    private final class Session<I> implements SourceSession<I> {
+        private final Graph.SourceVertex<I> vertex;
+        private final RequestWriter.Session writerSession = writer.openSession();
         private @Nullable AtomicInteger reservations;
+
+        Session(Graph.SourceVertex<I> vertex) {
+            this.vertex = vertex;
+        }
 
         @Override
         public void setRequestExpected(boolean isExpected) {
@@ -191,17 +212,19 @@ public final class DurableSource<I> implements Source<I> {
             setRequestExpected(false);
             OverloadReason reason = checkCapacity(declaredSizeBytes, priority);
             return reason == null
-                    ? new Admission.Admitted<>(new SourceUpload(writerSession))
+                    ? new Admission.Admitted<>(new SourceUpload<>(vertex, writerSession))
                     : new Admission.Refused<>(countRefusal(reason));
         }
     }
 
-    private final class SourceUpload implements Upload<I> {
-        private final RequestWriter<I>.Session session;
+    private final class SourceUpload<I> implements Upload<I> {
+        private final Graph.SourceVertex<I> vertex;
+        private final RequestWriter.Session session;
         private final AtomicInteger reservations = window.addReservation();
         private @Nullable BodyBuffer buffer;
 
-        SourceUpload(RequestWriter<I>.Session session) {
+        SourceUpload(Graph.SourceVertex<I> vertex, RequestWriter.Session session) {
+            this.vertex = vertex;
             this.session = session;
             buffer = new BodyBuffer(buffers);
         }
@@ -213,15 +236,37 @@ public final class DurableSource<I> implements Source<I> {
 
         @Override
         public CompletableFuture<String> commit(List<String> keys, I input, Runnable onApplied) {
+            return commitRequest(keys, input, StoredRequest.newBuilder(), onApplied);
+        }
+
+        @Override
+        public CompletableFuture<RequestOutcome> commitTracked(String key, I input, TrackingOptions options) {
+            RequestTracking tracking = outcomes.createTracking(vertex.name(), options);
+            CompletableFuture<Void> applied = new CompletableFuture<>();
+            return commitRequest(
+                            List.of(key),
+                            input,
+                            StoredRequest.newBuilder().setTracking(tracking),
+                            () -> applied.complete(null))
+                    .thenCompose(requestId -> outcomes.awaitOutcome(requestId, key, tracking, applied));
+        }
+
+        private CompletableFuture<String> commitRequest(
+                List<String> keys, I input, StoredRequest.Builder stored, Runnable onApplied) {
             List<String> distinctKeys = keys.size() == 1
                     ? List.copyOf(keys)
                     : keys.stream().distinct().toList();
-            byte[] encodedInput = context.inputCodec().encode(input);
+            byte[] encodedInput = vertex.codec().encode(input);
             checkLimits(distinctKeys, encodedInput);
+            GraphRequest request = new GraphRequest(
+                    input,
+                    stored.setSourceName(vertex.name())
+                            .setInput(UnsafeByteOperations.unsafeWrap(encodedInput))
+                            .build());
             CompletableFuture<String> acknowledgment = new CompletableFuture<>();
             endUpload()
-                    .finishBody(body -> session.commitRequest(new RequestWriter.Commit<>(
-                            distinctKeys, input, encodedInput, body, acknowledgment, onApplied)));
+                    .finishBody(body -> session.commitRequest(
+                            new RequestWriter.Commit(distinctKeys, request, body, acknowledgment, onApplied)));
             return acknowledgment;
         }
 
@@ -246,15 +291,14 @@ public final class DurableSource<I> implements Source<I> {
         private static void checkLimits(List<String> keys, byte[] encodedInput) {
             int totalKeySizeBytes = 0;
             for (String key : keys) {
-                PartitionClient.checkKeyLength(key);
+                Graph.checkKeyLength(key);
                 totalKeySizeBytes += CodedOutputStream.computeStringSize(1, key);
             }
-            if (keys.isEmpty()
-                    || Math.max(totalKeySizeBytes, encodedInput.length) > DeliveryRouter.MAX_ITEM_SIZE_BYTES) {
+            if (keys.isEmpty() || Math.max(totalKeySizeBytes, encodedInput.length) > Graph.MAX_ITEM_SIZE_BYTES) {
                 throw new IllegalArgumentException(
                         "a request needs a key, and at most %d bytes each of keys and of input: keyCount=%d, totalKeySizeBytes=%d, inputSizeBytes=%d"
                                 .formatted(
-                                        DeliveryRouter.MAX_ITEM_SIZE_BYTES,
+                                        Graph.MAX_ITEM_SIZE_BYTES,
                                         keys.size(),
                                         totalKeySizeBytes,
                                         encodedInput.length));

@@ -10,6 +10,7 @@ import io.stageflow.cluster.log.MessageLog;
 import io.stageflow.cluster.log.RecordContent;
 import io.stageflow.cluster.log.StreamId;
 import io.stageflow.cluster.queue.ExecutionContext;
+import io.stageflow.cluster.queue.GraphRequest;
 import io.stageflow.cluster.source.BodyBuffer.CompleteBody;
 import io.stageflow.core.graph.BodyReference;
 import io.stageflow.core.graph.UnavailableException;
@@ -24,12 +25,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** Takes admitted requests from the end of their body to the keyed stage. Owned by the event loop. */
-final class RequestWriter<I> {
+final class RequestWriter {
     /** A request whose client has sent the whole body. */
-    record Commit<I>(
+    record Commit(
             List<String> keys,
-            I input,
-            byte[] encodedInput,
+            GraphRequest request,
             CompletableFuture<CompleteBody> body,
             CompletableFuture<String> acknowledgment,
             Runnable onApplied) {}
@@ -47,7 +47,7 @@ final class RequestWriter<I> {
 
     private static final Duration STREAM_POLL_INTERVAL = Duration.ofMillis(50);
 
-    private final ExecutionContext<I> context;
+    private final ExecutionContext context;
     private final NodeEnvironment environment;
     private final MessageLog log;
     private final AdmissionWindow window;
@@ -58,7 +58,7 @@ final class RequestWriter<I> {
 
     private long acknowledgedCount;
 
-    RequestWriter(ExecutionContext<I> context, AdmissionWindow window, BodyMemory memory) {
+    RequestWriter(ExecutionContext context, AdmissionWindow window, BodyMemory memory) {
         this.context = context;
         this.environment = context.environment();
         this.log = context.log();
@@ -102,14 +102,14 @@ final class RequestWriter<I> {
         /**
          * Commits wait here for their own chunks and for those of earlier commits, so that appends keep their order.
          */
-        private final ArrayDeque<Commit<I>> waitingCommits = new ArrayDeque<>(2);
+        private final ArrayDeque<Commit> waitingCommits = new ArrayDeque<>(2);
 
         /**
          * Completes when the last appended request is acknowledged. Once it fails, the session acknowledges nothing.
          */
         private CompletableFuture<?> lastAcknowledgment = CompletableFuture.completedFuture(null);
 
-        void commitRequest(Commit<I> commit) {
+        void commitRequest(Commit commit) {
             waitingCommits.add(commit);
             commit.body().whenComplete((_, _) -> appendWaitingCommits(0));
         }
@@ -130,7 +130,7 @@ final class RequestWriter<I> {
                             .schedule(STREAM_POLL_INTERVAL.toNanos(), () -> appendWaitingCommits(pollCount + 1));
                     return;
                 }
-                Commit<I> next = waitingCommits.remove();
+                Commit next = waitingCommits.remove();
                 Futures.handleResult(
                         environment,
                         next.body(),
@@ -139,12 +139,12 @@ final class RequestWriter<I> {
             }
         }
 
-        private void failCommit(Commit<I> commit, Throwable failure) {
+        private void failCommit(Commit commit, Throwable failure) {
             lastAcknowledgment = commit.acknowledgment();
             commit.acknowledgment().completeExceptionally(failure);
         }
 
-        private void appendRecord(Commit<I> commit, CompleteBody body) {
+        private void appendRecord(Commit commit, CompleteBody body) {
             Resequencer.Request predecessor = resequencer.getLastUnfinished();
             if (!canAppend() || lastAcknowledgment.isCompletedExceptionally()) {
                 memory.addBytes(-body.tail().length);
@@ -154,7 +154,11 @@ final class RequestWriter<I> {
             }
             long predecessorSequence = predecessor == null ? 0 : predecessor.messageId.sequence();
             RecordContent content = new RecordContent(
-                    predecessorSequence, commit.keys(), commit.encodedInput(), body.chunks(), body.tail());
+                    predecessorSequence,
+                    commit.keys(),
+                    commit.request().stored().toByteArray(),
+                    body.chunks(),
+                    body.tail());
             MessageLog.Append append = log.append(content);
             DeliveryRouter.Route route = context.router().createOwnRoute(append.messageId(), commit.keys());
             if (!commit.onApplied().equals(Upload.NOT_AWAITED)) {
@@ -171,10 +175,14 @@ final class RequestWriter<I> {
                     durable,
                     reference -> {
                         request.markAcknowledged();
-                        context.pipeline().processItem(commit.input(), content, item -> {
-                            request.markProcessed();
-                            resequencer.releaseRequest(request, route, item, reference);
-                        });
+                        Futures.handleResult(
+                                environment,
+                                context.outputs().routeRequest(commit.request(), content),
+                                items -> {
+                                    request.markProcessed();
+                                    resequencer.releaseRequest(request, route, items, reference);
+                                },
+                                environment::halt);
                         // In a task of its own, so that this client's callbacks run before those of its successor.
                         environment
                                 .getEventLoop()

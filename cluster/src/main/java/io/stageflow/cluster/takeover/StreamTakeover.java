@@ -29,10 +29,10 @@ import java.util.stream.Stream;
  * never ended, the pass runs one record at a time and registers each; a record on which an attempt died takes the
  * fallback.
  */
-final class StreamTakeover<I> {
+final class StreamTakeover {
     private static final int MAX_CONCURRENT_RECORD_COUNT = 64;
 
-    private final ExecutionContext<I> context;
+    private final ExecutionContext context;
     private final NodeEnvironment environment;
     private final AttemptRegistry attempts;
     private final StreamId streamId;
@@ -41,7 +41,7 @@ final class StreamTakeover<I> {
     private final Map<Long, RecoveredRequest> unappliedRequests = new TreeMap<>();
     private final SequenceSet finishedSequences = new SequenceSet();
 
-    StreamTakeover(ExecutionContext<I> context, AttemptRegistry attempts, StreamId streamId) {
+    StreamTakeover(ExecutionContext context, AttemptRegistry attempts, StreamId streamId) {
         this.context = context;
         this.environment = context.environment();
         this.attempts = attempts;
@@ -105,11 +105,12 @@ final class StreamTakeover<I> {
         CompletableFuture<Void> process(RecoveredRecord recovered, boolean usesFallback) {
             RecordContent content = recovered.content();
             keys = content.keys();
-            return context.processStoredRecord(content, usesFallback)
-                    .thenAccept(bytes -> resequencer.releaseRequest(
+            return context.outputs()
+                    .routeStoredRecord(content, usesFallback)
+                    .thenAccept(items -> resequencer.releaseRequest(
                             this,
                             context.router().createRoute(messageId, content.keys()),
-                            bytes,
+                            items,
                             recovered.reference()));
         }
 

@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
  * <p>Holders act in rank order. A holder of a later rank normally finds the checkpoint that an earlier one published,
  * and has nothing to do. Acting without need is harmless (I6).
  */
-public final class TakeoverCoordinator<I> {
+public final class TakeoverCoordinator {
     private static final Logger LOGGER = LoggerFactory.getLogger(TakeoverCoordinator.class);
     private static final long RANK_DELAY_NANOS = Duration.ofMillis(1500).toNanos();
 
@@ -54,7 +54,7 @@ public final class TakeoverCoordinator<I> {
 
     /** The takeover of one stream and its schedule. */
     private final class Watch {
-        final StreamTakeover<I> takeover;
+        final StreamTakeover takeover;
         long triggeredNanos;
         long nextPassNanos;
         int passCount;
@@ -65,11 +65,11 @@ public final class TakeoverCoordinator<I> {
         boolean isRunning;
 
         Watch(StreamId streamId) {
-            takeover = new StreamTakeover<>(context, attempts, streamId);
+            takeover = new StreamTakeover(context, attempts, streamId);
         }
     }
 
-    private final ExecutionContext<I> context;
+    private final ExecutionContext context;
     private final NodeEnvironment environment;
     private final Membership membership;
     private final RaftGroups groups;
@@ -80,7 +80,7 @@ public final class TakeoverCoordinator<I> {
     private long passCount;
 
     public TakeoverCoordinator(
-            ExecutionContext<I> context, Rpc rpc, Membership membership, RaftGroups groups, StreamRecovery recovery) {
+            ExecutionContext context, Rpc rpc, Membership membership, RaftGroups groups, StreamRecovery recovery) {
         this.context = context;
         this.environment = context.environment();
         this.membership = membership;

@@ -76,7 +76,7 @@ class CodeFingerprintTest {
             var stage = (KeyedStage<byte[]>)
                     loader.loadClass("Ledger$Stage").getConstructor().newInstance();
             return CodeFingerprint.computeFingerprint(
-                    new Graph.KeyedVertex<>("ledger", stage, Codec.of(bytes -> bytes, bytes -> bytes)));
+                    new Graph.KeyedVertex<>("ledger", stage, Codec.of(bytes -> bytes, bytes -> bytes), "ledger"));
         }
     }
 }

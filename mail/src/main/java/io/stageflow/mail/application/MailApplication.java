@@ -3,7 +3,6 @@ package io.stageflow.mail.application;
 import io.stageflow.cluster.io.MemoryShare;
 import io.stageflow.cluster.partition.PartitionClient;
 import io.stageflow.core.graph.Graph;
-import io.stageflow.core.graph.StatelessStage;
 import io.stageflow.mail.MailGraph;
 import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.imap.ImapResources;
@@ -15,9 +14,10 @@ import io.stageflow.mail.lifecycle.RestoreTarget;
 import io.stageflow.mail.lifecycle.RetentionRule;
 import io.stageflow.mail.lifecycle.RetentionSweeper;
 import io.stageflow.mail.mailbox.MailboxStage;
-import io.stageflow.mail.proto.Delivery;
 import io.stageflow.mail.proto.Envelope;
 import io.stageflow.mail.registry.AccountRegistry;
+import io.stageflow.mail.scanner.ExternalScanStage;
+import io.stageflow.mail.score.ScoreStage;
 import io.stageflow.mail.search.IndexStage;
 import io.stageflow.mail.smtp.SmtpServer;
 import io.stageflow.mail.smtp.SmtpSettings;
@@ -44,7 +44,8 @@ public final class MailApplication implements Application<Envelope> {
     private final List<RetentionRule> retentionRules;
     private final DirectoryConfiguration directoryConfiguration;
 
-    private final StatelessStage<Envelope, Delivery> scoreAndScanStage;
+    private final ScoreStage scoreStage;
+    private final @Nullable ExternalScanStage scanStage;
     private final PublicCertificate certificate;
     private volatile @Nullable SmtpServer smtpServer;
 
@@ -66,7 +67,9 @@ public final class MailApplication implements Application<Envelope> {
             throw settings.createError("retention", "a folder has two rules");
         }
         directoryConfiguration = new DirectoryConfiguration(settings, nodeSettings.dataDirectory());
-        scoreAndScanStage = ScannerConfiguration.createStage(
+        scoreStage = ScannerConfiguration.createScoreStage(
+                settings, receiver.smtpSettings().hostname());
+        scanStage = ScannerConfiguration.createScanStage(
                 settings, receiver.smtpSettings().hostname());
         certificate = new PublicCertificate(settings);
     }
@@ -92,7 +95,7 @@ public final class MailApplication implements Application<Envelope> {
     @Override
     public Graph<Envelope> createGraph() {
         IndexStage indexStage = new IndexStage(getIndexDirectory(), nodeSettings.memoryBudgetBytes() / 10);
-        return MailGraph.createGraph(scoreAndScanStage, new MailboxStage(), indexStage);
+        return MailGraph.createGraph(scanStage, scoreStage, new MailboxStage(), indexStage);
     }
 
     @Override

@@ -1,8 +1,5 @@
 package io.stageflow.mail.application;
 
-import io.stageflow.core.graph.StatelessStage;
-import io.stageflow.mail.proto.Delivery;
-import io.stageflow.mail.proto.Envelope;
 import io.stageflow.mail.scanner.ClamdScanner;
 import io.stageflow.mail.scanner.ClientHostnames;
 import io.stageflow.mail.scanner.ExternalScanStage;
@@ -19,14 +16,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the {@code score.*} settings. */
 final class ScannerConfiguration {
     private ScannerConfiguration() {}
 
-    /** Returns the built-in score stage, extended by the configured scanners. */
-    static StatelessStage<Envelope, Delivery> createStage(Settings settings, String hostname) throws IOException {
-        ScoreStage builtInStage = createBuiltInStage(settings, hostname);
+    /** Returns the stage of the configured scanners, or null if there are none. */
+    static @Nullable ExternalScanStage createScanStage(Settings settings, String hostname) {
         List<ExternalScanner> scanners = new ArrayList<>();
         settings.find("score.clamd", ScannerConfiguration::parseAddress)
                 .map(ClamdScanner::new)
@@ -35,16 +32,16 @@ final class ScannerConfiguration {
                 .map(address -> new RspamdScanner(address, hostname, ClientHostnames::findHostname))
                 .ifPresent(scanners::add);
         if (scanners.isEmpty()) {
-            return builtInStage;
+            return null;
         }
-        ExternalScanStage stage = new ExternalScanStage(builtInStage, scanners);
+        ExternalScanStage stage = new ExternalScanStage(scanners);
         Executors.newSingleThreadScheduledExecutor(
                         Thread.ofPlatform().name("scanner-ping").daemon().factory())
                 .scheduleWithFixedDelay(stage::checkDaemons, 0, 1, TimeUnit.SECONDS);
         return stage;
     }
 
-    private static ScoreStage createBuiltInStage(Settings settings, String hostname) throws IOException {
+    static ScoreStage createScoreStage(Settings settings, String hostname) throws IOException {
         SpamModel defaultModel = SpamModel.loadDefault();
         SignatureSet testSignatures = SignatureSet.loadFiles(List.of());
         return new ScoreStage(

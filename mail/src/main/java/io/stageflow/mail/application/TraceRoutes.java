@@ -185,7 +185,8 @@ final class TraceRoutes {
 
     private static Envelope parseEnvelope(byte[] input) {
         try {
-            return Envelope.parseFrom(input);
+            return Envelope.parseFrom(io.stageflow.cluster.graph.proto.StoredRequest.parseFrom(input)
+                    .getInput());
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }

@@ -2,8 +2,10 @@ package io.stageflow.mail.imap;
 
 import io.stageflow.core.graph.Admission;
 import io.stageflow.core.graph.OverloadReason;
+import io.stageflow.core.graph.Source;
 import io.stageflow.core.graph.SourceSession;
 import io.stageflow.core.graph.Upload;
+import io.stageflow.mail.MailGraph;
 import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.mailbox.MailboxClient;
 import io.stageflow.mail.mailbox.MailboxException;
@@ -50,8 +52,9 @@ final class AppendCommand {
         }
         int folderId = client.findFolderId(folderName, MailboxReply.Status.NO_SUCH_TARGET);
         FolderCommands.checkQuota(client, account, () -> sizeBytes);
-        if (context.runtime().getSource().checkKey(account.mailbox()) == OverloadReason.PARTITION_BEHIND
-                || !(context.runtime().getSource().openSession().admitRequest(sizeBytes, SourceSession.MAX_LOAD)
+        Source<Envelope> source = context.runtime().getSource(MailGraph.APPEND_STAGE, MailGraph.ENVELOPE);
+        if (source.checkKey(account.mailbox()) == OverloadReason.PARTITION_BEHIND
+                || !(source.openSession().admitRequest(sizeBytes, SourceSession.MAX_LOAD)
                         instanceof Admission.Admitted<Envelope>(Upload<Envelope> upload))) {
             throw ImapException.createNo("[UNAVAILABLE] The server is overloaded; try again later");
         }

@@ -3,6 +3,7 @@ package io.stageflow.mail.maildir;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.GraphRuntime;
 import io.stageflow.core.graph.Upload;
+import io.stageflow.mail.MailGraph;
 import io.stageflow.mail.mailbox.Folders;
 import io.stageflow.mail.mailbox.ImportSession;
 import io.stageflow.mail.mailbox.Keywords;
@@ -54,7 +55,8 @@ public final class MaildirImporter {
     public MaildirImporter(
             GraphRuntime<Envelope> runtime, String mailbox, ImportOptions options, BooleanSupplier mayContinue) {
         this.options = options;
-        this.session = new ImportSession(runtime.getSource(), mailbox, mayContinue);
+        this.session =
+                new ImportSession(runtime.getSource(MailGraph.IMPORT_STAGE, MailGraph.ENVELOPE), mailbox, mayContinue);
         this.client = new MailboxClient(runtime.getKeyedClient(), mailbox);
         this.mayContinue = mayContinue;
     }

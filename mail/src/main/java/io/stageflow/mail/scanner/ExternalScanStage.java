@@ -3,9 +3,8 @@ package io.stageflow.mail.scanner;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.StatelessStage;
 import io.stageflow.core.graph.UnavailableException;
-import io.stageflow.mail.proto.Delivery;
 import io.stageflow.mail.proto.Envelope;
-import io.stageflow.mail.score.ScoreStage;
+import io.stageflow.mail.proto.ScannerFindings;
 import io.stageflow.mail.score.Verdicts;
 import java.io.IOException;
 import java.util.List;
@@ -13,31 +12,32 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Adds the verdicts of external scanners to those of the built-in stage. Every scanner reads every message. */
-public final class ExternalScanStage implements StatelessStage<Envelope, Delivery> {
+/** Adds the findings of external scanners to an envelope. Every scanner reads every message. */
+public final class ExternalScanStage implements StatelessStage<Envelope, Envelope> {
     private static final Logger LOGGER = LoggerFactory.getLogger(ExternalScanStage.class);
 
-    private final ScoreStage builtInStage;
     private final List<ExternalScanner> scanners;
     private final AtomicBoolean isAvailable = new AtomicBoolean(true);
 
-    public ExternalScanStage(ScoreStage builtInStage, List<ExternalScanner> scanners) {
-        this.builtInStage = builtInStage;
+    public ExternalScanStage(List<ExternalScanner> scanners) {
+
         this.scanners = List.copyOf(scanners);
     }
 
     @Override
-    public Delivery processItem(Envelope envelope, Body body) throws Exception {
-        Verdicts verdicts = builtInStage.computeVerdicts(body);
+    public Envelope processItem(Envelope envelope, Body body) throws Exception {
+        Verdicts verdicts = Verdicts.createForScanners();
         for (ExternalScanner scanner : scanners) {
             scanMessage(scanner, envelope, body, verdicts);
         }
-        return verdicts.createDelivery(envelope);
+        return envelope.toBuilder().setFindings(verdicts.toFindings()).build();
     }
 
     @Override
-    public Delivery createFallback(Envelope envelope) {
-        return builtInStage.createFallback(envelope);
+    public Envelope createFallback(Envelope envelope) {
+        return envelope.toBuilder()
+                .setFindings(ScannerFindings.newBuilder().setHasFailed(true))
+                .build();
     }
 
     @Override
@@ -80,6 +80,6 @@ public final class ExternalScanStage implements StatelessStage<Envelope, Deliver
                 }
             }
         }
-        throw new UnavailableException("a scanner is unavailable");
+        throw new UnavailableException("one of scanners=" + scanners + " is unavailable");
     }
 }

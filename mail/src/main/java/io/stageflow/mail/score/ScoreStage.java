@@ -33,7 +33,12 @@ public final class ScoreStage implements StatelessStage<Envelope, Delivery> {
 
     @Override
     public Delivery processItem(Envelope envelope, Body body) throws IOException {
-        return computeVerdicts(body).createDelivery(envelope);
+        if (envelope.getFindings().getHasFailed()) {
+            return createFallback(envelope);
+        }
+        Verdicts verdicts = computeVerdicts(body);
+        verdicts.applyFindings(envelope.getFindings());
+        return verdicts.createDelivery(envelope);
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.stageflow.mail.score;
 import com.google.protobuf.ByteString;
 import io.stageflow.mail.proto.Delivery;
 import io.stageflow.mail.proto.Envelope;
+import io.stageflow.mail.proto.ScannerFindings;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +61,11 @@ public final class Verdicts {
         return verdicts;
     }
 
+    /** Returns empty verdicts for the external scanners, whose findings {@link #toFindings} then returns. */
+    public static Verdicts createForScanners() {
+        return new Verdicts("");
+    }
+
     public static String formatStatus(boolean isSpam, double score) {
         // Rounded down, so that a header shows the threshold only for spam.
         return (isSpam ? "Yes" : "No") + ", score=" + Math.floor(score * 10) / 10;
@@ -79,6 +85,21 @@ public final class Verdicts {
     /** {@code value} has no line break other than folding. */
     public void setField(Field field, String value) {
         fieldValues.put(field, value);
+    }
+
+    public ScannerFindings toFindings() {
+        ScannerFindings.Builder findings =
+                ScannerFindings.newBuilder().setIsUnsafe(isUnsafe).setIsSpam(isSpam);
+        fieldValues.forEach((field, value) -> findings.putFieldValues(field.name(), value));
+        return (Double.isNaN(score) ? findings : findings.setScore(score)).build();
+    }
+
+    void applyFindings(ScannerFindings findings) {
+        isUnsafe |= findings.getIsUnsafe();
+        if (findings.hasScore()) {
+            setSpamVerdict(findings.getIsSpam(), findings.getScore());
+        }
+        findings.getFieldValuesMap().forEach((name, value) -> setField(Field.valueOf(name), value));
     }
 
     void setSignature(@Nullable Signature signature) {

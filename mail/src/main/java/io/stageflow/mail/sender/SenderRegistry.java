@@ -66,7 +66,7 @@ public final class SenderRegistry {
     /** Subscribes to the verdicts of the score stage and starts gossip. */
     public void attachRuntime(GraphRuntime<Envelope> runtime) {
         runtime.<Envelope, Delivery>addOutputListener(MailGraph.SCORE_STAGE, (envelope, delivery) -> {
-            if (!envelope.hasMailboxCommand()) {
+            if (!envelope.getFindings().getHasFailed()) {
                 recordVerdict(IpRange.fromBytes(envelope.getClientAddress().toByteArray()), delivery.getIsJunk());
             }
         });

@@ -278,7 +278,7 @@ class ImapServerTest {
 
     @Test
     void appendCompletesWithoutItsSessionAndIsNeverRefusedOnceStored() throws Exception {
-        var source = fixture.runtime.getSource();
+        var source = fixture.runtime.getSource(MailGraph.APPEND_STAGE, MailGraph.ENVELOPE);
         source.holdCommits();
         ImapFixture.Client appender = fixture.selectInbox();
         appender.sendLine("tag APPEND Junk {1+}\na");
@@ -287,12 +287,7 @@ class ImapServerTest {
         assertThat(appender.readUntil("* BYE")).doesNotContain("tag NO");
 
         fixture.selectInbox().runCommand("APPEND Junk (\\Seen) {1+}\nb");
-        assertThat(fixture.runtime
-                        .listRequests()
-                        .getLast()
-                        .input()
-                        .getMailboxCommand()
-                        .hasAppend())
+        assertThat(source.listRequests().getLast().input().getMailboxCommand().hasAppend())
                 .as("the stored record holds the command, so a takeover applies it")
                 .isTrue();
     }
@@ -300,12 +295,12 @@ class ImapServerTest {
     @Test
     void appendNamesItsUidAfterThePartitionWasUnavailable() throws Exception {
         var partition = fixture.runtime.getKeyedClient();
-        fixture.runtime.getSource().holdCommits();
+        fixture.runtime.getSource(MailGraph.APPEND_STAGE, MailGraph.ENVELOPE).holdCommits();
         Client appender = fixture.selectInbox();
         appender.sendLine("tag APPEND Junk {1+}\na");
         awaitHeldCommit();
         partition.setAvailable(false);
-        fixture.runtime.getSource().releaseCommits();
+        fixture.runtime.getSource(MailGraph.APPEND_STAGE, MailGraph.ENVELOPE).releaseCommits();
         await().atMost(Duration.ofSeconds(30))
                 .pollInterval(Duration.ofMillis(5))
                 .until(() -> partition.getFailedCallCount() > 0);
@@ -359,6 +354,9 @@ class ImapServerTest {
 
     private void awaitHeldCommit() {
         await().atMost(Duration.ofSeconds(30))
-                .until(() -> fixture.runtime.getSource().getHeldCommitCount() > 0);
+                .until(() -> fixture.runtime
+                                .getSource(MailGraph.APPEND_STAGE, MailGraph.ENVELOPE)
+                                .getHeldCommitCount()
+                        > 0);
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stageflow.core.graph.BodyReclaimedException;
+import io.stageflow.mail.MailGraph;
 import io.stageflow.mail.mailbox.MailboxClient;
 import io.stageflow.mail.maildir.ImportOptions;
 import io.stageflow.mail.maildir.ImportOptions.UidValidity;
@@ -83,10 +84,12 @@ class MaildirTransferTest {
             replayed.runtime.getKeyedClient().setReplayCount(1);
             for (int repetition = 0; repetition < 2; repetition++) {
                 original.runtime
+                        .getSource(MailGraph.IMPORT_STAGE, MailGraph.ENVELOPE)
                         .listRequests()
                         .reversed()
-                        .forEach(request ->
-                                replayed.runtime.submitRequest(request.keys(), request.input(), request.body()));
+                        .forEach(request -> replayed.runtime
+                                .getSource(MailGraph.IMPORT_STAGE, MailGraph.ENVELOPE)
+                                .submitRequest(request.keys(), request.input(), request.body()));
                 assertFolderSizes(replayed);
             }
             assertThat(readUidValidity(replayed.selectInbox(), "INBOX")).isGreaterThan(1700000000);

@@ -2,6 +2,7 @@ package io.stageflow.mail.imap;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stageflow.mail.MailGraph;
 import io.stageflow.mail.imap.ImapFixture.Client;
 import io.stageflow.mail.mailbox.Keywords;
 import io.stageflow.mail.mailbox.MessageUploads;
@@ -114,7 +115,12 @@ class SelectedFolderTest {
         client.runCommand("STORE 1 FLAGS (" + ALL_KEYWORDS + ")");
         MailboxCommand.Builder command = MailboxCommand.newBuilder().setFolderId(1);
         command.getAppendBuilder().getFlagsBuilder().addKeywords("late").addKeywords("k5");
-        MessageUploads.commitMessage(fixture.runtime.uploadBody(new byte[] {'\r', '\n'}), ImapFixture.USER, command)
+        MessageUploads.commitMessage(
+                        fixture.runtime
+                                .getSource(MailGraph.APPEND_STAGE, MailGraph.ENVELOPE)
+                                .uploadBody(new byte[] {'\r', '\n'}),
+                        ImapFixture.USER,
+                        command)
                 .join();
         assertThat(client.runCommand("UID FETCH 3 FLAGS")).contains("FLAGS (\\Recent k5)");
     }

@@ -2,6 +2,7 @@ package io.stageflow.mail.imap;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stageflow.mail.MailGraph;
 import io.stageflow.mail.imap.ImapFixture.Client;
 import io.stageflow.mail.mailbox.MailboxClient;
 import io.stageflow.mail.mailbox.MessageUploads;
@@ -195,7 +196,12 @@ class UidValidityTest {
     }
 
     private void uploadMessage(MailboxCommand.Builder command) {
-        MessageUploads.commitMessage(fixture.runtime.uploadBody(new byte[] {'\r', '\n'}), ImapFixture.USER, command)
+        MessageUploads.commitMessage(
+                        fixture.runtime
+                                .getSource(MailGraph.APPEND_STAGE, MailGraph.ENVELOPE)
+                                .uploadBody(new byte[] {'\r', '\n'}),
+                        ImapFixture.USER,
+                        command)
                 .join();
     }
 

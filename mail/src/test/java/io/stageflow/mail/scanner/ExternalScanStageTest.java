@@ -64,7 +64,9 @@ class ExternalScanStageTest {
             assertThatThrownBy(() -> scanText(stage, ENVELOPE, "line\r\n".repeat(400_000)))
                     .isInstanceOf(IOException.class);
             assertThat(stage.isAvailable()).isTrue();
-            assertThat(stage.createFallback(ENVELOPE).getIsJunk()).isTrue();
+            assertThat(scoreMessage(stage.createFallback(ENVELOPE), Body.wrap(new byte[0]))
+                            .getIsJunk())
+                    .isTrue();
         }
         stage.checkDaemons();
         assertThat(stage.isAvailable()).isFalse();
@@ -146,14 +148,17 @@ class ExternalScanStageTest {
     }
 
     private static String scanText(ExternalScanStage stage, Envelope envelope, String text) throws Exception {
-        Delivery delivery =
-                stage.processItem(envelope, Body.wrap(("Subject: Test\r\n\r\n" + text + "\r\n").getBytes(UTF_8)));
+        Body body = Body.wrap(("Subject: Test\r\n\r\n" + text + "\r\n").getBytes(UTF_8));
+        Delivery delivery = scoreMessage(stage.processItem(envelope, body), body);
         return (delivery.getIsJunk() ? "Junk " : "INBOX ")
                 + delivery.getHeaderPrefix().toStringUtf8();
     }
 
-    private static ExternalScanStage createStage(ExternalScanner scanner) throws IOException {
-        return new ExternalScanStage(
-                new ScoreStage(SpamModel.loadDefault(), SignatureSet.loadFiles(List.of())), List.of(scanner));
+    private static Delivery scoreMessage(Envelope scanned, Body body) throws IOException {
+        return new ScoreStage(SpamModel.loadDefault(), SignatureSet.loadFiles(List.of())).processItem(scanned, body);
+    }
+
+    private static ExternalScanStage createStage(ExternalScanner scanner) {
+        return new ExternalScanStage(List.of(scanner));
     }
 }

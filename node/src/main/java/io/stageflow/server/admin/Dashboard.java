@@ -11,6 +11,7 @@ public final class Dashboard {
         addFile(server, "/", "index.html", "text/html");
         addFile(server, "/dashboard.css", "dashboard.css", "text/css");
         addFile(server, "/dashboard.js", "dashboard.js", "text/javascript");
+        addFile(server, "/graph.js", "graph.js", "text/javascript");
         addFile(server, "/model.js", "model.js", "text/javascript");
     }
 

@@ -16,7 +16,6 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.timeout.IdleStateEvent;
-import io.stageflow.core.graph.SourceSession;
 import io.stageflow.server.http.HttpFrontEnd.Response;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -26,21 +25,20 @@ import java.util.concurrent.CompletableFuture;
 import org.slf4j.LoggerFactory;
 
 /** Answers the requests of one connection in their order. Owned by the channel's event loop. */
-final class HttpConnection<I> extends SimpleChannelInboundHandler<FullHttpRequest> {
+final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
     private record PendingResponse(CompletableFuture<Response> future, boolean keepsAlive) {}
 
     private static final int MAX_PENDING_RESPONSE_COUNT = 256;
 
     private final HttpListener listener;
-    private final Map<String, HttpFrontEnd.SessionRoute<I>> routes;
-    private final SourceSession<I> session;
+    private final Map<String, HttpFrontEnd.SessionRoute> routes;
+    private final HttpFrontEnd.Sessions sessions = new HttpFrontEnd.Sessions();
     private final Queue<PendingResponse> pendingResponses = new ArrayDeque<>();
     private boolean isClosing;
 
-    HttpConnection(HttpListener listener, Map<String, HttpFrontEnd.SessionRoute<I>> routes, SourceSession<I> session) {
+    HttpConnection(HttpListener listener, Map<String, HttpFrontEnd.SessionRoute> routes) {
         this.listener = listener;
         this.routes = routes;
-        this.session = session;
     }
 
     @Override
@@ -87,12 +85,15 @@ final class HttpConnection<I> extends SimpleChannelInboundHandler<FullHttpReques
             }
             QueryStringDecoder target = new QueryStringDecoder(request.uri());
             String name = request.method() + " " + target.path();
-            HttpFrontEnd.SessionRoute<I> route = routes.get(name);
+            HttpFrontEnd.SessionRoute route = routes.get(name);
             return route == null
                     ? CompletableFuture.completedFuture(Response.createObject(404, "error", "no such route: " + name))
                     : route.handleRequest(
-                            session,
-                            new HttpFrontEnd.Request(target.parameters(), ByteBufUtil.getBytes(request.content())));
+                            sessions,
+                            new HttpFrontEnd.Request(
+                                    target.parameters(),
+                                    ByteBufUtil.getBytes(request.content()),
+                                    request.headers()::getAll));
         } catch (IOException | IllegalArgumentException failure) {
             return CompletableFuture.completedFuture(
                     Response.createObject(400, "error", String.valueOf(failure.getMessage())));

@@ -13,18 +13,16 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.transport.NettyTransport;
-import io.stageflow.core.graph.Admission;
-import io.stageflow.core.graph.OverloadReason;
 import io.stageflow.core.graph.Source;
 import io.stageflow.core.graph.SourceSession;
 import io.stageflow.core.graph.StageFailureException;
-import io.stageflow.core.graph.Upload;
 import io.stageflow.server.config.Json;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -38,8 +36,16 @@ import javax.net.ssl.SSLEngine;
  * route is answered with 400.
  */
 public final class HttpFrontEnd<I> {
-    /** The query parameters and the body of a request. */
-    public record Request(Map<String, List<String>> parameters, byte[] body) {
+    /** The query parameters, the body and the header values of a request. Header names ignore letter case. */
+    public record Request(Map<String, List<String>> parameters, byte[] body, Function<String, List<String>> headers) {
+        public Optional<String> findHeader(String name) {
+            List<String> values = headers.apply(name);
+            if (values.size() > 1) {
+                throw new IllegalArgumentException("expected at most one header " + name);
+            }
+            return values.stream().findFirst();
+        }
+
         public String requireParameter(String name) {
             List<String> values = parameters.getOrDefault(name, List.of());
             if (values.size() != 1) {
@@ -60,18 +66,27 @@ public final class HttpFrontEnd<I> {
         }
     }
 
-    /** A route with the session of the request's connection. A failed future closes the connection. */
-    interface SessionRoute<I> {
-        CompletableFuture<Response> handleRequest(SourceSession<I> session, Request request) throws IOException;
+    /** The sessions of one connection, one per source. */
+    static final class Sessions {
+        private final Map<Source<?>, SourceSession<?>> sessionsBySource = new HashMap<>();
+
+        @SuppressWarnings("unchecked") // Each session was opened by its source.
+        <T> SourceSession<T> getSession(Source<T> source) {
+            return (SourceSession<T>) sessionsBySource.computeIfAbsent(source, Source::openSession);
+        }
+    }
+
+    /** A route with the sessions of the request's connection. A failed future closes the connection. */
+    interface SessionRoute {
+        CompletableFuture<Response> handleRequest(Sessions sessions, Request request) throws IOException;
     }
 
     private static final int MAX_BODY_SIZE_BYTES = 64 * 1024;
     private static final int MAX_CONNECTION_COUNT = 1024;
     private static final int IDLE_TIMEOUT_SECONDS = 60;
-    private static final Map<OverloadReason, Response> REFUSALS = new ConcurrentHashMap<>();
 
     private final Source<I> source;
-    private final Map<String, SessionRoute<I>> routes = new ConcurrentHashMap<>();
+    private final Map<String, SessionRoute> routes = new ConcurrentHashMap<>();
     private final AtomicInteger connectionCount = new AtomicInteger();
 
     public HttpFrontEnd(Source<I> source) {
@@ -80,10 +95,30 @@ public final class HttpFrontEnd<I> {
 
     /**
      * Adds {@code POST path}, which feeds the graph: 202 once the request is on two disks, or 429 with
-     * {@code Retry-After}.
+     * {@code Retry-After}. A request with the header {@code Idempotency-Key} is applied once, however often it is sent.
      */
     public HttpFrontEnd<I> addSourceRoute(String path, Route<I> parser, Function<I, String> keyFunction) {
-        routes.put("POST " + path, (session, request) -> submitRequest(session, request, parser, keyFunction));
+        return addSourceRoute(path, source, parser, keyFunction);
+    }
+
+    /** Adds such a route for another source of the graph. */
+    public <T> HttpFrontEnd<I> addSourceRoute(
+            String path, Source<T> target, Route<T> parser, Function<T, String> keyFunction) {
+        routes.put("POST " + path, new SourceRoute<>(target, parser, keyFunction, false));
+        return this;
+    }
+
+    /**
+     * Adds a source route that answers 200 with the JSON that a keyed stage passes to {@link KeyedState#setResult}. It
+     * answers 202 if the request is stored, but has no result.
+     */
+    public HttpFrontEnd<I> addResultRoute(String path, Route<I> parser, Function<I, String> keyFunction) {
+        return addResultRoute(path, source, parser, keyFunction);
+    }
+
+    public <T> HttpFrontEnd<I> addResultRoute(
+            String path, Source<T> target, Route<T> parser, Function<T, String> keyFunction) {
+        routes.put("POST " + path, new SourceRoute<>(target, parser, keyFunction, true));
         return this;
     }
 
@@ -92,8 +127,24 @@ public final class HttpFrontEnd<I> {
      * future fails otherwise.
      */
     public HttpFrontEnd<I> addQueryRoute(String path, Route<CompletableFuture<byte[]>> route) {
+        return addCallRoute("GET " + path, route);
+    }
+
+    /**
+     * Adds {@code POST path} for a command, with the responses of {@link #addQueryRoute}. After 503 it may be applied.
+     */
+    public HttpFrontEnd<I> addCommandRoute(String path, Route<CompletableFuture<byte[]>> route) {
+        return addCallRoute("POST " + path, request -> {
+            if (request.findHeader(SourceRoute.IDEMPOTENCY_HEADER).isPresent()) {
+                throw new IllegalArgumentException("a command takes no " + SourceRoute.IDEMPOTENCY_HEADER);
+            }
+            return route.handleRequest(request);
+        });
+    }
+
+    private HttpFrontEnd<I> addCallRoute(String name, Route<CompletableFuture<byte[]>> route) {
         routes.put(
-                "GET " + path,
+                name,
                 (_, request) -> route.handleRequest(request)
                         .handle((json, failure) -> failure == null
                                 ? new Response(200, json)
@@ -156,36 +207,6 @@ public final class HttpFrontEnd<I> {
                                         413, "error", "the body exceeds " + MAX_BODY_SIZE_BYTES + " bytes"));
                             }
                         },
-                        new HttpConnection<>(listener, routes, source.openSession()));
-    }
-
-    /** Admission comes first, so that an overloaded node does not parse the body. */
-    private CompletableFuture<Response> submitRequest(
-            SourceSession<I> session, Request request, Route<I> parser, Function<I, String> keyFunction)
-            throws IOException {
-        return switch (session.admitRequest(request.body().length, 1)) {
-            case Admission.Refused<I>(OverloadReason reason) -> getRefusal(reason);
-            case Admission.Admitted<I>(Upload<I> upload) -> {
-                try {
-                    I input = parser.handleRequest(request);
-                    String key = keyFunction.apply(input);
-                    OverloadReason reason = source.checkKey(key);
-                    if (reason == null
-                            && upload.writeBody(ByteBuffer.wrap(request.body())).isCompletedExceptionally()) {
-                        reason = OverloadReason.MEMORY_FULL;
-                    }
-                    yield reason != null
-                            ? getRefusal(reason)
-                            : upload.commit(List.of(key), input).thenApply(id -> Response.createObject(202, "id", id));
-                } finally {
-                    upload.abort();
-                }
-            }
-        };
-    }
-
-    private static CompletableFuture<Response> getRefusal(OverloadReason reason) {
-        return CompletableFuture.completedFuture(
-                REFUSALS.computeIfAbsent(reason, _ -> Response.createObject(429, "error", reason.name())));
+                        new HttpConnection(listener, routes));
     }
 }

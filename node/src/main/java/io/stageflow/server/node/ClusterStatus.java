@@ -1,13 +1,32 @@
 package io.stageflow.server.node;
 
 import io.stageflow.cluster.membership.NodeInfo;
+import io.stageflow.core.graph.Graph;
 import java.util.List;
 import java.util.Map;
 
 /** The response of {@code GET /cluster}. */
 public record ClusterStatus(long mapEpoch, int partitionCount, List<Stage> stages, List<Node> nodes) {
-    /** A vertex of the graph; {@code kind} is source, stateless, keyed or deferred. */
-    public record Stage(String name, String kind) {}
+    /**
+     * A vertex of the graph; {@code kind} is source, stateless, keyed or deferred. Its {@code predecessors} are earlier
+     * in the list.
+     */
+    public record Stage(String name, String kind, List<String> predecessors) {
+        static List<Stage> listStages(Graph<?> graph) {
+            return graph.vertices().stream()
+                    .map(vertex -> new Stage(vertex.name(), getKind(vertex), graph.listPredecessorNames(vertex)))
+                    .toList();
+        }
+
+        private static String getKind(Graph.Vertex vertex) {
+            return switch (vertex) {
+                case Graph.SourceVertex<?> _ -> "source";
+                case Graph.StatelessVertex<?, ?> _ -> "stateless";
+                case Graph.KeyedVertex<?> _ -> "keyed";
+                case Graph.DeferredVertex _ -> "deferred";
+            };
+        }
+    }
 
     /** A node of the cluster map. {@code metrics} omits values of 0, and is empty if the node did not answer. */
     public record Node(

@@ -18,10 +18,10 @@ import java.util.function.IntFunction;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
-/** The routes of the admin API for the items on which the keyed stage threw an exception. */
+/** The routes of the admin API for the items on which a keyed stage or an edge threw an exception. */
 public final class FailedItemRoutes {
     /** The delivery of the message {@code id} to one key. */
-    public record ListedItem(String id, String key, String exceptionClass) {}
+    public record ListedItem(String id, String key, String vertex, String exceptionClass) {}
 
     /** The response of {@code GET /failed-items}. */
     public record Listing(List<ListedItem> items, long totalCount, List<Integer> unavailablePartitionIds) {}
@@ -54,14 +54,15 @@ public final class FailedItemRoutes {
     private Listing listItems() {
         Set<Integer> unavailableIds = new ConcurrentSkipListSet<>();
         List<Page> pages = callPartitions(
-                partitionId -> client.readPage(partitionId, FailedItemClient.LOWEST_ID, "")
+                partitionId -> client.readPage(partitionId, FailedItemClient.LOWEST_ID, 0)
                         .join(),
                 unavailableIds);
         return new Listing(
                 pages.stream()
                         .flatMap(page -> page.items().stream())
                         .limit(MAX_LISTED_ITEM_COUNT)
-                        .map(item -> new ListedItem(item.messageId().toString(), item.key(), item.exceptionClass()))
+                        .map(item -> new ListedItem(
+                                item.messageId().toString(), item.key(), item.vertexName(), item.exceptionClass()))
                         .toList(),
                 pages.stream().mapToLong(Page::totalCount).sum(),
                 List.copyOf(unavailableIds));
@@ -95,9 +96,9 @@ public final class FailedItemRoutes {
         long selectedCount = 0;
         long failedCount = 0;
         MessageId startId = messageId.orElse(FailedItemClient.LOWEST_ID);
-        String startKey = "";
+        long startNumber = 0;
         while (true) {
-            List<Item> items = client.readPage(partitionId, startId, startKey).join().items().stream()
+            List<Item> items = client.readPage(partitionId, startId, startNumber).join().items().stream()
                     .filter(item -> messageId.isEmpty() || messageId.get().equals(item.messageId()))
                     .toList();
             if (items.isEmpty()) {
@@ -106,7 +107,7 @@ public final class FailedItemRoutes {
             selectedCount += items.size();
             failedCount += action.apply(partitionId, items).join().items().size();
             startId = items.getLast().messageId();
-            startKey = items.getLast().key() + '\0';
+            startNumber = items.getLast().number() + 1;
         }
     }
 

@@ -35,17 +35,14 @@ public final class MonitoringRoutes {
     private final ClusterNode<?> node;
     private final AdminServer server;
     private final NodeOperations operations;
-    private final List<ClusterStatus.Stage> stages = new ArrayList<>();
+    private final List<ClusterStatus.Stage> stages;
 
     MonitoringRoutes(ProductionEnvironment environment, Application.Services<?> services, Graph<?> graph) {
         this.environment = environment;
         node = services.runtime();
         server = services.adminServer();
         operations = services.operations();
-        stages.add(new ClusterStatus.Stage(graph.source().name(), "source"));
-        graph.statelessVertices().forEach(vertex -> stages.add(new ClusterStatus.Stage(vertex.name(), "stateless")));
-        stages.add(new ClusterStatus.Stage(graph.keyedVertex().name(), "keyed"));
-        graph.deferredVertices().forEach(vertex -> stages.add(new ClusterStatus.Stage(vertex.name(), "deferred")));
+        stages = ClusterStatus.Stage.listStages(graph);
     }
 
     void addRoutes() {

@@ -149,7 +149,13 @@ class AdminServerTest {
                 "/cluster",
                 _ -> AdminServer.Response.createJson(
                         200,
-                        new ClusterStatus(1, 4000, List.of(new ClusterStatus.Stage("score", "stateless")), nodes)));
+                        new ClusterStatus(
+                                1,
+                                4000,
+                                List.of(
+                                        new ClusterStatus.Stage("receive", "source", List.of()),
+                                        new ClusterStatus.Stage("score", "stateless", List.of("receive"))),
+                                nodes)));
         Dashboard.addRoutes(server);
         List<String> command = new ArrayList<>(List.of(
                 "chromium",
@@ -182,7 +188,8 @@ class AdminServerTest {
                         "998 healthy",
                         "Node 700 in rack is slow: CPU wait 200 ms (median 1 ms)",
                         "<td>down: &lt;b&gt;no answer</td>",
-                        "<h3>score ");
+                        "<h3>score ",
+                        "<path id=\"edges\" d=\"M");
     }
 
     private static String sendRequest(int port, String target, String headers) throws IOException {

@@ -39,6 +39,7 @@ class HttpFrontEndTest {
             new InMemoryRuntime<>(Graph.fromSource("source", NUMBER).addKeyedStage("last", new KeyedStage<>() {
                 @Override
                 public void applyItem(KeyedState state, Integer item, BodyReference body) {
+                    state.findValue("last", NUMBER).ifPresent(previous -> state.setResult(NUMBER, previous));
                     state.putValue("last", NUMBER, item);
                 }
 
@@ -54,6 +55,7 @@ class HttpFrontEndTest {
 
     HttpFrontEndTest() {
         frontEnd.addSourceRoute("/numbers", request -> NUMBER.decode(request.body()), _ -> "key")
+                .addResultRoute("/swap", request -> NUMBER.decode(request.body()), _ -> "key")
                 .addQueryRoute(
                         "/last",
                         request -> runtime.getKeyedClient().runQuery(request.requireParameter("key"), new byte[0]))
@@ -137,6 +139,24 @@ class HttpFrontEndTest {
         assertThat(exchangeText("GET /other HTTP/1.1\r\n\r\n")).startsWith("HTTP/1.1 404");
         runtime.getKeyedClient().setAvailable(false);
         assertThat(exchangeText("GET /last?key=key HTTP/1.1\r\n\r\n")).startsWith("HTTP/1.1 503");
+    }
+
+    @Test
+    void returnsTheResultAndRepeatsItForAnIdempotencyKey() {
+        assertThat(postSwap("a", "1")).startsWith("HTTP/1.1 202");
+        assertThat(postSwap("b", "2")).startsWith("HTTP/1.1 200").endsWith("\r\n1");
+        assertThat(postSwap("c", "3")).endsWith("\r\n2");
+
+        assertThat(postSwap("\"b\"", "2")).startsWith("HTTP/1.1 200").endsWith("\r\n1");
+        assertThat(postSwap("b", "4")).startsWith("HTTP/1.1 422");
+        assertThat(postSwap("x".repeat(256), "4")).startsWith("HTTP/1.1 400").contains("length=256");
+        assertThat(exchangeText("GET /last?key=key HTTP/1.1\r\n\r\n")).endsWith("\r\n3");
+        assertThat(runtime.getSource().getOpenUploadCount()).isZero();
+    }
+
+    private String postSwap(String idempotencyKey, String body) {
+        return exchangeText(
+                "POST /swap HTTP/1.1\r\nidempotency-key: " + idempotencyKey + "\r\nContent-Length: 1\r\n\r\n" + body);
     }
 
     private static String formatPost(String body) {

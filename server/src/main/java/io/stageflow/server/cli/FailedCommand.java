@@ -9,7 +9,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "failed", description = "Manage the items for which the keyed stage threw an exception.")
+@Command(name = "failed", description = "Manage the items for which a keyed stage or an edge threw an exception.")
 final class FailedCommand {
     private static final String ID_DESCRIPTION = "An id from `failed list`, or `" + FailedItemRoutes.ALL_IDS + "`.";
 
@@ -19,8 +19,11 @@ final class FailedCommand {
         admin.printResult(listing, () -> {
             listing.items()
                     .forEach(item -> System.out.printf(
-                            "%s  %s  %s%n",
-                            item.id(), Json.MAPPER.writeValueAsString(item.key()), item.exceptionClass()));
+                            "%s  %s  %s  %s%n",
+                            item.id(),
+                            Json.MAPPER.writeValueAsString(item.key()),
+                            item.vertex(),
+                            item.exceptionClass()));
             System.out.printf("%d of %d failed items listed.%n", listing.items().size(), listing.totalCount());
             printUnavailable(listing.unavailablePartitionIds());
         });

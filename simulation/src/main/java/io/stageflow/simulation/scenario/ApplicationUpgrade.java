@@ -54,7 +54,7 @@ final class ApplicationUpgrade {
         FailedItemClient items = client.node.getFailedItemClient();
         Futures.handleResult(
                 client.environment,
-                items.readPage(partitionId, FailedItemClient.LOWEST_ID, "")
+                items.readPage(partitionId, FailedItemClient.LOWEST_ID, 0)
                         .thenCompose(page -> items.retryItems(partitionId, page.items())),
                 _ -> {},
                 _ -> {});

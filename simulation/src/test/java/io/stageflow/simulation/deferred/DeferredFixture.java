@@ -1,6 +1,7 @@
 package io.stageflow.simulation.deferred;
 
 import io.stageflow.cluster.deferred.DeferredRunner;
+import io.stageflow.cluster.io.AttemptJournal;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.log.read.RecordPush;
 import io.stageflow.cluster.membership.ClusterMap;
@@ -119,7 +120,8 @@ final class DeferredFixture {
                 new RecordPush(environment, membership, environment.getWorkers(), () -> false),
                 () -> environment.getNodeId() == fullDiskNodeId,
                 () -> isOverloaded,
-                List.of(new Graph.DeferredVertex("export", replica)));
+                new AttemptJournal(environment),
+                List.of(new Graph.DeferredVertex("export", replica, "")));
         runner.start();
         return runner;
     }

@@ -95,8 +95,8 @@ class StageFailureTest {
     }
 
     private List<Item> listFailedItems() {
-        return cluster.runCall(node ->
-                        node.getFailedItemClient().readPage(cluster.partitionId, FailedItemClient.LOWEST_ID, ""))
+        return cluster.runCall(
+                        node -> node.getFailedItemClient().readPage(cluster.partitionId, FailedItemClient.LOWEST_ID, 0))
                 .items();
     }
 

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.log.BodyShares;
 import io.stageflow.cluster.log.LogMethods;
 import io.stageflow.cluster.log.MessageId;
 import io.stageflow.cluster.log.MessageLog;
@@ -19,7 +20,6 @@ import io.stageflow.cluster.log.append.StreamWriter;
 import io.stageflow.cluster.log.proto.InventoryResponse;
 import io.stageflow.cluster.log.proto.LogHeartbeat;
 import io.stageflow.cluster.log.proto.RecordHeader;
-import io.stageflow.cluster.log.proto.RecordReleases;
 import io.stageflow.cluster.log.proto.StreamState;
 import io.stageflow.cluster.log.read.ChunkedBody;
 import io.stageflow.cluster.log.read.CopyFinder;
@@ -220,8 +220,7 @@ public final class ReplicatedLog implements MessageLog {
     @Override
     public CompletableFuture<Void> releaseBody(BodyReference reference, String key) {
         return releases.sendRelease(
-                        RecordLocation.decode(reference.encoded()),
-                        RecordReleases.newBuilder().addKeys(key).build())
+                        RecordLocation.decode(reference.encoded()), BodyShares.createRelease(reference, key))
                 .thenAccept(isStored -> {
                     if (!isStored) {
                         throw new UnavailableException(
@@ -248,6 +247,9 @@ public final class ReplicatedLog implements MessageLog {
 
     @Override
     public CompletableFuture<Body> openBody(BodyReference reference, Priority priority) {
+        if (reference.equals(BodyReference.EMPTY)) {
+            return CompletableFuture.completedFuture(Body.wrap(new byte[0]));
+        }
         return readRecord(reference, priority).thenApply(record -> {
             RecordHeader header = RecordCodec.decodeHeader(record);
             return header.getChunkReferencesCount() == 0
@@ -275,9 +277,11 @@ public final class ReplicatedLog implements MessageLog {
                 .thenCompose(Function.identity());
     }
 
-    /** Thread-safe. */
+    @Override
     public CompletableFuture<RecordContent> readContent(BodyReference reference, Priority priority) {
-        return readRecord(reference, priority).thenApply(RecordCodec::decodeRecord);
+        return reference.equals(BodyReference.EMPTY)
+                ? CompletableFuture.completedFuture(new RecordContent(0, List.of(), null, List.of(), new byte[0]))
+                : readRecord(reference, priority).thenApply(RecordCodec::decodeRecord);
     }
 
     private CompletableFuture<byte[]> readRecord(BodyReference reference, Priority priority) {

@@ -1,7 +1,9 @@
 package io.stageflow.cluster.log.store;
 
+import io.stageflow.cluster.log.BodyShares;
 import io.stageflow.cluster.log.RecordLocation;
 import io.stageflow.cluster.log.proto.BatchHeader;
+import io.stageflow.cluster.log.proto.BodyShare;
 import io.stageflow.cluster.log.proto.RecordReleases;
 import io.stageflow.cluster.log.proto.ReleaseEntry;
 import java.util.ArrayList;
@@ -37,7 +39,14 @@ public final class Releases {
     public static RecordReleases mergeReleases(RecordReleases first, RecordReleases second) {
         RecordReleases.Builder merged = first.toBuilder().mergeFrom(second);
         Set<String> keys = new TreeSet<>(merged.getIsReleased() ? List.of() : merged.getKeysList());
-        return merged.clearKeys().addAllKeys(keys).build();
+        List<BodyShare> shares = merged.getIsReleased() || merged.getSharesCount() == 0
+                ? List.of()
+                : BodyShares.mergeShares(merged.getSharesList(), keys);
+        return merged.clearKeys()
+                .addAllKeys(keys)
+                .clearShares()
+                .addAllShares(shares)
+                .build();
     }
 
     static BatchHeader addReleases(BatchHeader batch, Map<Integer, RecordReleases> releasesByIndex) {

@@ -1,0 +1,180 @@
+package io.stageflow.cluster.delivery;
+
+import io.stageflow.cluster.graph.proto.ChannelCursor;
+import io.stageflow.cluster.graph.proto.ForwardedItems;
+import io.stageflow.cluster.graph.proto.ForwardedRecord;
+import io.stageflow.cluster.graph.proto.OutboxChannel;
+import io.stageflow.cluster.graph.proto.PendingItem;
+import io.stageflow.cluster.graph.proto.RoutedItems;
+import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.keyed.proto.BatchOutcome;
+import io.stageflow.cluster.keyed.proto.DeliveryBatch;
+import io.stageflow.cluster.keyed.proto.RoutedBatch;
+import io.stageflow.cluster.partition.OutboxTable;
+import io.stageflow.control.ControlSettings;
+import io.stageflow.core.graph.KeyValueReader;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Reads one channel of an outbox, routes its items and sends them to their partition. One batch is outstanding, and it
+ * starts at the first item that is not known to be applied. Owned by the event loop.
+ */
+final class ChannelSender {
+    private static final int MAX_BATCH_SIZE_BYTES = 32 * 1024;
+
+    /** Items wait for the slowest stateless call among those that were loaded with them. */
+    private static final int MAX_LOAD_ITEM_COUNT = 256;
+
+    final int targetPartitionId;
+    long appliedSequence;
+    long reportedSequence;
+
+    private final OutboxSender sender;
+    private final OutboxSender.ItemQueue queue;
+    private final ArrayDeque<ForwardedRecord> readyRecords = new ArrayDeque<>();
+    private long readyBytes;
+    private long loadedSequence;
+    private int failureCount;
+    private boolean isLoading;
+    private boolean isSending;
+
+    ChannelSender(OutboxSender sender, OutboxSender.ItemQueue queue, int targetPartitionId) {
+        this.sender = sender;
+        this.queue = queue;
+        this.targetPartitionId = targetPartitionId;
+    }
+
+    /** Whether the last batch got no answer. A target that rejects batches is available, and signals backpressure. */
+    boolean isTargetUnavailable() {
+        return failureCount > 0;
+    }
+
+    void loadItems() {
+        KeyValueReader state = isLoading || readyBytes >= MAX_BATCH_SIZE_BYTES ? null : queue.outbox.getState();
+        if (state == null) {
+            return;
+        }
+        OutboxChannel stored = OutboxTable.readChannel(state, queue.position, targetPartitionId);
+        long startSequence = Math.max(loadedSequence, stored.getCompletedSequence()) + 1;
+        List<PendingItem> items = readItems(state, stored, startSequence);
+        if (items.isEmpty()) {
+            return;
+        }
+        long sizeBytes =
+                items.stream().mapToLong(PendingItem::getSerializedSize).sum();
+        isLoading = true;
+        queue.addLoadedBytes(sizeBytes);
+        String name =
+                "outbox " + queue.position.getVertexName() + " " + queue.outbox.partitionId + " " + targetPartitionId;
+        Futures.handleResult(
+                sender.environment,
+                sender.router.routeItems(name, startSequence, items).whenComplete((_, _) -> {
+                    isLoading = false;
+                    queue.addLoadedBytes(-sizeBytes);
+                }),
+                routed -> addRecords(startSequence, items, routed),
+                _ -> {}); // The outbox's next scan loads the items again.
+    }
+
+    void sendBatch(boolean isUrgent) {
+        if (isSending || readyRecords.isEmpty() || queue.outbox.getState() == null) {
+            return;
+        }
+        isSending = true;
+        ForwardedItems.Builder items = ForwardedItems.newBuilder()
+                .setSourcePartitionId(queue.outbox.partitionId)
+                .setPosition(queue.position);
+        long sizeBytes = 0;
+        for (ForwardedRecord record : readyRecords) {
+            if (sizeBytes >= MAX_BATCH_SIZE_BYTES) {
+                break;
+            }
+            items.addRecords(record);
+            sizeBytes += record.getSerializedSize();
+        }
+        RoutedBatch batch = RoutedBatch.newBuilder()
+                .setPartitionId(targetPartitionId)
+                .setBatch(DeliveryBatch.newBuilder().setForwarded(items).build().toByteString())
+                .setIsUrgent(isUrgent)
+                .build();
+        int recordCount = items.getRecordsCount();
+        sender.forwarder.submitBatch(
+                new PendingBatch(batch, outcome -> handleOutcome(outcome, recordCount)), failureCount);
+    }
+
+    private static List<PendingItem> readItems(KeyValueReader state, OutboxChannel stored, long startSequence) {
+        List<PendingItem> items = new ArrayList<>();
+        long maxCount = Math.min(MAX_LOAD_ITEM_COUNT, stored.getLastSequence() + 1 - startSequence);
+        for (long sizeBytes = 0;
+                items.size() < maxCount && sizeBytes < MAX_BATCH_SIZE_BYTES;
+                sizeBytes += items.getLast().getSerializedSize()) {
+            items.add(OutboxTable.readItem(state, stored, startSequence + items.size()));
+        }
+        return items;
+    }
+
+    private void addRecords(long startSequence, List<PendingItem> items, List<RoutedItems> routed) {
+        for (int index = 0; index < routed.size(); index++) {
+            PendingItem item = items.get(index);
+            loadedSequence = startSequence + index;
+            readyRecords.add(ForwardedRecord.newBuilder()
+                    .setCursor(ChannelCursor.newBuilder()
+                            .setLossGeneration(item.getLossGeneration())
+                            .setSequence(loadedSequence))
+                    .setKey(item.getItem().getKey())
+                    .setItems(routed.get(index))
+                    .setBodyReference(item.getBodyReference())
+                    .setLineage(item.getLineage())
+                    .build());
+            addReadyBytes(readyRecords.getLast().getSerializedSize());
+        }
+        scheduleNextSteps();
+    }
+
+    private void handleOutcome(BatchOutcome outcome, int recordCount) {
+        failureCount = outcome == BatchOutcome.BATCH_FAILED ? failureCount + 1 : 0;
+        boolean isApplied =
+                outcome == BatchOutcome.BATCH_APPLIED || outcome == BatchOutcome.BATCH_APPLIED_WITH_DUPLICATES;
+        if (isApplied) {
+            queue.recentItemCount += recordCount;
+            for (int index = 0; index < recordCount; index++) {
+                ForwardedRecord record = readyRecords.remove();
+                appliedSequence = record.getCursor().getSequence();
+                addReadyBytes(-record.getSerializedSize());
+            }
+        }
+        long delayNanos = isApplied
+                ? 0
+                : failureCount == 0
+                        ? ControlSettings.ROUND_STEP.toNanos()
+                        : ControlSettings.FOREGROUND_RETRY.getBackoffNanos(failureCount);
+        sender.environment.getEventLoop().schedule(delayNanos, () -> {
+            isSending = false;
+            scheduleNextSteps();
+        });
+    }
+
+    /** A batch lingers unless it is full or a client awaits the result of one of its items. */
+    private void scheduleNextSteps() {
+        queue.requestLoad(targetPartitionId);
+        if (isSending || readyRecords.isEmpty()) {
+            return;
+        }
+        if (failureCount == 0
+                && (readyBytes >= MAX_BATCH_SIZE_BYTES
+                        || readyRecords.stream()
+                                .anyMatch(record ->
+                                        !record.getLineage().getResultToken().isEmpty()))) {
+            sendBatch(true);
+        } else {
+            sender.sendInNextRound(this);
+        }
+    }
+
+    private void addReadyBytes(long byteCount) {
+        readyBytes += byteCount;
+        queue.addLoadedBytes(byteCount);
+    }
+}

@@ -1,0 +1,308 @@
+package io.stageflow.cluster.partition;
+
+import com.google.protobuf.ByteString;
+import io.stageflow.cluster.graph.proto.GraphItem;
+import io.stageflow.cluster.graph.proto.ItemKind;
+import io.stageflow.cluster.graph.proto.ItemLineage;
+import io.stageflow.cluster.graph.proto.ItemPosition;
+import io.stageflow.cluster.graph.proto.PendingItem;
+import io.stageflow.cluster.graph.proto.RequestTracking;
+import io.stageflow.cluster.graph.proto.RoutedItems;
+import io.stageflow.cluster.keyed.proto.CommandResult;
+import io.stageflow.cluster.keyed.proto.DeliveryBatch;
+import io.stageflow.cluster.keyed.proto.DeliveryRecord;
+import io.stageflow.cluster.keyed.proto.FailedItem;
+import io.stageflow.cluster.keyed.proto.FailedItems;
+import io.stageflow.cluster.keyed.proto.GraphVersion;
+import io.stageflow.cluster.keyed.proto.ItemIds;
+import io.stageflow.cluster.keyed.proto.KeyedCommand;
+import io.stageflow.cluster.keyed.proto.KeyedQuery;
+import io.stageflow.cluster.keyed.proto.StageVersion;
+import io.stageflow.cluster.keyed.proto.StreamKey;
+import io.stageflow.cluster.log.BodyShares;
+import io.stageflow.core.graph.Graph;
+import io.stageflow.core.graph.KeyValueReader;
+import io.stageflow.core.graph.KeyedView;
+import io.stageflow.core.metrics.Metrics;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
+
+/**
+ * Applies the items that keep their key to its keyed stages, and adds the others to the outbox. Owned by the event
+ * loop.
+ *
+ * <p>Nothing here reads the graph's edges, so replicas with different edges still agree (I14).
+ */
+final class ItemApplier {
+    Consumer<String> changeListener = _ -> {};
+    OutboxTable.Listener outboxListener = (_, _, _) -> {};
+
+    private final Map<String, StageCalls<?>> stages = new HashMap<>();
+    private final StageVersions versions;
+    private final ToIntFunction<String> partitioner;
+    private long forwardedCount;
+
+    ItemApplier(Graph<?> graph, StageVersions versions, ToIntFunction<String> partitioner, Metrics metrics) {
+        this.versions = versions;
+        this.partitioner = partitioner;
+        graph.keyedVertices().forEach(vertex -> stages.put(vertex.name(), new StageCalls<>(vertex, metrics)));
+    }
+
+    static ItemPosition createOutputPosition(String vertexName) {
+        return ItemPosition.newBuilder()
+                .setKind(ItemKind.VERTEX_OUTPUT)
+                .setVertexName(vertexName)
+                .build();
+    }
+
+    /**
+     * Whether the stages of {@code batch} are in effect, and the queues that it adds to have room. Those queues follow
+     * the batch's own in the graph, so rejections cannot form a cycle. No queue drains during a replay.
+     */
+    static boolean canApply(StageTransaction transaction, DeliveryBatch batch) {
+        Set<String> stageNames = new HashSet<>();
+        Set<ItemPosition> queues = new HashSet<>();
+        BiConsumer<List<String>, RoutedItems> collector = (keys, routed) -> {
+            for (GraphItem item : routed.getItemsList()) {
+                if (item.getPosition().getKind() == ItemKind.KEYED_INPUT) {
+                    for (String key : keys) {
+                        if (keepsKey(item, key)) {
+                            stageNames.add(item.getPosition().getVertexName());
+                        } else {
+                            queues.add(item.getPosition());
+                        }
+                    }
+                }
+            }
+        };
+        batch.getStreamsList()
+                .forEach(stream -> stream.getRecordsList()
+                        .forEach(record -> collector.accept(record.getKeysList(), record.getItems())));
+        batch.getForwarded()
+                .getRecordsList()
+                .forEach(record -> collector.accept(List.of(record.getKey()), record.getItems()));
+        stageNames.forEach(stageName -> queues.add(createOutputPosition(stageName)));
+        return stageNames.stream().allMatch(transaction::hasStage)
+                && (batch.getReplayId() != 0
+                        || queues.stream().noneMatch(queue -> OutboxTable.isFull(transaction.partition, queue)));
+    }
+
+    void applyRecord(StageTransaction transaction, StreamKey stream, DeliveryRecord record) {
+        RoutedItems routed = record.hasItems()
+                ? record.getItems()
+                : RoutedItems.newBuilder()
+                        .addItems(GraphItem.newBuilder()
+                                .setPosition(ItemPosition.newBuilder()
+                                        .setVertexName(
+                                                transaction.version.getStages(0).getStageName()))
+                                .setValue(record.getFirstStageItem()))
+                        .build();
+        ItemLineage lineage = createLineage(stream, record.getSequence());
+        for (String key : record.getKeysList()) {
+            if (routed.hasTracking()) {
+                applyTrackedItems(transaction, key, routed, record.getBodyReference(), lineage);
+            } else {
+                applyItems(transaction, key, routed, record.getBodyReference(), lineage);
+            }
+        }
+    }
+
+    /** Applies what one output has become at {@code key}. Each item gets a share of the key's reference to the body. */
+    void applyItems(
+            StageTransaction transaction, String key, RoutedItems routed, ByteString body, ItemLineage lineage) {
+        int itemCount = routed.getItemsCount();
+        if (itemCount == 0) {
+            transaction.addRelease(key, body);
+        }
+        for (int index = 0; index < itemCount; index++) {
+            GraphItem item = routed.getItems(index);
+            boolean hasFailed = !item.getExceptionClass().isEmpty();
+            PendingItem pending = PendingItem.newBuilder()
+                    .setItem(item.hasKey() ? item : item.toBuilder().setKey(key).build())
+                    .setBodyReference(
+                            body.isEmpty() || (itemCount == 1 && keepsKey(item, key))
+                                    ? body
+                                    : BodyShares.appendShare(body, key, index, itemCount))
+                    .setLineage(hasFailed ? lineage : removeFailureNumber(lineage))
+                    .build();
+            if (hasFailed) {
+                FailedItemTable.addItem(transaction.partition, pending, item.getExceptionClass());
+            } else if (item.getPosition().getKind() == ItemKind.REQUEST_RESULT) {
+                passResult(transaction, key, item.getValue(), lineage);
+            } else if (keepsKey(item, key)) {
+                applyInput(transaction, pending);
+            } else {
+                addToOutbox(transaction, pending);
+            }
+        }
+    }
+
+    /** Returns the items that fail again in their keyed stage. An output passes its edges later, from the outbox. */
+    FailedItems retryItems(StageTransaction transaction, ItemIds ids) {
+        FailedItems.Builder failedAgain = FailedItems.newBuilder();
+        for (FailedItem item : FailedItemTable.removeItems(transaction.partition, ids)) {
+            if (item.getPending().getItem().getPosition().getKind() == ItemKind.KEYED_INPUT) {
+                applyInput(transaction, item.getPending())
+                        .map(FailedItemTable::removeContent)
+                        .ifPresent(failedAgain::addItems);
+            } else {
+                addToOutbox(transaction, item.getPending());
+            }
+        }
+        transaction.flushOutputs();
+        return failedAgain.build();
+    }
+
+    /** Returns an empty result, and changes nothing, if the stage is not in effect or emits to a full queue. */
+    CommandResult applyCommand(StageTransaction transaction, KeyedCommand command) {
+        String stageName = command.getStageName().isEmpty()
+                ? transaction.version.getStages(0).getStageName()
+                : command.getStageName();
+        if (!transaction.hasStage(stageName)) {
+            return CommandResult.getDefaultInstance();
+        }
+        StageTransaction.KeyState state = transaction.openState(stageName, command.getKey());
+        CommandResult result = getStage(stageName).applyCommand(transaction.invoker, state, command.getCommand());
+        if (result.hasFailure()) {
+            return result;
+        }
+        if (!state.emittedItems.isEmpty()
+                && OutboxTable.isFull(transaction.partition, createOutputPosition(stageName))) {
+            return CommandResult.getDefaultInstance();
+        }
+        commitCall(transaction, state, createLineage(command.getStream(), 0));
+        transaction.flushOutputs();
+        return result;
+    }
+
+    CommandResult runQuery(KeyValueReader partition, KeyedQuery query) {
+        String stageName = query.getStageName();
+        // A node opens no partition with a stage that it lacks, so a graph's only stage needs no lookup.
+        GraphVersion layout = stages.size() == 1 ? versions.ownVersion : versions.readVersion(partition);
+        StageVersion stage = StageVersions.findStage(layout, stageName);
+        if (stage.getNumber() == 0) {
+            return CommandResult.getDefaultInstance();
+        }
+        StageInvoker invoker = new StageInvoker(partition);
+        KeyedView view = new PrefixedView(
+                invoker,
+                query.getKey(),
+                PartitionLayout.createStatePrefix(layout, stage, query.getKey()),
+                () -> StageVersions.findStage(versions.readVersion(invoker), stageName)
+                        .getNumber());
+        return getStage(stageName).runQuery(invoker, view, query.getQuery());
+    }
+
+    private Optional<FailedItem> applyInput(StageTransaction transaction, PendingItem pending) {
+        String stageName = pending.getItem().getPosition().getVertexName();
+        StageTransaction.KeyState state =
+                transaction.openState(stageName, pending.getItem().getKey());
+        String exceptionClass = getStage(stageName).applyItem(transaction.invoker, state, pending);
+        if (exceptionClass != null) {
+            return Optional.of(FailedItemTable.addItem(transaction.partition, pending, exceptionClass));
+        }
+        commitCall(transaction, state, removeFailureNumber(pending.getLineage()));
+        return Optional.empty();
+    }
+
+    private void commitCall(StageTransaction transaction, StageTransaction.KeyState state, ItemLineage lineage) {
+        state.commitChanges();
+        changeListener.accept(state.getKey());
+        ItemLineage nextLineage = lineage;
+        if (state.result != null && !lineage.getResultToken().isEmpty()) {
+            passResult(transaction, state.getKey(), state.result, lineage);
+            nextLineage =
+                    lineage.toBuilder().clearResultKey().clearResultToken().build();
+        }
+        for (GraphItem item : state.emittedItems) {
+            addToOutbox(
+                    transaction,
+                    PendingItem.newBuilder()
+                            .setItem(item)
+                            .setLineage(nextLineage)
+                            .build());
+        }
+    }
+
+    private void passResult(StageTransaction transaction, String key, ByteString result, ItemLineage lineage) {
+        if (key.equals(lineage.getResultKey())) {
+            OutcomeTable.updateOutcome(
+                    transaction.partition, key, lineage.getResultToken(), outcome -> outcome.setResult(result));
+        } else {
+            GraphItem.Builder item = GraphItem.newBuilder()
+                    .setPosition(ItemPosition.newBuilder().setKind(ItemKind.REQUEST_RESULT))
+                    .setKey(lineage.getResultKey())
+                    .setValue(result);
+            addToOutbox(
+                    transaction,
+                    PendingItem.newBuilder().setItem(item).setLineage(lineage).build());
+        }
+    }
+
+    private void applyTrackedItems(
+            StageTransaction transaction, String key, RoutedItems routed, ByteString body, ItemLineage lineage) {
+        RequestTracking tracking = routed.getTracking();
+        if (OutcomeTable.readOutcome(transaction.partition, key, tracking.getToken()) != null) {
+            transaction.addRelease(key, body);
+            return;
+        }
+        OutcomeTable.addOutcome(
+                transaction.partition,
+                key,
+                tracking,
+                PartitionLayout.decodeMessageId(lineage).toString());
+        long earlierForwardedCount = forwardedCount;
+        applyItems(
+                transaction,
+                key,
+                routed,
+                body,
+                tracking.getAwaitsResult()
+                        ? lineage.toBuilder()
+                                .setResultKey(key)
+                                .setResultToken(tracking.getToken())
+                                .build()
+                        : lineage);
+        if (tracking.getAwaitsResult() && forwardedCount != earlierForwardedCount) {
+            OutcomeTable.updateOutcome(
+                    transaction.partition, key, tracking.getToken(), outcome -> outcome.setHasForwardedItems(true));
+        }
+    }
+
+    private void addToOutbox(StageTransaction transaction, PendingItem pending) {
+        int targetPartitionId = partitioner.applyAsInt(pending.getItem().getKey());
+        OutboxTable.addItem(transaction.partition, pending, targetPartitionId);
+        forwardedCount++;
+        outboxListener.onItemAdded(transaction.partitionId, pending.getItem().getPosition(), targetPartitionId);
+    }
+
+    private StageCalls<?> getStage(String stageName) {
+        return Objects.requireNonNull(stages.get(stageName));
+    }
+
+    private static boolean keepsKey(GraphItem item, String key) {
+        return !item.hasKey() || item.getKey().equals(key);
+    }
+
+    private static ItemLineage createLineage(StreamKey stream, long sequence) {
+        return ItemLineage.newBuilder()
+                .setNodeId(stream.getNodeId())
+                .setEpoch(stream.getEpoch())
+                .setSequence(sequence)
+                .build();
+    }
+
+    private static ItemLineage removeFailureNumber(ItemLineage lineage) {
+        return lineage.getFailureNumber() == 0
+                ? lineage
+                : lineage.toBuilder().clearFailureNumber().build();
+    }
+}

@@ -1,0 +1,175 @@
+package io.stageflow.cluster.queue;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.stageflow.cluster.delivery.OutboxSender;
+import io.stageflow.cluster.graph.proto.GraphItem;
+import io.stageflow.cluster.graph.proto.ItemKind;
+import io.stageflow.cluster.graph.proto.ItemPosition;
+import io.stageflow.cluster.graph.proto.PendingItem;
+import io.stageflow.cluster.graph.proto.RoutedItems;
+import io.stageflow.cluster.graph.proto.StoredRequest;
+import io.stageflow.cluster.io.AttemptJournal;
+import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.log.MessageLog;
+import io.stageflow.cluster.log.RecordContent;
+import io.stageflow.core.graph.BodyReference;
+import io.stageflow.core.graph.Codec;
+import io.stageflow.core.graph.Graph;
+import io.stageflow.core.graph.UnavailableException;
+import io.stageflow.core.scheduler.Priority;
+import io.stageflow.core.stage.GraphTraversal;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes the outputs of sources and keyed stages to the next keyed stages. An output on which an edge or a codec throws
+ * becomes one failed item. Owned by the event loop.
+ */
+public final class OutputRouter implements OutboxSender.ItemRouter {
+    private static final Logger LOGGER = LoggerFactory.getLogger(OutputRouter.class);
+    private static final int LOGGED_FRAME_COUNT = 6;
+
+    /** Room for the stage name and the key of an item of the largest size. */
+    private static final int MAX_ROUTING_BYTES = 4096;
+
+    private final Graph<?> graph;
+    private final StatelessPipeline pipeline;
+    private final MessageLog log;
+    private final AttemptJournal attempts;
+
+    public OutputRouter(Graph<?> graph, StatelessPipeline pipeline, MessageLog log, AttemptJournal attempts) {
+        this.graph = graph;
+        this.pipeline = pipeline;
+        this.log = log;
+        this.attempts = attempts;
+    }
+
+    /** Never fails. */
+    public CompletableFuture<RoutedItems> routeRequest(GraphRequest request, RecordContent content) {
+        StoredRequest stored = request.stored();
+        return routeOutput(stored.getSourceName(), request.input(), stored.getInput(), content, false)
+                .thenApply(items -> addTracking(items, stored));
+    }
+
+    /** Routes a record that was read from the log. */
+    public CompletableFuture<RoutedItems> routeStoredRecord(RecordContent content, boolean usesFallback) {
+        StoredRequest stored = Codec.decodeTrusted(StoredRequest::parseFrom, content.input());
+        return routeEncodedOutput(findSourceName(stored), stored.getInput(), content, usesFallback)
+                .thenApply(items -> addTracking(items, stored));
+    }
+
+    @Override
+    public CompletableFuture<List<RoutedItems>> routeItems(
+            String channelName, long startSequence, List<PendingItem> items) {
+        ItemPosition position = items.getFirst().getItem().getPosition();
+        if (position.getKind() != ItemKind.VERTEX_OUTPUT) {
+            return CompletableFuture.completedFuture(items.stream()
+                    .map(pending ->
+                            RoutedItems.newBuilder().addItems(pending.getItem()).build())
+                    .toList());
+        }
+        long endSequence = attempts.selectEndSequence(channelName, startSequence, startSequence + items.size());
+        boolean usesFallback = attempts.isFatal(channelName, startSequence);
+        Supplier<CompletableFuture<List<RoutedItems>>> task = () -> Futures.collectResults(items.stream()
+                .limit(endSequence - startSequence)
+                .map(pending -> log.readContent(
+                                new BodyReference(pending.getBodyReference().toByteArray()), Priority.ACCEPTED)
+                        .thenCompose(content -> routeEncodedOutput(
+                                position.getVertexName(), pending.getItem().getValue(), content, usesFallback))
+                        .exceptionallyCompose(failure -> UnavailableException.isPermanentLoss(failure)
+                                ? CompletableFuture.completedFuture(createFailedItem(
+                                        position.getVertexName(),
+                                        pending.getItem().getValue(),
+                                        failure))
+                                : CompletableFuture.failedFuture(failure)))
+                .toList());
+        boolean callsStages = graph.listEdgesFrom(position.getVertexName()).stream()
+                .anyMatch(edge -> edge.to() instanceof Graph.StatelessVertex);
+        return callsStages ? attempts.runAttempt(channelName, startSequence, endSequence, task) : task.get();
+    }
+
+    private String findSourceName(StoredRequest stored) {
+        try {
+            return stored.getSourceName().isEmpty()
+                    ? graph.selectSourceName(stored.getInput().toByteArray())
+                    : stored.getSourceName();
+        } catch (IOException | RuntimeException _) {
+            return graph.source().name(); // Its codec throws again, and the request becomes a failed item.
+        }
+    }
+
+    private CompletableFuture<RoutedItems> routeEncodedOutput(
+            String vertexName, ByteString encodedOutput, RecordContent content, boolean usesFallback) {
+        Object output;
+        try {
+            output = graph.findOutputCodec(vertexName).orElseThrow().decode(encodedOutput.toByteArray());
+        } catch (IOException | RuntimeException failure) {
+            return CompletableFuture.completedFuture(createFailedItem(vertexName, encodedOutput, failure));
+        }
+        return log.hasUnreadableChunk(content)
+                .thenCompose(isUnreadable ->
+                        routeOutput(vertexName, output, encodedOutput, content, usesFallback || isUnreadable));
+    }
+
+    /** Items that are too large for one operation are computed again from the stages' fallbacks. */
+    private CompletableFuture<RoutedItems> routeOutput(
+            String vertexName, Object output, ByteString encodedOutput, RecordContent content, boolean usesFallback) {
+        return GraphTraversal.computeKeyedInputs(
+                        graph,
+                        vertexName,
+                        output,
+                        (vertex, input) -> pipeline.callStage(vertex.name(), input, content, usesFallback))
+                .thenCompose(inputs -> {
+                    RoutedItems items = encodeInputs(inputs);
+                    if (items.getSerializedSize() <= Graph.MAX_ITEM_SIZE_BYTES + MAX_ROUTING_BYTES) {
+                        return CompletableFuture.completedFuture(items);
+                    }
+                    if (usesFallback) {
+                        throw new IllegalArgumentException("the items have sizeBytes=" + items.getSerializedSize());
+                    }
+                    return routeOutput(vertexName, output, encodedOutput, content, true);
+                })
+                .exceptionally(failure -> createFailedItem(vertexName, encodedOutput, failure));
+    }
+
+    private static RoutedItems encodeInputs(List<GraphTraversal.KeyedInput> inputs) {
+        RoutedItems.Builder items = RoutedItems.newBuilder();
+        for (GraphTraversal.KeyedInput input : inputs) {
+            GraphItem.Builder item = GraphItem.newBuilder()
+                    .setPosition(ItemPosition.newBuilder().setVertexName(input.stageName()))
+                    .setValue(UnsafeByteOperations.unsafeWrap(input.value()));
+            items.addItems(input.key() == null ? item : item.setKey(input.key()));
+        }
+        return items.build();
+    }
+
+    private static RoutedItems addTracking(RoutedItems items, StoredRequest request) {
+        return request.hasTracking()
+                ? items.toBuilder().setTracking(request.getTracking()).build()
+                : items;
+    }
+
+    private static RoutedItems createFailedItem(String vertexName, ByteString encodedOutput, Throwable failure) {
+        Throwable cause = Futures.unwrapFailure(failure);
+        // The exception's message may quote the item, which must stay out of logs.
+        LOGGER.warn(
+                "An output of vertex={} is kept as a failed item after {} at {}",
+                vertexName,
+                cause.getClass().getName(),
+                Stream.of(cause.getStackTrace()).limit(LOGGED_FRAME_COUNT).toList());
+        return RoutedItems.newBuilder()
+                .addItems(GraphItem.newBuilder()
+                        .setPosition(ItemPosition.newBuilder()
+                                .setKind(ItemKind.VERTEX_OUTPUT)
+                                .setVertexName(vertexName))
+                        .setValue(encodedOutput)
+                        .setExceptionClass(cause.getClass().getName()))
+                .build();
+    }
+}
