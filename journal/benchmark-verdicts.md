@@ -26,5 +26,6 @@ balance of messages. Retries go to a random node, which is the harder case for a
 ## Postponed mailbox writes
 
 No metric counts them, and the first release has to be measured too. The benchmark forces them from outside, with a
-subscription change, and repeats the change as a control. The second change finds the mailbox cached, so the charge errs
-on the high side.
+subscription change. The first control was a second change of the same mailbox, which gave 227 µs per message on the
+release. That was a wrong guess: the second change finds the mailbox cached, so the difference also charged the reads that
+any first command has. The control is now the same change in mailboxes without mail.

@@ -7,14 +7,15 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Measures the mailbox writes that the nodes postpone until a mailbox next changes. It changes a subscription in each
- * of a sample of mailboxes twice, in alternating rounds. Only the first change has postponed writes to complete, so the
- * difference in CPU time is their cost.
+ * Measures the mailbox writes that the nodes postpone until a mailbox next changes. It changes a subscription in
+ * mailboxes with mail and in mailboxes without, in alternating rounds. The difference in CPU time is the cost of those
+ * writes.
  */
 final class PostponedWrites {
     private static final int ROUND_COUNT = 7;
@@ -37,11 +38,22 @@ final class PostponedWrites {
         int roundSize = Math.min(
                 mailboxes.size() / ROUND_COUNT,
                 MAILBOXES_PER_ROUND_AND_NODE * run.monitor.cluster().nodes().size());
+        Set<Integer> usedMailboxes = Set.copyOf(mailboxes);
+        int interval = Math.max(1, run.options.mailboxCheckInterval);
+        List<Integer> emptyMailboxes = new SplittableRandom(run.options.generatorIndex)
+                .ints(100L * ROUND_COUNT * roundSize, 0, run.monitor.cluster().mailboxCount() / interval)
+                .map(index -> index * interval)
+                .filter(mailbox -> !usedMailboxes.contains(mailbox))
+                .distinct()
+                .limit((long) ROUND_COUNT * roundSize)
+                .boxed()
+                .toList();
+        roundSize = emptyMailboxes.size() / ROUND_COUNT;
         double[] secondsByRound = new double[ROUND_COUNT];
         for (int round = 0; round < ROUND_COUNT; round++) {
             List<Integer> sample = mailboxes.subList(round * roundSize, (round + 1) * roundSize);
-            secondsByRound[round] =
-                    measureCommand(run, sample, "UNSUBSCRIBE Junk") - measureCommand(run, sample, "SUBSCRIBE Junk");
+            secondsByRound[round] = measureCommand(run, sample)
+                    - measureCommand(run, emptyMailboxes.subList(round * roundSize, (round + 1) * roundSize));
         }
         // The median leaves out the rounds that met a compaction or cold code.
         Arrays.sort(secondsByRound);
@@ -49,17 +61,18 @@ final class PostponedWrites {
                 Math.max(0, secondsByRound[ROUND_COUNT / 2]) / run.group.reduceNumbers(roundSize, Double::sum);
         double secondsPerMessage = secondsPerMailbox
                 * run.group.reduceNumbers(mailboxes.size(), Double::sum)
-                * Math.max(1, run.options.mailboxCheckInterval)
+                * interval
                 / run.group.reduceNumbers((double) run.countAcceptedMessages(), Double::sum);
         run.addFigure("postponed_write_micros_per_message", 1e6 * secondsPerMessage);
         return secondsPerMessage;
     }
 
-    /** Returns the nodes' CPU time, without their JIT compilers, for {@code command} in each of {@code mailboxes}. */
-    private static double measureCommand(BenchRun run, List<Integer> mailboxes, String command)
+    /** Returns the nodes' CPU time, without their JIT compilers, for one change in each of {@code mailboxes}. */
+    private static double measureCommand(BenchRun run, List<Integer> mailboxes)
             throws IOException, InterruptedException {
         double startSeconds = readCpuSeconds(run);
-        MailboxVisitor.visitMailboxes(run.monitor.cluster(), mailboxes, (client, _) -> client.runCommand(command));
+        MailboxVisitor.visitMailboxes(
+                run.monitor.cluster(), mailboxes, (client, _) -> client.runCommand("UNSUBSCRIBE Junk"));
         run.group.awaitMembers();
         return run.group.reduceNumbers(readCpuSeconds(run) - startSeconds, Double::sum);
     }
