@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,14 @@ final class SignatureMatcher {
 
     private static final int SMALL_INDEX_WINDOW_COUNT = 4096;
     private static final int MAX_ANCHOR_OFFSET = 256;
+
+    /** Four bits each. Rotating one takes fewer instructions than setting four bits. */
+    private static final long[] FILTER_PATTERNS = new SplittableRandom(0)
+            .longs()
+            .map(bits -> 1 | (1L << bits) | (1L << (bits >> 6)) | (1L << (bits >> 12)))
+            .filter(pattern -> Long.bitCount(pattern) == 4)
+            .limit(256)
+            .toArray();
 
     private final Signature[] signatures;
     private final int stride;
@@ -56,16 +65,31 @@ final class SignatureMatcher {
     /** Returns a signature that lies wholly in {@code bytes[start, end)}, or null. */
     @Nullable
     Signature findSignature(byte[] bytes, int start, int end) {
-        for (int offset = start; offset <= end - Long.BYTES; offset += stride) {
-            long hash = hashWindow(ByteSearch.readWord(bytes, offset));
-            if ((computeFilterBits(hash) & ~filter[computeFilterIndex(filter, hash)]) == 0) {
-                Signature match = verifyWindow(bytes, start, end, offset);
-                if (match != null) {
-                    return match;
-                }
+        int lastOffset = end - Long.BYTES;
+        for (int offset = findCandidate(bytes, start, lastOffset);
+                offset <= lastOffset;
+                offset = findCandidate(bytes, offset + stride, lastOffset)) {
+            Signature match = verifyWindow(bytes, start, end, offset);
+            if (match != null) {
+                return match;
             }
         }
         return null;
+    }
+
+    /** Returns the offset of the first window that passes the filter, or one above {@code lastOffset}. */
+    private int findCandidate(byte[] bytes, int start, int lastOffset) {
+        long[] words = filter;
+        int step = stride;
+        int windowCount = Math.max(0, Math.floorDiv(lastOffset - start, step) + 1);
+        int index = 0;
+        for (; index < windowCount; index++) {
+            long hash = hashWindow(ByteSearch.readWord(bytes, start + index * step));
+            if ((computeFilterBits(hash) & ~words[computeFilterIndex(words, hash)]) == 0) {
+                break;
+            }
+        }
+        return start + index * step;
     }
 
     private @Nullable Signature verifyWindow(byte[] bytes, int start, int end, int offset) {
@@ -109,6 +133,6 @@ final class SignatureMatcher {
     }
 
     private static long computeFilterBits(long hash) {
-        return (1L << (hash >>> 58)) | (1L << (hash >>> 52)) | (1L << (hash >>> 46)) | (1L << (hash >>> 40));
+        return Long.rotateLeft(FILTER_PATTERNS[(int) (hash >>> 56)], (int) (hash >>> 50));
     }
 }

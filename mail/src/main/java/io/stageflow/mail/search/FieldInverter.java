@@ -182,10 +182,15 @@ final class FieldInverter {
             int offset = bounds[2 * index];
             int length = getLength(bounds, index);
             long head = TermBytes.readHead(text, offset, length);
-            long tag = createTag(text, offset, length);
             heads[index] = head;
-            tags[index] = tag;
-            firstSlots[index] = computeHash(head, tag, text, offset, length) & mask;
+            if (length <= Long.BYTES) {
+                tags[index] = 0;
+                firstSlots[index] = computeHash(head, 0, text, offset, 0) & mask;
+            } else {
+                long tag = createTag(text, offset, length);
+                tags[index] = tag;
+                firstSlots[index] = computeHash(head, tag, text, offset, length) & mask;
+            }
         }
     }
 
