@@ -11,13 +11,22 @@ public final class ByteSearch {
     private static final long LOW_BITS = 0x0101010101010101L;
     private static final long HIGH_BITS = LOW_BITS << 7;
 
+    /** The compiler vectorizes only loops without an early exit, so long searches test blocks of this size. */
+    private static final int BLOCK_BYTES = 2048;
+
+    /** A search reads this many bytes before its first block, because a near match would waste that block. */
+    private static final int NEAR_BYTES = 64;
+
     private ByteSearch() {}
 
     /** Returns the index of the first {@code firstByte} that follows an LF, or {@code end}. */
     public static int findLineStartingWith(byte[] bytes, int start, int end, char firstByte) {
-        int index = start;
-        while (index < end - Long.BYTES && markPairs(bytes, index, '\n', firstByte) == 0) {
-            index += Long.BYTES;
+        int index = skipWords(bytes, start, Math.min(end, start + NEAR_BYTES + 1), firstByte);
+        if (index == start + NEAR_BYTES) {
+            while (index < end - BLOCK_BYTES && !hasLineStart(bytes, index, index + BLOCK_BYTES, firstByte)) {
+                index += BLOCK_BYTES;
+            }
+            index = skipWords(bytes, index, end, firstByte);
         }
         while (index + 1 < end && (bytes[index] != '\n' || bytes[index + 1] != firstByte)) {
             index++;
@@ -64,18 +73,7 @@ public final class ByteSearch {
     }
 
     public static boolean isAscii(byte[] bytes, int start, int end) {
-        long union = 0;
-        int index = start;
-        for (; index <= end - 4 * Long.BYTES && (union & HIGH_BITS) == 0; index += 4 * Long.BYTES) {
-            union = readWord(bytes, index)
-                    | readWord(bytes, index + 8)
-                    | readWord(bytes, index + 16)
-                    | readWord(bytes, index + 24);
-        }
-        for (; index < end && (union & HIGH_BITS) == 0; index++) {
-            union = bytes[index];
-        }
-        return (union & HIGH_BITS) == 0;
+        return isAsciiBlock(bytes, start, Math.min(end, start + NEAR_BYTES)) && isAsciiBlock(bytes, start, end);
     }
 
     /** Whether there are at least 9 bytes, no 8-bit byte and no {@code =?}. */
@@ -89,6 +87,35 @@ public final class ByteSearch {
             marks |= markEncodings(bytes, index);
         }
         return (marks & HIGH_BITS) == 0;
+    }
+
+    private static boolean isAsciiBlock(byte[] bytes, int start, int end) {
+        long union = 0;
+        int wordsEnd = end - (end - start) % Long.BYTES;
+        for (int index = start; index < wordsEnd; index += Long.BYTES) {
+            union |= readWord(bytes, index) & HIGH_BITS;
+        }
+        for (int index = wordsEnd; index < end; index++) {
+            union |= bytes[index] & HIGH_BITS;
+        }
+        return union == 0;
+    }
+
+    /** Skips groups of eight bytes in which no LF precedes {@code firstByte}. */
+    private static int skipWords(byte[] bytes, int start, int end, char firstByte) {
+        int index = start;
+        while (index < end - Long.BYTES && markPairs(bytes, index, '\n', firstByte) == 0) {
+            index += Long.BYTES;
+        }
+        return index;
+    }
+
+    private static boolean hasLineStart(byte[] bytes, int start, int end, char firstByte) {
+        long marks = 0;
+        for (int index = start; index < end; index += Long.BYTES) {
+            marks |= markPairs(bytes, index, '\n', firstByte);
+        }
+        return marks != 0;
     }
 
     private static long markEncodings(byte[] bytes, int index) {

@@ -1,5 +1,6 @@
 package io.stageflow.mail.score;
 
+import io.stageflow.mail.mime.AsciiSplitter;
 import io.stageflow.mail.mime.HeaderField;
 import io.stageflow.mail.mime.MimeHandler;
 import io.stageflow.mail.mime.MimePart;
@@ -20,6 +21,11 @@ final class FeatureExtractor implements MimeHandler {
     private final FeatureSet features = new FeatureSet();
     private final WordHasher words = new WordHasher(features);
     private final Consumer<Rule> ruleMatches = this::addRule;
+
+    /** Joins the short chunks between links, because each call of the hasher has a fixed cost. */
+    private final char[] pendingText = new char[AsciiSplitter.BLOCK_LENGTH];
+
+    private int pendingLength;
     private int remainingTextLength;
     private boolean hasPlainText;
 
@@ -30,6 +36,7 @@ final class FeatureExtractor implements MimeHandler {
     FeatureSet startMessage() {
         words.endText(TEXT_NAMESPACE);
         features.clear();
+        pendingLength = 0;
         remainingTextLength = MAX_TEXT_LENGTH;
         hasPlainText = false;
         lastLinkPrefix = "";
@@ -66,12 +73,19 @@ final class FeatureExtractor implements MimeHandler {
     public void onText(char[] text, int offset, int length) {
         int usedLength = Math.min(length, remainingTextLength);
         remainingTextLength -= usedLength;
-        words.addText(TEXT_NAMESPACE, text, offset, offset + usedLength);
+        if (pendingLength + usedLength <= pendingText.length) {
+            System.arraycopy(text, offset, pendingText, pendingLength, usedLength);
+            pendingLength += usedLength;
+        } else {
+            flushText();
+            words.addText(TEXT_NAMESPACE, text, offset, offset + usedLength);
+        }
     }
 
     @Override
     public void onLink(String url) {
         if (lastLinkPrefix.isEmpty() || !url.startsWith(lastLinkPrefix)) {
+            flushText();
             String authority = Rule.checkUrl(url, ruleMatches);
             words.addString(LINK_NAMESPACE, authority);
             int prefixLength = url.indexOf("://") + "://".length() + authority.length() + 1;
@@ -81,7 +95,13 @@ final class FeatureExtractor implements MimeHandler {
 
     @Override
     public void endPart() {
+        flushText();
         words.endText(TEXT_NAMESPACE);
+    }
+
+    private void flushText() {
+        words.addText(TEXT_NAMESPACE, pendingText, 0, pendingLength);
+        pendingLength = 0;
     }
 
     private void addRule(Rule rule) {

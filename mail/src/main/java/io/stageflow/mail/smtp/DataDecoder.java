@@ -44,7 +44,11 @@ final class DataDecoder {
             isAtLineStart = bytes[runEnd - 1] == '\n'
                     && (runEnd - index == 1 ? endsWithCarriageReturn : bytes[runEnd - 2] == '\r');
             endsWithCarriageReturn = bytes[runEnd - 1] == '\r';
-            output.writeBytes(bytes, index, runEnd - index);
+            if (index == output.arrayOffset() + output.writerIndex()) {
+                output.writerIndex(runEnd - output.arrayOffset()); // No dot was removed, so nothing moves.
+            } else {
+                output.writeBytes(bytes, index, runEnd - index);
+            }
             input.skipBytes(runEnd - index);
             index = runEnd;
         }
