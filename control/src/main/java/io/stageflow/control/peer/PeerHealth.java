@@ -6,6 +6,7 @@ import static io.stageflow.control.ControlSettings.LOOP_WAITS_PER_REQUEST;
 import static io.stageflow.control.ControlSettings.REMOTE_COST_FACTOR;
 import static io.stageflow.control.ControlSettings.SIGNIFICANT_DELAY_NANOS;
 import static io.stageflow.control.ControlSettings.SLOW_DELAY_FACTOR;
+import static io.stageflow.control.ControlSettings.STARVATION_DELAY_NANOS;
 import static io.stageflow.control.ControlSettings.UNRESPONSIVE_LATENCY_NANOS;
 
 import io.stageflow.control.load.NodeLoad;
@@ -121,6 +122,11 @@ public final class PeerHealth {
         return slowFlag.isSet();
     }
 
+    /** Whether this node is slow, and its CPU is a cause. */
+    public boolean isLocalCpuSlow() {
+        return isLocalNodeSlow() && (double) localReport.cpuDelayNanos() > SIGNIFICANT_DELAY_NANOS;
+    }
+
     /** Whether this node has less spare CPU than its partners even now, after the work that it has shed so far. */
     public boolean hasExcessLoad() {
         return busyFlag.isCausePersistent();
@@ -156,12 +162,12 @@ public final class PeerHealth {
                         .min()
                         .orElse(0),
                 cpuNanos);
-        boolean isSlow =
-                ((load.isStarved() || isStalled) && exceedsMedian(cpuNanos, report -> (double) report.cpuDelayNanos()))
-                        || exceedsMedian(diskNanos, report -> (double) report.diskDelayNanos())
-                        || exceedsMedian(networkNanos, report -> (double) report.networkDelayNanos());
-        // Starvation has persisted already. A stalled node has few ticks, so two stalls in a row suffice.
-        slowFlag.recordTick(isSlow, isStalled || load.isStarved() ? CONDITION_ONSET_TICKS / 2 : 1);
+        boolean lacksCpu = load.isStarved() || cpuNanos > STARVATION_DELAY_NANOS;
+        boolean isSlow = (lacksCpu && exceedsMedian(cpuNanos, report -> (double) report.cpuDelayNanos()))
+                || exceedsMedian(diskNanos, report -> (double) report.diskDelayNanos())
+                || exceedsMedian(networkNanos, report -> (double) report.networkDelayNanos());
+        // A node that lacks CPU has few ticks, so two in a row suffice.
+        slowFlag.recordTick(isSlow, lacksCpu ? CONDITION_ONSET_TICKS / 2 : 1);
         // The lower quartile still finds spare CPU when half of the nodes lack it.
         busyFlag.recordTick(
                 isSlow

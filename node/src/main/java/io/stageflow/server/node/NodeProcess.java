@@ -65,13 +65,13 @@ public final class NodeProcess {
             node.start();
             eraser.deleteDamagedStoresAfterCatchUp();
             new ProcessMetrics(environment).registerMetrics(nodeSettings);
-            CompilerPriority compilerPriority = new CompilerPriority();
+            ThreadPriorities priorities = new ThreadPriorities();
             environment
                     .getEventLoop()
                     .scheduleRepeatedly(
                             Membership.HEARTBEAT_INTERVAL,
-                            () -> compilerPriority.updatePriority(
-                                    node.getMembership().isLocalNodeCpuStarved()));
+                            () -> priorities.updatePriorities(
+                                    node.getMembership().getPeerHealth().isLocalCpuSlow()));
             return new Application.Services<>(
                     node,
                     createFrontEndLoops(environment),

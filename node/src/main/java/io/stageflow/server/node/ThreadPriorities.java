@@ -1,0 +1,112 @@
+package io.stageflow.server.node;
+
+import java.io.File;
+import java.io.IOException;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandleProxies;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * While the node lacks CPU, lowers the priority of the threads that no other node and no accepted message waits for.
+ * The kernel would otherwise give each of them as much time as the event loop, which sends heartbeats, votes and
+ * commits. Owned by the event loop.
+ *
+ * <p>A process that may not raise a priority again lowers only the optimizing JIT compiler, for good. Starvation takes
+ * new branches, whose compilation lasts minutes.
+ */
+public final class ThreadPriorities {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ThreadPriorities.class);
+    private static final int PRIO_PROCESS = 0;
+    private static final int CALLING_THREAD_ID = 0;
+    private static final int MAX_NICE_VALUE = 19;
+    private static final int PERMANENT_NICE_VALUE = 10;
+    /** Among the fields of {@code /proc/PID/stat} that follow the name. */
+    private static final int NICE_FIELD_INDEX = 16;
+
+    private static final Pattern COMPILER_THREADS = Pattern.compile("C2 Compiler");
+    /** The fork-join pools run the virtual threads of this node's own clients. */
+    private static final Pattern NONESSENTIAL_THREADS =
+            Pattern.compile("C2 Compiler|ForkJoinPool|worker-low|index|rocksdb");
+
+    /** {@code setpriority(2)}, which on Linux applies to one thread. */
+    public interface PrioritySetter {
+        int setPriority(int which, int threadId, int niceValue);
+    }
+
+    @SuppressWarnings("restricted") // The launcher enables native access.
+    private final PrioritySetter setter = MethodHandleProxies.asInterfaceInstance(
+            PrioritySetter.class,
+            Linker.nativeLinker()
+                    .downcallHandle(
+                            Linker.nativeLinker().defaultLookup().findOrThrow("setpriority"),
+                            FunctionDescriptor.of(
+                                    ValueLayout.JAVA_INT,
+                                    ValueLayout.JAVA_INT,
+                                    ValueLayout.JAVA_INT,
+                                    ValueLayout.JAVA_INT)));
+
+    final boolean canRestorePriorities;
+    /** The original nice values of the threads that were seen during the current shortage. */
+    private final Map<Integer, Integer> niceValuesByThreadId = new HashMap<>();
+
+    ThreadPriorities() {
+        canRestorePriorities = CompletableFuture.supplyAsync(
+                        () -> setter.setPriority(PRIO_PROCESS, CALLING_THREAD_ID, MAX_NICE_VALUE) == 0
+                                && setter.setPriority(PRIO_PROCESS, CALLING_THREAD_ID, 0) == 0,
+                        task -> Thread.ofPlatform().start(task))
+                .join();
+    }
+
+    void updatePriorities(boolean lacksCpu) {
+        if (lacksCpu) {
+            listThreadIds().stream()
+                    .filter(threadId -> !niceValuesByThreadId.containsKey(threadId))
+                    .forEach(this::lowerPriority);
+        } else if (!niceValuesByThreadId.isEmpty()) {
+            // The id of a thread that has ended may belong to another process by now.
+            niceValuesByThreadId.keySet().retainAll(listThreadIds());
+            niceValuesByThreadId.forEach((threadId, value) -> setter.setPriority(PRIO_PROCESS, threadId, value));
+            niceValuesByThreadId.clear();
+        }
+    }
+
+    private void lowerPriority(int threadId) {
+        try {
+            String status =
+                    Files.readString(Path.of("/proc/self/task/" + threadId + "/stat"), StandardCharsets.ISO_8859_1);
+            niceValuesByThreadId.put(threadId, parseNiceValue(status));
+            if ((canRestorePriorities ? NONESSENTIAL_THREADS : COMPILER_THREADS)
+                    .matcher(status)
+                    .find()) {
+                setter.setPriority(
+                        PRIO_PROCESS, threadId, canRestorePriorities ? MAX_NICE_VALUE : PERMANENT_NICE_VALUE);
+            }
+        } catch (IOException exception) {
+            LOGGER.debug("threadId={} ended while its status was read: {}", threadId, exception.toString());
+        }
+    }
+
+    static int parseNiceValue(String status) {
+        return Integer.parseInt(status.substring(status.lastIndexOf(')') + 2).split(" ", -1)[NICE_FIELD_INDEX]);
+    }
+
+    /** Returns no thread if the process has no file descriptor left. */
+    private static List<Integer> listThreadIds() {
+        return Stream.of(Objects.requireNonNullElse(new File("/proc/self/task").list(), new String[0]))
+                .map(Integer::valueOf)
+                .toList();
+    }
+}

@@ -1,0 +1,32 @@
+package io.stageflow.server.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.Test;
+
+class ThreadPrioritiesTest {
+    @Test
+    void lowersOnlyNonessentialThreadsAndRestoresThem() throws Exception {
+        ThreadPriorities priorities = new ThreadPriorities();
+        assumeTrue(priorities.canRestorePriorities, "RLIMIT_NICE is below 20");
+        Callable<Integer> readNiceValue =
+                () -> ThreadPriorities.parseNiceValue(Files.readString(Path.of("/proc/thread-self/stat")));
+        try (ExecutorService executor = Executors.newSingleThreadExecutor(
+                Thread.ofPlatform().name("worker-low").factory())) {
+            int niceValue = executor.submit(readNiceValue).get();
+
+            priorities.updatePriorities(true);
+            assertThat(executor.submit(readNiceValue).get()).isEqualTo(19);
+            assertThat(readNiceValue.call()).isEqualTo(niceValue);
+
+            priorities.updatePriorities(false);
+            assertThat(executor.submit(readNiceValue).get()).isEqualTo(niceValue);
+        }
+    }
+}
