@@ -28,6 +28,9 @@ public record NodeFaults(LocalCluster cluster, SplittableRandom random) {
 
     public void injectFault(Kind kind, int nodeId, Duration outage) throws IOException, InterruptedException {
         List<Integer> nodeIds = List.of(nodeId);
+        if (cluster.findNodes(nodeIds).isEmpty()) {
+            return; // The generator on the machine of nodeId injects the fault.
+        }
         if (kind == Kind.PAUSE) {
             pauseNodes(nodeIds, outage);
             return;

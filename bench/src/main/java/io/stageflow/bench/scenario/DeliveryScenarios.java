@@ -193,6 +193,7 @@ final class DeliveryScenarios {
                 kind.name().toLowerCase(Locale.ROOT) + "_" + nodeId,
                 () -> {
                     faults.injectFault(kind, nodeId, outage);
+                    run.group.awaitMembers();
                     run.monitor.waitUntilRepaired();
                 },
                 generator);
