@@ -17,6 +17,14 @@ public interface Body {
     /** Returns the whole body without a copy, or null if it is not in memory. */
     byte @Nullable [] getBytesIfInMemory();
 
+    /**
+     * Like {@link #getBytesIfInMemory}, but the result may end after {@code minLength} bytes or later, if that saves
+     * decompressing the rest.
+     */
+    default byte @Nullable [] getPrefixIfInMemory(int minLength) {
+        return getBytesIfInMemory();
+    }
+
     /** Reads {@code length} bytes at {@code offset}, or fewer at the end of the body. Never blocks. */
     CompletableFuture<byte[]> readRange(long offset, int length);
 

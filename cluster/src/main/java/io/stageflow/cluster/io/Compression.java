@@ -40,9 +40,17 @@ public enum Compression {
 
     /** Decompresses {@code source} from {@code offset} to its end, which must yield {@code sizeBytes}. */
     public byte[] decompressBytes(byte[] source, int offset, int sizeBytes) throws IOException {
-        byte[] target = new byte[sizeBytes];
+        return decompressPrefix(source, offset, sizeBytes, sizeBytes);
+    }
+
+    /** Returns the result of {@link #decompressBytes}, or a prefix of it that has at least {@code minLength} bytes. */
+    public byte[] decompressPrefix(byte[] source, int offset, int sizeBytes, int minLength) throws IOException {
         int length = source.length - offset;
         try {
+            if (this == ZSTD && minLength < ZstdCodec.measureLeadingText(source, offset) && minLength < sizeBytes) {
+                return ZSTD_CODECS.callWithContext(codec -> codec.decompressLeadingText(source, offset, sizeBytes));
+            }
+            byte[] target = new byte[sizeBytes];
             int actualSizeBytes = switch (this) {
                 case NONE -> {
                     System.arraycopy(source, offset, target, 0, Math.min(length, sizeBytes));

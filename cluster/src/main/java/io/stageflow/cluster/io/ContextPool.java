@@ -1,8 +1,8 @@
 package io.stageflow.cluster.io;
 
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.function.ToIntFunction;
 
 /**
  * Reuses contexts whose native memory the garbage collector does not free. It has one per concurrent call, whereas a
@@ -16,11 +16,11 @@ final class ContextPool<T> {
         this.factory = factory;
     }
 
-    int callWithContext(ToIntFunction<T> function) {
+    <R> R callWithContext(Function<T, R> function) {
         T idleContext = idleContexts.pollFirst();
         T context = idleContext != null ? idleContext : factory.get();
         try {
-            return function.applyAsInt(context);
+            return function.apply(context);
         } finally {
             idleContexts.addFirst(context);
         }

@@ -1,11 +1,14 @@
 package io.stageflow.cluster.io;
 
+import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import io.stageflow.core.util.Base64Block;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.Objects;
 
 /**
  * zstd that stores runs of base64 lines decoded, which is smaller and several times faster than their entropy coding.
@@ -63,6 +66,24 @@ final class ZstdCodec {
             throw new IllegalArgumentException(
                     "the table of base64 runs does not match sizeBytes=" + target.length, exception);
         }
+    }
+
+    /** Returns the length of the text before the first run of the compressed {@code source}, or 0 without a run. */
+    static int measureLeadingText(byte[] source, int offset) {
+        ByteBuffer runs = ByteBuffer.wrap(source).order(ByteOrder.LITTLE_ENDIAN);
+        return source.length - offset >= RUN_TABLE_OFFSET + Integer.BYTES && runs.getInt(offset) == RUN_TABLE_MAGIC
+                ? runs.getInt(offset + RUN_TABLE_OFFSET)
+                : 0;
+    }
+
+    /** Returns the text before the first run of {@code source}, whose content has {@code sizeBytes}. */
+    byte[] decompressLeadingText(byte[] source, int offset, int sizeBytes) {
+        int runsOffset = offset + (int) Zstd.findFrameCompressedSize(source, offset);
+        int textOffset = runsOffset + (int) Zstd.findFrameCompressedSize(source, runsOffset);
+        reserveBuffer(sizeBytes);
+        int textLength =
+                decompressor.decompressByteArray(buffer, 0, sizeBytes, source, textOffset, source.length - textOffset);
+        return Arrays.copyOf(buffer, Objects.checkIndex(measureLeadingText(source, offset), textLength + 1));
     }
 
     /**

@@ -66,15 +66,18 @@ public final class RecordCodec {
     /** Decodes an intact record. */
     public static RecordContent decodeRecord(byte[] record) {
         RecordHeader header = decodeHeader(record);
-        List<BodyReference> chunks = header.getChunkReferencesList().stream()
-                .map(chunk -> new BodyReference(chunk.toByteArray()))
-                .toList();
         return new RecordContent(
                 header.getPredecessorSequence(),
                 header.getKeysList(),
                 decodeRequest(header),
-                chunks,
+                listChunks(header),
                 decodeTail(record));
+    }
+
+    public static List<BodyReference> listChunks(RecordHeader header) {
+        return header.getChunkReferencesList().stream()
+                .map(chunk -> new BodyReference(chunk.toByteArray()))
+                .toList();
     }
 
     public static RecordHeader decodeHeader(byte[] record) {
@@ -91,11 +94,17 @@ public final class RecordCodec {
     }
 
     public static byte[] decodeTail(byte[] record) {
+        return decodeTail(record, Body.CHUNK_SIZE_BYTES);
+    }
+
+    /** Returns the tail, or a prefix of it that has at least {@code minLength} bytes. */
+    public static byte[] decodeTail(byte[] record, int minLength) {
         RecordHeader header = decodeHeader(record);
         try {
             return COMPRESSIONS
                     .get(header.getCompression())
-                    .decompressBytes(record, PREFIX_SIZE_BYTES + getHeaderSize(record), header.getTailSize());
+                    .decompressPrefix(
+                            record, PREFIX_SIZE_BYTES + getHeaderSize(record), header.getTailSize(), minLength);
         } catch (IOException exception) {
             throw new IllegalStateException("a record with a correct checksum has a malformed tail", exception);
         }

@@ -315,7 +315,8 @@ public final class KeyedStateMachine implements GroupStateMachine {
             return NO_RESULT;
         }
         byte[] resultKey = createCommandKey(stream, command.getCommandId());
-        byte[] storedResult = state.get(resultKey);
+        // An earlier application of this command would have raised lowestPendingId.
+        byte[] storedResult = command.getLowestPendingId() > lowestPendingId ? null : state.get(resultKey);
         if (storedResult != null) {
             return storedResult;
         }

@@ -15,7 +15,7 @@ class ContextPoolTest {
                     .join();
         }
         assertThat(contextCount).hasValue(1);
-        assertThat(pool.callWithContext(_ -> pool.callWithContext(Integer::intValue)))
+        assertThat(pool.<Integer>callWithContext(_ -> pool.callWithContext(Integer::intValue)))
                 .isEqualTo(2);
     }
 }

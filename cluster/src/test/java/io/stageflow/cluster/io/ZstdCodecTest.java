@@ -25,6 +25,14 @@ class ZstdCodecTest {
     }
 
     @Test
+    void prefixOmitsTheAttachment() throws IOException {
+        byte[] source = ("Subject: a\r\n\r\n" + Base64.getMimeEncoder().encodeToString(createRandomBytes(190_000)))
+                .getBytes(US_ASCII);
+        assertThat(Compression.ZSTD.decompressPrefix(compressAndVerify(source), 0, source.length, 14).length)
+                .isBetween(14, 3000);
+    }
+
+    @Test
     void restoresEveryByteOfIrregularBase64() throws IOException {
         for (int iteration = 0; iteration < 1000; iteration++) {
             ByteArrayOutputStream message = new ByteArrayOutputStream();
@@ -73,6 +81,11 @@ class ZstdCodecTest {
         byte[] compressed = Arrays.copyOf(target, Compression.ZSTD.compressBytes(source, target));
         assertThat(Arrays.mismatch(Compression.ZSTD.decompressBytes(compressed, 0, source.length), source))
                 .isEqualTo(-1);
+        for (int minLength : new int[] {0, source.length / 3}) {
+            byte[] prefix = Compression.ZSTD.decompressPrefix(compressed, 0, source.length, minLength);
+            assertThat(prefix.length).isBetween(minLength, source.length);
+            assertThat(Arrays.mismatch(prefix, source)).isIn(-1, prefix.length);
+        }
         return compressed;
     }
 }

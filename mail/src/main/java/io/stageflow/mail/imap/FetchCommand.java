@@ -167,9 +167,7 @@ final class FetchCommand {
     private int writeWindow(FolderState state, long windowBytes, boolean readsBodies) throws IOException {
         if (readsBodies) {
             connection.reserveContentMemory(windowBytes, () -> window.forEach(MessageContent::dropBuffers));
-            for (MessageContent content : window) {
-                var _ = content.openBody();
-            }
+            MessageContent.openBodies(window, bodyReader);
         }
         int writtenCount = 0;
         for (; !window.isEmpty(); window.remove()) {

@@ -16,6 +16,8 @@ import io.stageflow.mail.proto.StoredMessage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.Iterator;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -31,10 +33,16 @@ final class MessageContent {
     /** RFC 3501 forbids NUL in a literal. Dovecot sends this byte instead, too. */
     private static final byte NUL_SUBSTITUTE = (byte) 0x80;
 
+    private static final byte[] NO_BYTES = {};
+
     final StoredMessage message;
     private final BodyReader bodyReader;
     private final FetchCache cache;
     private @Nullable CompletableFuture<Body> body;
+
+    /** The start of the body, if it was read for the header alone. */
+    private byte[] leadingBytes = NO_BYTES;
+
     private @Nullable Structure header;
     private @Nullable Structure structure;
 
@@ -57,6 +65,14 @@ final class MessageContent {
         return Math.min(2 * getEnd(), MAX_BUFFER_BYTES);
     }
 
+    /** Starts the reads of {@code contents} together, so that they share requests. */
+    static void openBodies(Collection<MessageContent> contents, BodyReader bodyReader) {
+        Iterator<CompletableFuture<Body>> bodies = bodyReader
+                .openBodies(contents.stream().map(MessageContent::getReference).toList(), Priority.INTERACTIVE)
+                .iterator();
+        contents.forEach(content -> content.body = bodies.next().thenApply(CachingBody::new));
+    }
+
     CompletableFuture<Body> openBody() {
         if (body == null) {
             body = bodyReader.openBody(getReference(), Priority.INTERACTIVE).thenApply(CachingBody::new);
@@ -67,6 +83,7 @@ final class MessageContent {
     /** Discards everything that was read. Later calls read it again. */
     void dropBuffers() {
         body = null;
+        leadingBytes = NO_BYTES;
         dropStructure();
     }
 
@@ -75,13 +92,23 @@ final class MessageContent {
         structure = null;
     }
 
+    /** Of the offsets of the result, only the start of the body is valid. */
     Structure parseHeader() throws IOException {
         if (header == null) {
-            header = structure != null
-                    ? structure
-                    : StructureParser.parseMessageHeader(openBody().join());
+            header = structure != null ? structure : readHeader();
         }
         return header;
+    }
+
+    private Structure readHeader() throws IOException {
+        leadingBytes = Objects.requireNonNull(
+                TimeSlice.awaitResult(readChunk(0, false)).getPrefixIfInMemory(0));
+        Structure parsed = StructureParser.parseMessageHeader(Body.wrap(leadingBytes));
+        if (parsed.message().bodyStart() < leadingBytes.length) {
+            return parsed;
+        }
+        leadingBytes = NO_BYTES;
+        return StructureParser.parseMessageHeader(openBody().join());
     }
 
     Structure parseStructure() throws IOException {
@@ -109,7 +136,13 @@ final class MessageContent {
                         (name, fieldStart, fieldEnd) ->
                                 visitor.visitField(name, fieldStart - prefixSize, fieldEnd - prefixSize));
         if (continues) {
-            HeaderParser.locateFields(openBody().join(), Math.max(0, start), end, visitor);
+            HeaderParser.locateFields(
+                    end < leadingBytes.length
+                            ? Body.wrap(leadingBytes)
+                            : openBody().join(),
+                    Math.max(0, start),
+                    end,
+                    visitor);
         }
     }
 
@@ -138,6 +171,10 @@ final class MessageContent {
         if (start < 0) {
             return sliceLiteral(message.getHeaderPrefix().toByteArray(), (int) (start - getStart()), end - start);
         }
+        if (end <= leadingBytes.length) {
+            return sliceLiteral(leadingBytes, (int) start, end - start);
+        }
+        leadingBytes = NO_BYTES;
         long index = start / CHUNK_SIZE_BYTES;
         Body chunk = TimeSlice.awaitResult(readChunk(index, (index + 1) * CHUNK_SIZE_BYTES < end));
         return sliceLiteral(

@@ -12,11 +12,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A body whose chunks are read from the log on demand. Thread-safe. */
 public record ChunkedBody(
-        List<BodyReference> chunks, byte[] tail, Function<BodyReference, CompletableFuture<Body>> reader)
+        List<BodyReference> chunks, Body tail, Function<BodyReference, CompletableFuture<Body>> reader)
         implements Body {
     @Override
     public long getSizeBytes() {
-        return (long) chunks.size() * CHUNK_SIZE_BYTES + tail.length;
+        return (long) chunks.size() * CHUNK_SIZE_BYTES + tail.getSizeBytes();
     }
 
     @Override
@@ -43,9 +43,7 @@ public record ChunkedBody(
 
     @Override
     public CompletableFuture<Body> readChunk(int index) {
-        return index >= chunks.size()
-                ? CompletableFuture.completedFuture(Body.wrap(tail))
-                : reader.apply(chunks.get(index));
+        return index >= chunks.size() ? CompletableFuture.completedFuture(tail) : reader.apply(chunks.get(index));
     }
 
     private static byte[] getBytes(Body chunk) {

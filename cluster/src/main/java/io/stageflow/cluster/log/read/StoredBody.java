@@ -25,12 +25,23 @@ public final class StoredBody implements Body {
     }
 
     @Override
-    public synchronized byte[] getBytesIfInMemory() {
-        if (!isDecoded) {
-            bytes = RecordCodec.decodeTail(bytes);
+    public byte[] getBytesIfInMemory() {
+        return getPrefixIfInMemory(sizeBytes);
+    }
+
+    @Override
+    public synchronized byte[] getPrefixIfInMemory(int minLength) {
+        byte[] prefix = isDecoded ? bytes : RecordCodec.decodeTail(bytes, minLength);
+        if (prefix.length == sizeBytes) {
+            bytes = prefix;
             isDecoded = true;
         }
-        return bytes;
+        return prefix;
+    }
+
+    @Override
+    public CompletableFuture<Body> readChunk(int index) {
+        return index == 0 ? CompletableFuture.completedFuture(this) : Body.super.readChunk(index);
     }
 
     @Override

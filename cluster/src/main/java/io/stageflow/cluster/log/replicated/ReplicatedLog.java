@@ -51,6 +51,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Assembles one node's message log. Owned by the event loop. */
@@ -252,17 +253,29 @@ public final class ReplicatedLog implements MessageLog {
         }
         return readRecord(reference, priority).thenApply(record -> {
             RecordHeader header = RecordCodec.decodeHeader(record);
-            return header.getChunkReferencesCount() == 0
-                    ? new StoredBody(record, header.getTailSize())
-                    : createBody(RecordCodec.decodeRecord(record), priority);
+            return prependChunks(
+                    RecordCodec.listChunks(header), new StoredBody(record, header.getTailSize()), priority);
         });
     }
 
     @Override
+    public List<CompletableFuture<Body>> openBodies(List<BodyReference> references, Priority priority) {
+        // On a shared core, the event loop would otherwise preempt the caller and send each read by itself.
+        CompletableFuture<List<CompletableFuture<Body>>> bodies = CompletableFuture.supplyAsync(
+                () -> MessageLog.super.openBodies(references, priority),
+                context.environment().getEventLoop());
+        return IntStream.range(0, references.size())
+                .mapToObj(index -> bodies.thenCompose(opened -> opened.get(index)))
+                .toList();
+    }
+
+    @Override
     public Body createBody(RecordContent content, Priority priority) {
-        return content.chunks().isEmpty()
-                ? Body.wrap(content.tail())
-                : new ChunkedBody(content.chunks(), content.tail(), chunk -> openBody(chunk, priority));
+        return prependChunks(content.chunks(), Body.wrap(content.tail()), priority);
+    }
+
+    private Body prependChunks(List<BodyReference> chunks, Body tail, Priority priority) {
+        return chunks.isEmpty() ? tail : new ChunkedBody(chunks, tail, chunk -> openBody(chunk, priority));
     }
 
     /** Returns a reference for each copy of {@code messageId} in this node's index. Thread-safe. */
