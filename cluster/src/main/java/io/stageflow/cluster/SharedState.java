@@ -13,7 +13,10 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** Carries an application's advisory states on every fifth heartbeat to each partner. Owned by the event loop. */
+/**
+ * Carries an application's advisory states on every fifth heartbeat to each partner. A node that lacks CPU ignores
+ * them. Owned by the event loop.
+ */
 public final class SharedState implements Membership.HeartbeatExtension {
     private static final Duration INTERVAL = Duration.ofSeconds(1);
 
@@ -45,6 +48,9 @@ public final class SharedState implements Membership.HeartbeatExtension {
 
     @Override
     public void onPayload(int partnerNodeId, ByteString receivedPayload) throws InvalidProtocolBufferException {
+        if (membership.getPeerHealth().isLocalCpuSlow()) {
+            return;
+        }
         ApplicationStates.parseFrom(receivedPayload)
                 .getStatesMap()
                 .forEach((name, state) -> consumers.getOrDefault(name, _ -> {}).accept(state.toByteArray()));

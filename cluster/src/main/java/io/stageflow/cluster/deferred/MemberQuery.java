@@ -5,6 +5,7 @@ import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.proto.ResultQueryRequest;
 import io.stageflow.cluster.proto.ResultQueryResponse;
 import io.stageflow.cluster.rpc.Packet;
+import io.stageflow.control.peer.PeerHealth;
 import io.stageflow.core.graph.DeferredStore;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
@@ -43,8 +44,11 @@ final class MemberQuery {
                 .setKey(key)
                 .setQuery(ByteString.copyFrom(query))
                 .build());
-        for (int nodeId : context.listMemberIds(partitionId)) {
-            if (!context.membership().isSuspected(nodeId)) {
+        PeerHealth health = context.membership().getPeerHealth();
+        List<Integer> memberIds = context.listMemberIds(partitionId);
+        boolean needsSlowMembers = memberIds.stream().filter(health::isAvoided).count() > 1;
+        for (int nodeId : memberIds) {
+            if (!context.membership().isSuspected(nodeId) && (needsSlowMembers || !health.isSlow(nodeId))) {
                 outstandingCount++;
                 Futures.handleResult(
                         context.environment(),

@@ -124,7 +124,8 @@ final class RangeScheduler {
     }
 
     private boolean isAvoided(MemberView member) {
-        return health.isAvoided(member.nodeId);
+        return health.isAvoided(member.nodeId)
+                && !coverage.members.stream().allMatch(other -> health.isAvoided(other.nodeId));
     }
 
     /** A range is late by the standard of the slowest usable member, so that saturation alone repeats no work. */

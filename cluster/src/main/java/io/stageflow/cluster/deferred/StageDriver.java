@@ -3,6 +3,7 @@ package io.stageflow.cluster.deferred;
 import io.stageflow.cluster.io.Mechanism;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.membership.ClusterMap;
+import io.stageflow.cluster.membership.Placement;
 import io.stageflow.cluster.raft.RaftGroups;
 import io.stageflow.core.graph.BodyReader;
 import io.stageflow.core.graph.DeferredClient;
@@ -180,9 +181,16 @@ final class StageDriver implements DeferredClient {
             }
         }
         deferral.recordCpuTime(nowNanos, environment.getProcessCpuNanos());
+        // All members process a backlog, so leading more than a third of its partitions must not lower this node's cap.
+        double ownShare = Math.max(1, (double) partitionIds.size() / Placement.COPYSET_SIZE)
+                / (double) Math.max(
+                        1, partitionIds.stream().filter(groups::isLocalLeader).count());
         deferral.updateState(
                 environment.isEnabled(Mechanism.DEFERRAL) && isOverloaded.getAsBoolean(),
-                new DeferralController.Backlog(totalCount, recentCount, excessCount));
+                new DeferralController.Backlog(
+                        Math.round(ownShare * (double) totalCount),
+                        Math.round(ownShare * (double) recentCount),
+                        Math.round(ownShare * (double) excessCount)));
         // The partition with the oldest backlog uses the members' credits first.
         schedulers.values().stream()
                 .map(scheduler -> Map.entry(-scheduler.getAgeNanos(scheduler.findRecentBacklog()), scheduler))
