@@ -22,6 +22,7 @@ public final class SimulatedMachine<N> {
     int coreCount = 1;
     boolean sharesCores;
     long memoryBudgetBytes = 256L << 20;
+    Duration erasurePeriod = NodeEnvironment.DEFAULT_ERASURE_PERIOD;
     double cpuSlowdown = 1;
     long wallClockOffsetMillis = 1_800_000_000_000L;
 
@@ -202,6 +203,10 @@ public final class SimulatedMachine<N> {
 
     public void setMemoryBudgetBytes(long memoryBudgetBytes) {
         this.memoryBudgetBytes = memoryBudgetBytes;
+    }
+
+    public void setErasurePeriod(Duration erasurePeriod) {
+        this.erasurePeriod = erasurePeriod;
     }
 
     public void disableMechanism(Mechanism mechanism) {

@@ -11,6 +11,7 @@ import io.stageflow.control.load.LoadMonitor;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.scheduler.EventLoop;
 import io.stageflow.core.scheduler.TaskExecutor;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -148,6 +149,11 @@ public final class SimulatedProcess implements NodeEnvironment, EventLoop {
     @Override
     public KeyValueStore getKeyValueStore() {
         return store;
+    }
+
+    @Override
+    public Duration getErasurePeriod() {
+        return machine.erasurePeriod;
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.stageflow.control.load.LoadMonitor;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.scheduler.EventLoop;
 import io.stageflow.core.scheduler.TaskExecutor;
+import java.time.Duration;
 import java.util.random.RandomGenerator;
 
 /**
@@ -11,6 +12,8 @@ import java.util.random.RandomGenerator;
  * is the same in both.
  */
 public interface NodeEnvironment {
+    Duration DEFAULT_ERASURE_PERIOD = Duration.ofDays(30);
+
     int getNodeId();
 
     EventLoop getEventLoop();
@@ -70,4 +73,7 @@ public interface NodeEnvironment {
 
     /** Stops the node at once, as a crash would, because an invariant is violated or its state cannot be trusted. */
     void halt(Throwable cause);
+
+    /** Returns the time within which a released body leaves the disk. */
+    Duration getErasurePeriod();
 }

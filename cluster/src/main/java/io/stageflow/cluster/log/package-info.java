@@ -18,6 +18,8 @@
  * F0 01 copysetId(4) variant(1) nodeId(4) epoch(8) lastSequence(8) -> IndexedBatch
  * F0 02 nodeId(4) epoch(8)                                       -> StreamState
  * F0 03 segmentId(4)                                             -> live bytes(8)
+ * F0 04 segmentId(4)                                             -> size(8) at which it held live records only
+ * F0 05                                                          -> start of the last erasure pass, in epoch millis(8)
  * }</pre>
  *
  * <p>Invariants: the index names only entries that have been synced. A segment is deleted only when the durable index

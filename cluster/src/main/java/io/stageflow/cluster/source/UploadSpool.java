@@ -91,6 +91,9 @@ final class UploadSpool {
             usedIndexes.clear(slot.index);
             if (usedIndexes.isEmpty()) {
                 openFile().truncate(0);
+            } else {
+                // The file may not be empty again within the erasure period.
+                openFile().write(computeOffset(slot), ByteBuffer.allocate(slot.length));
             }
             return null;
         });

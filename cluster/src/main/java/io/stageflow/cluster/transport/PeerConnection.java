@@ -37,7 +37,6 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
         CLOSED
     }
 
-    private static final int PROTOCOL_VERSION = 5;
     private static final int MIN_BUFFER_SIZE_BYTES = 4096;
     private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(10);
 
@@ -263,7 +262,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     }
 
     private void checkHandshake(TransportHandshake handshake) throws ProtocolException {
-        checkField("protocolVersion", handshake.getProtocolVersion(), PROTOCOL_VERSION);
+        ProtocolVersions.OF_THIS_BUILD.negotiateVersion(handshake);
         checkField("clusterId", handshake.getClusterId(), transport.config.clusterId());
         checkField("targetNodeId", handshake.getTargetNodeId(), transport.config.nodeId());
         if (!transport
@@ -287,8 +286,8 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     }
 
     private TransportHandshake.Builder createHandshake() {
-        TransportHandshake.Builder handshake = TransportHandshake.newBuilder()
-                .setProtocolVersion(PROTOCOL_VERSION)
+        TransportHandshake.Builder handshake = ProtocolVersions.OF_THIS_BUILD
+                .createHandshake()
                 .setClusterId(transport.config.clusterId())
                 .setSenderNodeId(transport.config.nodeId())
                 .setTargetNodeId(peerNodeId)

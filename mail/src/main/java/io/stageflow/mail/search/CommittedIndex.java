@@ -6,9 +6,13 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import org.apache.lucene.index.CodecReader;
 import org.apache.lucene.index.ConcurrentMergeScheduler;
 import org.apache.lucene.index.CorruptIndexException;
@@ -24,6 +28,7 @@ import org.apache.lucene.index.MergeTrigger;
 import org.apache.lucene.index.ReaderManager;
 import org.apache.lucene.index.SegmentCommitInfo;
 import org.apache.lucene.index.SegmentInfos;
+import org.apache.lucene.index.SegmentReader;
 import org.apache.lucene.index.SerialMergeScheduler;
 import org.apache.lucene.index.TieredMergePolicy;
 import org.apache.lucene.search.Query;
@@ -45,6 +50,9 @@ final class CommittedIndex implements Closeable {
     private static final Logger LOGGER = LoggerFactory.getLogger(CommittedIndex.class);
     private static final String COVERAGE_KEY = "coverage";
     private static final int MAX_MERGED_MIB = 1024;
+
+    /** A start reads at most this much. The page checksums reveal other damage when a query or a merge meets it. */
+    private static final long MAX_VERIFIED_BYTES = 256 << 20;
 
     /**
      * Runs merges on one thread of low priority, and {@code addIndexes}, which updates wait for, on its caller's
@@ -90,6 +98,9 @@ final class CommittedIndex implements Closeable {
     private final IndexDirectory directory;
     private final BackgroundMergeScheduler mergeScheduler = new BackgroundMergeScheduler();
     private final IndexCoverage recoveredCoverage;
+    private final ErasureMergePolicy erasurePolicy;
+    private final ScheduledExecutorService erasureTimer = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("index-erasure").daemon().factory());
     private final IndexWriter writer;
     private final ReaderManager readers;
 
@@ -100,6 +111,7 @@ final class CommittedIndex implements Closeable {
             recoveredCoverage = recoverCoverage(recovered);
         }
         directory = new IndexDirectory(path);
+        erasurePolicy = new ErasureMergePolicy(createMergePolicy(path), path);
         writer = new IndexWriter(
                 directory,
                 new IndexWriterConfig()
@@ -107,7 +119,7 @@ final class CommittedIndex implements Closeable {
                         .setCommitOnClose(false)
                         .setMaxFullFlushMergeWaitMillis(0)
                         .setMergeScheduler(mergeScheduler)
-                        .setMergePolicy(SharedContent.wrapMergePolicy(createMergePolicy(path))));
+                        .setMergePolicy(SharedContent.wrapMergePolicy(erasurePolicy)));
         try {
             readers = new ReaderManager(writer);
         } catch (IOException failure) {
@@ -136,7 +148,8 @@ final class CommittedIndex implements Closeable {
      * Adds {@code ranges} as one segment, applies {@code deletions} to all segments, and commits both with
      * {@code partitions}.
      */
-    void commitChanges(List<RangeReader> ranges, List<Query> deletions, List<IndexCoverage.Partition> partitions)
+    synchronized void commitChanges(
+            List<RangeReader> ranges, List<Query> deletions, List<IndexCoverage.Partition> partitions)
             throws IOException {
         IndexCoverage coverage = IndexCoverage.newBuilder()
                 .setAnalyzerVersion(IndexSchema.ANALYZER_VERSION)
@@ -164,6 +177,30 @@ final class CommittedIndex implements Closeable {
         }
     }
 
+    /** Removes deleted documents from the files within {@code period}, also while nothing else causes a commit. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The task catches its failures.
+    void startErasure(Duration period) {
+        erasurePolicy.setMaxSegmentAge(period.dividedBy(3));
+        long intervalMillis =
+                Math.clamp(period.toMillis() / 30, 1000, Duration.ofMinutes(1).toMillis());
+        erasureTimer.scheduleWithFixedDelay(
+                this::continueErasure, intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
+    }
+
+    /** The commit repeats the last coverage, and deletes the inputs of finished merges. */
+    private synchronized void continueErasure() {
+        try {
+            if (writer.hasUncommittedChanges()
+                    && writer.getLiveCommitData().iterator().hasNext()) {
+                writer.commit();
+            }
+            readers.maybeRefreshBlocking();
+            writer.maybeMerge();
+        } catch (IOException | RuntimeException failure) {
+            LOGGER.warn("Cannot erase deleted documents from the index: {}", failure.toString());
+        }
+    }
+
     /** Blocks until the merges that earlier commits started have ended. The next commit deletes their inputs. */
     void awaitMerges() {
         mergeScheduler.sync();
@@ -174,18 +211,23 @@ final class CommittedIndex implements Closeable {
     }
 
     @Override
-    public void close() throws IOException {
+    public synchronized void close() throws IOException {
+        erasureTimer.shutdown();
         IOUtils.close(readers, writer, directory);
     }
 
-    /** Verifies all checksums of the last commit and returns its coverage. Deletes an index that is unusable. */
+    /** Verifies the newest segments of the last commit and returns its coverage. Deletes an index that is unusable. */
     private static IndexCoverage recoverCoverage(Directory directory) throws IOException {
         String cause;
         try (DirectoryReader reader = DirectoryReader.open(directory)) {
             IndexCoverage coverage = IndexCoverage.parseFrom(Base64.getDecoder()
                     .decode(reader.getIndexCommit().getUserData().getOrDefault(COVERAGE_KEY, "")));
-            for (LeafReaderContext leaf : reader.leaves()) {
-                leaf.reader().checkIntegrity();
+            long sizeBytes = 0;
+            for (LeafReaderContext leaf : reader.leaves().reversed()) {
+                sizeBytes += ((SegmentReader) leaf.reader()).getSegmentInfo().sizeInBytes();
+                if (sizeBytes <= MAX_VERIFIED_BYTES) {
+                    leaf.reader().checkIntegrity();
+                }
             }
             if (coverage.getAnalyzerVersion() == IndexSchema.ANALYZER_VERSION) {
                 return coverage;

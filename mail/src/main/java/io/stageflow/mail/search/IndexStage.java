@@ -1,5 +1,6 @@
 package io.stageflow.mail.search;
 
+import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.core.graph.BatchedDeferredStage;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.DeferredBatch;
@@ -7,6 +8,7 @@ import io.stageflow.core.graph.DeferredStore;
 import io.stageflow.core.graph.KeyedOutput;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
@@ -25,6 +27,7 @@ public final class IndexStage implements BatchedDeferredStage {
 
     private final Path directory;
     private final long memoryBytes;
+    private final Duration erasurePeriod;
     private final int batchBytes;
     private final Deque<RangeBuilder> idleBuilders = new ConcurrentLinkedDeque<>();
 
@@ -33,6 +36,12 @@ public final class IndexStage implements BatchedDeferredStage {
      * progress, and half for the segments that await a commit.
      */
     public IndexStage(Path directory, long memoryBytes) {
+        this(directory, memoryBytes, NodeEnvironment.DEFAULT_ERASURE_PERIOD);
+    }
+
+    /** The words of an expunged message leave the disk within {@code erasurePeriod}. */
+    public IndexStage(Path directory, long memoryBytes, Duration erasurePeriod) {
+        this.erasurePeriod = erasurePeriod;
         this.directory = directory;
         this.memoryBytes = memoryBytes;
         int concurrentBatchCount = Runtime.getRuntime().availableProcessors() + 2;
@@ -104,6 +113,8 @@ public final class IndexStage implements BatchedDeferredStage {
 
     @Override
     public DeferredStore openStore() throws IOException {
-        return new IndexStore(directory, memoryBytes / 2);
+        IndexStore store = new IndexStore(directory, memoryBytes / 2);
+        store.startErasure(erasurePeriod);
+        return store;
     }
 }

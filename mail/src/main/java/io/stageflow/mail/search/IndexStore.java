@@ -6,6 +6,7 @@ import io.stageflow.mail.proto.IndexCoverage;
 import io.stageflow.mail.proto.IndexQuery;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -122,6 +123,10 @@ final class IndexStore implements DeferredStore {
                 updateCommitNeed();
             }
         }
+    }
+
+    void startErasure(Duration period) {
+        committed.startErasure(period);
     }
 
     void awaitMerges() {

@@ -143,6 +143,8 @@ public final class AdminServer implements AutoCloseable {
     /** Returns the port on which the server listens. */
     public int start() throws IOException {
         System.setProperty("jdk.httpserver.maxConnections", String.valueOf(MAX_CONNECTION_COUNT));
+        // Headers and body are separate writes, so each response would wait for a delayed acknowledgment.
+        System.setProperty("sun.net.httpserver.nodelay", "true");
         System.setProperty("sun.net.httpserver.maxReqTime", String.valueOf(REQUEST_TIMEOUT_SECONDS));
         System.setProperty("sun.net.httpserver.maxRspTime", String.valueOf(RESPONSE_TIMEOUT_SECONDS));
         System.setProperty("sun.net.httpserver.clockTick", String.valueOf(IDLE_CHECK_INTERVAL_MILLIS));

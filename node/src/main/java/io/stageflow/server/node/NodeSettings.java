@@ -3,6 +3,7 @@ package io.stageflow.server.node;
 import io.stageflow.cluster.delivery.DeliveryForwarder;
 import io.stageflow.cluster.io.Compression;
 import io.stageflow.cluster.io.Mechanism;
+import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.topology.ClusterAdministration;
 import io.stageflow.server.config.PrivateFiles;
 import io.stageflow.server.config.Settings;
@@ -27,6 +28,7 @@ public record NodeSettings(
         long memoryBudgetBytes,
         Compression bodyCompression,
         Duration replacementDelay,
+        Duration erasurePeriod,
         int minRelayNodeCount,
         Set<Mechanism> disabledMechanisms) {
     public static final String CREDENTIALS_KEY = "security.credentials_directory";
@@ -75,6 +77,7 @@ public record NodeSettings(
                 settings.find("replacement_delay_seconds", Settings.createIntegerParser(1, Integer.MAX_VALUE))
                         .map(Duration::ofSeconds)
                         .orElse(ClusterAdministration.DEFAULT_REPLACEMENT_DELAY),
+                settings.find("erasure_period", Settings::parseDuration).orElse(NodeEnvironment.DEFAULT_ERASURE_PERIOD),
                 settings.find("relay_min_node_count", Settings.createIntegerParser(0, MAX_NODE_ID))
                         .orElse(DeliveryForwarder.DEFAULT_MIN_RELAY_NODE_COUNT),
                 Set.copyOf(settings.getList("disabled_mechanisms", Settings.createEnumParser(Mechanism.class))));

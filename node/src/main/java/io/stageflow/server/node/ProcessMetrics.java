@@ -3,6 +3,7 @@ package io.stageflow.server.node;
 import com.sun.management.OperatingSystemMXBean;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.core.metrics.Metrics;
+import io.stageflow.server.config.BuildName;
 import io.stageflow.server.tls.Certificates;
 import io.stageflow.server.tls.NodeCredentials;
 import java.io.File;
@@ -28,6 +29,12 @@ final class ProcessMetrics {
         Metrics metrics = environment.getMetrics();
         Runtime runtime = Runtime.getRuntime();
         File dataDirectory = settings.dataDirectory().toFile();
+        metrics.registerGauge(
+                "node_build",
+                "1, with the release and a checksum of its jars as the label",
+                () -> 1,
+                "build",
+                BuildName.computeName());
         metrics.registerCounter("process_cpu_seconds", "User and kernel CPU time", ProcessMetrics::getCpuSeconds);
         metrics.registerCounter(
                 "process_gc_seconds",

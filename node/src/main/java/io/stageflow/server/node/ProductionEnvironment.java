@@ -25,6 +25,7 @@ import io.stageflow.server.tls.NodeCredentials;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -151,6 +152,11 @@ final class ProductionEnvironment implements NodeEnvironment {
     @Override
     public long getThreadCpuNanos() {
         return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    }
+
+    @Override
+    public Duration getErasurePeriod() {
+        return settings.erasurePeriod();
     }
 
     @Override

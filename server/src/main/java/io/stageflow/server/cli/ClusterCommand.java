@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -179,16 +180,19 @@ final class ClusterCommand {
     int showStatus(@Mixin AdminOptions admin) throws IOException, InterruptedException {
         ClusterStatus cluster = admin.sendRequest("GET", "/cluster", Map.of(), ClusterStatus.class);
         admin.printResult(cluster, () -> {
-            System.out.println("node  address                  accepted  undelivered  unindexed  state");
+            System.out.println(
+                    "node  address                  accepted  undelivered  unindexed  build           state");
             for (ClusterStatus.Node node : cluster.nodes()) {
                 System.out.printf(
-                        "%4d  %-22s %10s %12s %10s  %s%s%n",
+                        "%4d  %-22s %10s %12s %10s  %-14s  %s%s%s%n",
                         node.nodeId(),
                         node.address(),
                         formatMetric(node, "source_accepted_requests"),
                         formatMetric(node, "source_undelivered_requests"),
                         formatMetric(node, "deferred_backlog_items"),
+                        formatBuild(node),
                         node.problems().isEmpty() ? "ready" : String.join("; ", node.problems()),
+                        formatRepairProgress(node),
                         node.state() == NodeInfo.State.ACTIVE
                                 ? ""
                                 : node.holdsData() ? "; being replaced" : "; can be removed");
@@ -199,5 +203,29 @@ final class ClusterCommand {
 
     private static String formatMetric(ClusterStatus.Node node, String name) {
         return node.metrics().isEmpty() ? "-" : Long.toString(Math.round(node.sumMetric(name)));
+    }
+
+    private static String formatBuild(ClusterStatus.Node node) {
+        return node.metrics().keySet().stream()
+                .filter(name -> name.startsWith("node_build{"))
+                .map(name -> name.replaceAll(".*=|}", ""))
+                .findAny()
+                .orElse("-");
+    }
+
+    private static String formatRepairProgress(ClusterStatus.Node node) {
+        double remainingBytes = node.sumMetric("log_repair_remaining_bytes");
+        double bytesPerSecond = node.sumMetric("log_repair_bytes_per_second");
+        return remainingBytes == 0 || bytesPerSecond == 0
+                ? ""
+                : "; %.0f MB copied, %.0f MB left, about %s at %.1f MB/s"
+                        .formatted(
+                                node.sumMetric("log_repaired_bytes") / 1e6,
+                                remainingBytes / 1e6,
+                                Duration.ofSeconds(1 + (long) (remainingBytes / bytesPerSecond))
+                                        .toString()
+                                        .substring("PT".length())
+                                        .toLowerCase(Locale.ROOT),
+                                bytesPerSecond / 1e6);
     }
 }

@@ -3,6 +3,7 @@ package io.stageflow.server.cli;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.log.MessageId;
 import io.stageflow.cluster.raft.IncompatibleCodeException;
+import io.stageflow.server.config.BuildName;
 import io.stageflow.server.config.UserError;
 import java.io.IOException;
 import picocli.CommandLine;
@@ -13,7 +14,7 @@ import picocli.CommandLine.Command;
         name = "stageflow",
         description = "A cluster runtime for graphs of stages, and the mail server built on it.",
         mixinStandardHelpOptions = true,
-        version = "stageflow 0.1.0",
+        versionProvider = StageflowCommand.VersionProvider.class,
         scope = CommandLine.ScopeType.INHERIT,
         subcommands = {
             BackupCommand.class,
@@ -31,6 +32,13 @@ import picocli.CommandLine.Command;
             VerifyBackupCommand.class
         })
 public final class StageflowCommand {
+    static final class VersionProvider implements CommandLine.IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            return new String[] {"stageflow " + BuildName.computeName()};
+        }
+    }
+
     private StageflowCommand() {}
 
     public static void main(String[] arguments) {

@@ -35,6 +35,13 @@ import org.eclipse.angus.mail.smtp.SMTPTransport;
  * Node processes configured as in production: mutual TLS, HTTPS with a token, three founders and seeds for the rest.
  */
 final class ProductionCluster implements AutoCloseable {
+    static final String SYNTHETIC_USERS = """
+            directory.type = synthetic
+            directory.domain = example.test
+            directory.mailbox_count = 100
+            directory.password = secret
+            """;
+
     private static final int FOUNDER_COUNT = 3;
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
@@ -46,12 +53,7 @@ final class ProductionCluster implements AutoCloseable {
     private int nextPort = new SplittableRandom().nextInt(20_000, 30_000);
 
     ProductionCluster(Path directory) throws IOException {
-        this(directory, """
-                directory.type = synthetic
-                directory.domain = example.test
-                directory.mailbox_count = 100
-                directory.password = secret
-                """);
+        this(directory, SYNTHETIC_USERS);
     }
 
     /** {@code sharedSettings} includes those of the user directory. */

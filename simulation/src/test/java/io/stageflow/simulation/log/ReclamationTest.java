@@ -85,6 +85,41 @@ class ReclamationTest {
     }
 
     @Test
+    void erasesSingleRecordsWithinThePeriodDespiteRestarts() {
+        LogCluster cluster = new LogCluster(1, 3);
+        cluster.machines.listMachines().forEach(machine -> machine.setErasurePeriod(Duration.ofMinutes(2)));
+        cluster.sendRequests(0, List.of("a"), 20, 1000);
+        List<Element> elements = cluster.awaitElements("a", 20);
+        // The second release finds segments that a pass has recorded as free of dead records.
+        for (Element element : elements.subList(0, 2)) {
+            assertThat(List.of(0, 1, 2)).anyMatch(nodeId -> cluster.hasBodyBytes(nodeId, element.requestId()));
+            cluster.releaseElements("a", List.of(element));
+            cluster.simulation.advanceTime(Duration.ofMinutes(2));
+            assertThat(List.of(0, 1, 2)).noneMatch(nodeId -> cluster.hasBodyBytes(nodeId, element.requestId()));
+        }
+        cluster.releaseElements("a", elements.subList(2, 3));
+        for (int restartCount = 0; restartCount < 6; restartCount++) {
+            cluster.simulation.advanceTime(Duration.ofSeconds(20));
+            cluster.machines.listMachines().forEach(SimulatedMachine::kill);
+            cluster.machines.listMachines().forEach(SimulatedMachine::start);
+        }
+        assertThat(List.of(0, 1, 2)).noneMatch(nodeId -> cluster.hasBodyBytes(nodeId, 2));
+        cluster.awaitReady();
+        cluster.assertTwoCopies(elements.subList(3, 20));
+    }
+
+    @Test
+    void compactionKeepsTheRecordsBehindACorruptEntryHeader() {
+        LogCluster cluster = new LogCluster(1, 3);
+        cluster.sendRequests(0, List.of("a"), 30, BODY_SIZE_BYTES);
+        List<Element> elements = cluster.awaitElements("a", 30);
+        cluster.machines.listMachines().forEach(machine -> machine.getDisk().flipBit("log/00000001.segment", 21));
+        cluster.releaseElements("a", elements.subList(0, 27));
+        cluster.waitUntil(() -> cluster.getTotalLogSizeBytes() < 2 * 2 * 3 * BODY_SIZE_BYTES + RESIDUAL_BYTES);
+        cluster.assertTwoCopies(elements.subList(27, 30));
+    }
+
+    @Test
     void reclaimsChunksOfAnAbortedUpload() {
         LogCluster cluster = new LogCluster(1, 3);
         Upload<Integer> upload =

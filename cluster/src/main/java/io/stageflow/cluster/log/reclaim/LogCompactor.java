@@ -21,8 +21,7 @@ import java.util.stream.Gatherers;
 /**
  * Returns the space of dead records to the file system. Owned by the event loop.
  *
- * <p>A round finds the live batches of its segments in the index, not in the segments, where one corrupt entry would
- * hide all later ones.
+ * <p>A round finds the live batches in its segments. It scans the whole index only if a corrupt entry has hidden some.
  */
 public final class LogCompactor {
     private static final Duration ROUND_INTERVAL = Duration.ofSeconds(5);
@@ -34,6 +33,7 @@ public final class LogCompactor {
     private final LogContext context;
     private final Function<BatchHeader, CompletableFuture<Void>> batchCopier;
     private final Runnable repairTrigger;
+    private final LogEraser eraser;
     private long deletedBytes;
     private boolean isEvacuated;
 
@@ -42,6 +42,7 @@ public final class LogCompactor {
         this.context = context;
         this.batchCopier = batchCopier;
         this.repairTrigger = repairTrigger;
+        this.eraser = new LogEraser(context, this::compactSegments);
         context.environment()
                 .getMetrics()
                 .registerCounter("log_deleted_bytes", "Bytes of the segments that compaction deleted", () ->
@@ -73,6 +74,7 @@ public final class LogCompactor {
                                 this::dropPair))
                         .thenCompose(_ -> context.store().selectSparseSegments())
                         .thenCompose(this::compactSegments)
+                        .thenCompose(_ -> eraser.runStep())
                         .thenCompose(_ -> deleteSegmentsIfUnused()),
                 _ -> scheduleRound.run(),
                 _ -> scheduleRound.run());
@@ -103,21 +105,33 @@ public final class LogCompactor {
         }
         return context.store()
                 .closeSegments(segmentIds)
-                .thenCompose(_ -> visitPages(
-                        RecordLocation.createPairKey(0, 0),
-                        RecordLocation.createPairKey(Integer.MAX_VALUE, 0),
-                        page -> Futures.runSequentially(
-                                context.environment(),
-                                page.stream()
-                                        .filter(batch -> segmentIds.contains(batch.getPosition() >>> 32))
-                                        .gather(Gatherers.windowFixed(COPY_STEP_BATCH_COUNT))
-                                        .toList(),
-                                step -> Futures.collectResults(step.stream()
-                                        .map(batch -> moveBatch(batch, segmentIds))
-                                        .toList()))))
+                .thenCompose(_ -> Futures.runSequentially(
+                        context.environment(),
+                        List.copyOf(segmentIds),
+                        segmentId -> context.store()
+                                .inspector
+                                .visitBatches(segmentId, page -> moveBatches(page, segmentIds))))
+                .thenCompose(_ -> context.store().inspector.hasIndexedBatches(List.copyOf(segmentIds)))
+                .thenCompose(hasHiddenBatches -> hasHiddenBatches
+                        ? visitPages(
+                                RecordLocation.createPairKey(0, 0),
+                                RecordLocation.createPairKey(Integer.MAX_VALUE, 0),
+                                page -> moveBatches(page, segmentIds))
+                        : CompletableFuture.completedFuture(null))
                 .thenCompose(_ -> context.streams().rewriteStreams())
                 .thenCompose(_ -> context.store().deleteSegments(segmentIds))
                 .thenAccept(sizeBytes -> deletedBytes += sizeBytes);
+    }
+
+    private CompletableFuture<Void> moveBatches(List<IndexedBatch> batches, Set<Long> segmentIds) {
+        return Futures.runSequentially(
+                context.environment(),
+                batches.stream()
+                        .filter(batch -> segmentIds.contains(batch.getPosition() >>> 32))
+                        .gather(Gatherers.windowFixed(COPY_STEP_BATCH_COUNT))
+                        .toList(),
+                step -> Futures.collectResults(
+                        step.stream().map(batch -> moveBatch(batch, segmentIds)).toList()));
     }
 
     /** A batch with a record that has no intact copy stays, and so does its segment. */

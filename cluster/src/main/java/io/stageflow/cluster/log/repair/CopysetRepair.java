@@ -5,27 +5,19 @@ import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.log.LogMethods;
 import io.stageflow.cluster.log.MessageId;
 import io.stageflow.cluster.log.RecordLocation;
-import io.stageflow.cluster.log.proto.BatchHeader;
-import io.stageflow.cluster.log.proto.IndexedBatch;
 import io.stageflow.cluster.log.proto.ListRequest;
 import io.stageflow.cluster.log.proto.MemberRequirement;
-import io.stageflow.cluster.log.proto.ReleaseEntry;
 import io.stageflow.cluster.log.proto.StreamExchange;
 import io.stageflow.cluster.log.store.LogContext;
-import io.stageflow.cluster.log.store.LogReplica;
 import io.stageflow.cluster.log.store.PeerTable;
-import io.stageflow.cluster.log.store.Releases;
 import io.stageflow.cluster.log.store.StreamTable;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.Copyset;
 import io.stageflow.cluster.membership.Placement;
-import io.stageflow.control.batch.BatchController;
 import io.stageflow.core.scheduler.EventLoop;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -43,15 +35,6 @@ final class CopysetRepair {
     private static final Duration RETRY_DELAY = Duration.ofMillis(200);
     private static final Duration REPAIR_INTERVAL = Duration.ofHours(6);
     private static final Duration REQUESTED_REPAIR_DELAY = Duration.ofSeconds(5);
-    private static final int COPY_STEP_SIZE_BYTES = 1 << 20;
-
-    /**
-     * Repair pauses for the duration of each step, and for up to this many times longer if either node is saturated.
-     */
-    private static final int SATURATED_PAUSE_FACTOR = 19;
-
-    /** A long step has mostly waited in queues, so saturation adds at most this much. */
-    private static final Duration MAX_SATURATED_PAUSE = Duration.ofMillis(500);
 
     private final LogContext context;
     private final LogMaintenance maintenance;
@@ -271,98 +254,11 @@ final class CopysetRepair {
     }
 
     private CompletableFuture<Void> copyRange(int nodeId, byte[] startKey, byte[] endKey, boolean isRepair) {
-        RangeCopy copy = new RangeCopy(
-                nodeId,
-                ListRequest.newBuilder()
-                        .setStartKey(ByteString.copyFrom(startKey))
-                        .setEndKey(ByteString.copyFrom(endKey))
-                        .setRequirement(createRequirement(nodeId, isRepair)),
-                isRepair);
-        copy.runStep();
-        return copy.done;
-    }
-
-    /** Copies the batches of an index range that another node has and this one lacks. */
-    private final class RangeCopy {
-        private final int nodeId;
-        private final ListRequest.Builder request;
-        private final boolean isRepair;
-        private final ArrayDeque<BatchHeader> missingBatches = new ArrayDeque<>();
-        private final CompletableFuture<Void> done = new CompletableFuture<>();
-        private boolean isListed;
-
-        RangeCopy(int nodeId, ListRequest.Builder request, boolean isRepair) {
-            this.nodeId = nodeId;
-            this.request = request;
-            this.isRepair = isRepair;
-        }
-
-        void runStep() {
-            if (isStopped || (isListed && missingBatches.isEmpty())) {
-                done.complete(null);
-                return;
-            }
-            if (isRepair && context.store().isFull() && !missingBatches.isEmpty()) {
-                context.schedule(RETRY_DELAY.toNanos(), this::runStep);
-                return;
-            }
-            long startNanos = context.getNanoTime();
-            Futures.handleResult(
-                    context.environment(),
-                    missingBatches.isEmpty() ? listPage() : copyBatches(),
-                    _ -> context.schedule(computePauseNanos(context.getNanoTime() - startNanos), this::runStep),
-                    done::completeExceptionally);
-        }
-
-        private long computePauseNanos(long stepNanos) {
-            if (!isRepair) {
-                return 0;
-            }
-            return stepNanos
-                    + BatchController.scaleInterval(
-                            0,
-                            Math.min(SATURATED_PAUSE_FACTOR * stepNanos, MAX_SATURATED_PAUSE.toNanos()),
-                            Math.max(self.sourceLoad, context.peers().getPeer(nodeId).sourceLoad));
-        }
-
-        private CompletableFuture<Void> listPage() {
-            return context.call(nodeId, LogMethods.LIST, request.build()).thenCompose(page -> {
-                isListed = page.getBatchesCount() < LogReplica.LIST_PAGE_SIZE;
-                if (!isListed) {
-                    request.setStartKey(ByteString.copyFrom(
-                            RecordLocation.getLast(page.getBatchesList().getLast())
-                                    .addToSequence(1)
-                                    .toIndexKey()));
-                }
-                return context.store()
-                        .findStoredBatches(page.getBatchesList())
-                        .thenCompose(localBatches -> compareBatches(page.getBatchesList(), localBatches));
-            });
-        }
-
-        private CompletableFuture<Void> compareBatches(
-                List<BatchHeader> remoteBatches, List<Optional<IndexedBatch>> localBatches) {
-            List<ReleaseEntry> missingReleases = new ArrayList<>();
-            for (int index = 0; index < remoteBatches.size(); index++) {
-                BatchHeader remote = remoteBatches.get(index);
-                localBatches
-                        .get(index)
-                        .ifPresentOrElse(
-                                local ->
-                                        missingReleases.addAll(Releases.listMissingReleases(remote, local.getHeader())),
-                                () -> missingBatches.add(remote));
-            }
-            return context.store().appendReleases(missingReleases);
-        }
-
-        private CompletableFuture<Void> copyBatches() {
-            List<BatchHeader> batches = new ArrayList<>();
-            long sizeBytes = 0;
-            while (!missingBatches.isEmpty() && sizeBytes < COPY_STEP_SIZE_BYTES) {
-                batches.add(missingBatches.remove());
-                sizeBytes += Releases.computeLiveBytes(batches.getLast());
-            }
-            return maintenance.repairBatches(nodeId, batches);
-        }
+        ListRequest range = ListRequest.newBuilder()
+                .setStartKey(ByteString.copyFrom(startKey))
+                .setEndKey(ByteString.copyFrom(endKey))
+                .setRequirement(createRequirement(nodeId, isRepair))
+                .build();
+        return new RangeCopy(context, maintenance, nodeId, range, isRepair, () -> isStopped).copyRange();
     }
 }

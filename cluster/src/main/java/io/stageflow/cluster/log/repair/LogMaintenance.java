@@ -48,6 +48,7 @@ public final class LogMaintenance {
     private final LogContext context;
     private final ReplicaSelector selector;
     private final LogCompactor compactor;
+    final RepairProgress progress;
     private final Map<Integer, CopysetRepair> repairs = new TreeMap<>();
     private final Set<ByteString> corruptLocations = new HashSet<>();
     private long repairedBytes;
@@ -56,6 +57,7 @@ public final class LogMaintenance {
     public LogMaintenance(LogContext context, ReplicaSelector selector) {
         this.context = context;
         this.selector = selector;
+        this.progress = new RepairProgress(context);
         context.store().setCorruptionListener(this::replaceCorruptBatch);
         context.store().setWriteFailureListener(this::requestRepair);
         context.store().setDamageListener(this::reportDamage);

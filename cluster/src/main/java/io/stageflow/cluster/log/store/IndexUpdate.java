@@ -90,6 +90,9 @@ final class IndexUpdate {
     }
 
     private void addLiveBytes(IndexedBatch batch, int sign) {
+        if (sign < 0) {
+            mutations.add(new Mutation(LogIndex.createInspectedSizeKey(batch.getPosition() >>> 32), null));
+        }
         liveByteChanges.merge(
                 batch.getPosition() >>> 32, sign * Releases.computeLiveBytes(batch.getHeader()), Long::sum);
     }

@@ -31,6 +31,8 @@ public final class LogIndex {
 
     private static final byte[] LIVE_BYTES_PREFIX = {RecordLocation.INDEX_PREFIX, 3};
 
+    private static final byte[] INSPECTED_SIZE_PREFIX = {RecordLocation.INDEX_PREFIX, 4};
+    static final byte[] ERASURE_TIME_KEY = {RecordLocation.INDEX_PREFIX, 5};
     private static final int MAX_LAST_SEQUENCE_COUNT = 1024;
 
     private final KeyValueStore store;
@@ -67,6 +69,19 @@ public final class LogIndex {
                         : ByteBuffer.allocate(8).putLong(liveBytes).array());
     }
 
+    /** Returns the key of the size at which the segment held live records only. */
+    static byte[] createInspectedSizeKey(long segmentId) {
+        return ByteBuffer.allocate(6)
+                .put(INSPECTED_SIZE_PREFIX)
+                .putInt((int) segmentId)
+                .array();
+    }
+
+    void writeNumber(byte[] key, long number) {
+        store.write(
+                List.of(new Mutation(key, ByteBuffer.allocate(8).putLong(number).array())));
+    }
+
     private static byte[] createLiveBytesKey(long segmentId) {
         return ByteBuffer.allocate(6)
                 .put(LIVE_BYTES_PREFIX)
@@ -74,7 +89,7 @@ public final class LogIndex {
                 .array();
     }
 
-    private long readNumber(byte[] key) {
+    long readNumber(byte[] key) {
         byte[] value = store.get(key);
         return value == null ? 0 : ByteBuffer.wrap(value).getLong();
     }

@@ -66,6 +66,7 @@ public final class LogStore {
     private final DiskReserve reserve;
     private final TaskExecutor writeExecutor;
     public final TaskExecutor readExecutor;
+    public final SegmentInspector inspector;
     private final ArrayDeque<PendingEntry> pendingEntries = new ArrayDeque<>();
     private Consumer<BatchHeader> corruptionListener = _ -> {};
     private final SegmentReader reader;
@@ -94,6 +95,7 @@ public final class LogStore {
         reserve = new DiskReserve(environment.getDisk(), environment.getMemoryBudgetBytes());
         writeExecutor = environment.createBlockingExecutor("log-write", 1);
         readExecutor = environment.createBlockingExecutor("log-read", environment.getReadThreadCount());
+        inspector = new SegmentInspector(environment, segments, index, readExecutor, writeExecutor);
         environment.getMetrics().registerCounter("log_written_bytes", "Record bytes that this node stored", () ->
                 (double) writtenBytes);
         environment.getMetrics().registerCounter("log_syncs", "Group commits of the message log", () ->
@@ -140,6 +142,11 @@ public final class LogStore {
     /** Whether the index takes no writes, for another reason than a full disk. */
     public boolean isIndexBlocked() {
         return indexStatus == KeyValueStore.WriteStatus.STALLED || indexStatus == KeyValueStore.WriteStatus.FAILED;
+    }
+
+    /** Whether the disk would still take new bodies after {@code segmentCount} more segments. */
+    public boolean hasSpaceForSegments(int segmentCount) {
+        return reserve.allowsNewBodies(freeBytes - (long) segmentCount * SegmentFiles.SEGMENT_SIZE_BYTES);
     }
 
     public boolean isDiskExhausted() {

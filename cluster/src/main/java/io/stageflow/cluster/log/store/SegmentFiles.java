@@ -33,7 +33,7 @@ final class SegmentFiles {
 
     /** Receives an entry and the position of its first record. */
     interface EntryVisitor {
-        void visitEntry(SegmentEntry header, long position);
+        void visitEntry(SegmentEntry header, long position) throws IOException;
     }
 
     private static final String DIRECTORY = "log";
@@ -45,7 +45,7 @@ final class SegmentFiles {
 
     static final int PREFIX_SIZE_BYTES = 12;
     private static final int MAX_HEADER_SIZE_BYTES = 16 << 20;
-    private static final int SEGMENT_SIZE_BYTES = 128 << 20;
+    static final int SEGMENT_SIZE_BYTES = 128 << 20;
 
     /** Only this many bytes at the end of a segment can have been written without a successful sync. */
     private static final int MAX_UNSYNCED_BYTES = 4 << 20;
@@ -211,7 +211,7 @@ final class SegmentFiles {
     }
 
     /** Creates a missing segment again, empty. */
-    private long readSizeBytes(long segmentId) throws IOException {
+    long readSizeBytes(long segmentId) throws IOException {
         try (DiskFile file = openSegment(segmentId << 32)) {
             return file.getSizeBytes();
         }
@@ -265,26 +265,33 @@ final class SegmentFiles {
             throw new IllegalStateException(
                     "segmentId=%d has the unsupported formatVersion=%d".formatted(startPosition >>> 32, version));
         }
-        long position = startPosition;
-        while (true) {
-            ByteBuffer prefix = ByteBuffer.wrap(readBytes(file, position, PREFIX_SIZE_BYTES));
-            int headerSize = prefix.getInt();
-            int payloadSize = prefix.getInt();
-            if (headerSize <= 0 || headerSize > MAX_HEADER_SIZE_BYTES) {
-                return;
-            }
-            byte[] header = readBytes(file, position + PREFIX_SIZE_BYTES, headerSize);
-            if (prefix.getInt() != computeChecksum(position, payloadSize, header)) {
-                return;
-            }
-            position += PREFIX_SIZE_BYTES + headerSize;
-            SegmentEntry entry = SegmentEntry.parseFrom(header);
+        visitEntries(file, startPosition, Integer.MAX_VALUE, (entry, position) -> {
             // A torn batch was never acknowledged, and indexing it would make a takeover wait for it.
             if (!entry.hasBatch() || isBatchIntact(file, position, entry.getBatch())) {
                 visitor.visitEntry(entry, position);
             }
+        });
+    }
+
+    /** Reads the headers of at most {@code maxCount} entries. Returns the position after the last valid one. */
+    static long visitEntries(DiskFile file, long startPosition, int maxCount, EntryVisitor visitor) throws IOException {
+        long position = startPosition;
+        for (int entryCount = 0; entryCount < maxCount; entryCount++) {
+            ByteBuffer prefix = ByteBuffer.wrap(readBytes(file, position, PREFIX_SIZE_BYTES));
+            int headerSize = prefix.getInt();
+            int payloadSize = prefix.getInt();
+            if (headerSize <= 0 || headerSize > MAX_HEADER_SIZE_BYTES) {
+                break;
+            }
+            byte[] header = readBytes(file, position + PREFIX_SIZE_BYTES, headerSize);
+            if (prefix.getInt() != computeChecksum(position, payloadSize, header)) {
+                break;
+            }
+            position += PREFIX_SIZE_BYTES + headerSize;
+            visitor.visitEntry(SegmentEntry.parseFrom(header), position);
             position += payloadSize;
         }
+        return position;
     }
 
     /** Opens the file anew, to notice a deleted one. */
