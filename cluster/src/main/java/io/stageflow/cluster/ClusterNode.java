@@ -295,7 +295,7 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
     }
 
     @Override
-    public KeyedClient getKeyedClient() {
+    public PartitionClient getKeyedClient() {
         return keyedClient;
     }
 

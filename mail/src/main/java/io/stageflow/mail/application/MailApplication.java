@@ -1,7 +1,6 @@
 package io.stageflow.mail.application;
 
 import io.stageflow.cluster.io.MemoryShare;
-import io.stageflow.cluster.partition.PartitionClient;
 import io.stageflow.core.graph.Graph;
 import io.stageflow.mail.MailGraph;
 import io.stageflow.mail.directory.UserDirectory;
@@ -62,7 +61,7 @@ public final class MailApplication implements Application<Envelope> {
                 .orElse(receiver.smtpSettings().maxConnectionCount());
         migrationDirectory = settings.find("migration.directory", settings::resolvePath)
                 .orElse(nodeSettings.dataDirectory().resolve("migration"));
-        retentionRules = settings.getList("retention", RetentionRule::parseRule);
+        retentionRules = settings.getList("retention", text -> RetentionRule.parseRule(text, Settings::parseDuration));
         if (retentionRules.stream().map(RetentionRule::folderName).distinct().count() < retentionRules.size()) {
             throw settings.createError("retention", "a folder has two rules");
         }
@@ -94,7 +93,8 @@ public final class MailApplication implements Application<Envelope> {
 
     @Override
     public Graph<Envelope> createGraph() {
-        IndexStage indexStage = new IndexStage(getIndexDirectory(), nodeSettings.memoryBudgetBytes() / 10);
+        IndexStage indexStage = new IndexStage(
+                getIndexDirectory(), nodeSettings.memoryBudgetBytes() / 10, nodeSettings.erasurePeriod());
         return MailGraph.createGraph(scanStage, scoreStage, new MailboxStage(), indexStage);
     }
 
@@ -108,7 +108,8 @@ public final class MailApplication implements Application<Envelope> {
         smtpServer = receiver.startServer(services, directory, certificate::getContext);
         new MigrationRoutes(migrationDirectory, services.runtime(), directory).addRoutes(services.adminServer());
         MailboxInventory inventory = new MailboxInventory(
-                (PartitionClient) services.runtime().getKeyedClient(),
+                new PartitionKeyLister(services.runtime(), nodeSettings.nodeId()),
+                services.runtime().getKeyedClient(),
                 services.runtime().getBodyReader(),
                 registry);
         new LifecycleRoutes(
@@ -116,12 +117,7 @@ public final class MailApplication implements Application<Envelope> {
                         inventory,
                         new RestoreTarget(inventory, services.runtime().getSource(), directory))
                 .addRoutes();
-        new RetentionSweeper(
-                        inventory,
-                        retentionRules,
-                        () -> RetentionSweeper.selectPartitions(
-                                services.runtime().getMembership().getMap(), nodeSettings.nodeId()))
-                .start();
+        new RetentionSweeper(inventory, retentionRules).start();
         ImapResources imapResources = new ImapResources(
                 maxImapConnectionCount,
                 MemoryShare.CLIENT_READS.getBytes(nodeSettings.memoryBudgetBytes()),

@@ -1,11 +1,9 @@
 package io.stageflow.mail.backup;
 
+import io.stageflow.mail.maildir.FileSystemSync;
 import io.stageflow.mail.proto.KeyPage;
 import io.stageflow.mail.proto.MailboxImage;
 import io.stageflow.mail.proto.RegisterImages;
-import io.stageflow.server.config.Json;
-import io.stageflow.server.config.PrivateFiles;
-import io.stageflow.server.config.UserError;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.FileChannel;
@@ -27,11 +25,11 @@ public record ClusterBackup(StoredMailClient client, TransferJobs jobs, Path roo
     /** Returns the directory of the new snapshot. */
     public Path writeSnapshot() throws IOException, InterruptedException {
         try (FileChannel lockFile = FileChannel.open(
-                PrivateFiles.createDirectories(root).resolve("stageflow.lock"),
+                Files.createDirectories(root).resolve("stageflow.lock"),
                 StandardOpenOption.CREATE,
                 StandardOpenOption.WRITE)) {
             if (lockFile.tryLock() == null) {
-                throw new UserError("another backup is writing to directory=" + root);
+                throw new TransferException("another backup is writing to directory=" + root);
             }
             while (Files.exists(root.resolve(Snapshot.formatName(Instant.now().getEpochSecond())))) {
                 Thread.sleep(Duration.ofSeconds(1));
@@ -49,20 +47,21 @@ public record ClusterBackup(StoredMailClient client, TransferJobs jobs, Path roo
                     Stream.concat(interruptedRuns.stream(), Snapshot.findNewest(root).stream())
                             .toList());
             if (jobs.getTotals().mailboxCount() < mailboxCount) {
-                throw new UserError("only %d of %d mailboxes were copied. Run the backup again to resume."
+                throw new TransferException("only %d of %d mailboxes were copied. Run the backup again to resume."
                         .formatted(jobs.getTotals().mailboxCount(), mailboxCount));
             }
-            PrivateFiles.syncFileSystem(unfinished);
-            PrivateFiles.writeBytes(
+            FileSystemSync.syncFileSystem(unfinished);
+            Files.write(
                     unfinished.resolve(Snapshot.HEADER_NAME),
-                    Json.MAPPER.writeValueAsBytes(new Snapshot.Header(
+                    Snapshot.HEADER_MAPPER.writeValueAsBytes(new Snapshot.Header(
                             Snapshot.FORMAT_VERSION,
                             UUID.randomUUID().toString(),
                             epochSeconds,
                             mailboxCount,
                             Snapshot.computeDigest(unfinished.resolve(Snapshot.REGISTRY_NAME)))));
+            FileSystemSync.syncFileSystem(unfinished);
             Path snapshot = Files.move(unfinished, root.resolve(Snapshot.formatName(epochSeconds)));
-            PrivateFiles.syncFileSystem(snapshot);
+            FileSystemSync.syncFileSystem(snapshot);
             IOUtils.rm(interruptedRuns.toArray(Path[]::new));
             return snapshot;
         }

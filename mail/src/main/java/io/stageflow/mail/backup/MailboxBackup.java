@@ -2,8 +2,6 @@ package io.stageflow.mail.backup;
 
 import com.github.luben.zstd.Zstd;
 import com.google.protobuf.ByteString;
-import io.stageflow.cluster.log.MessageId;
-import io.stageflow.core.graph.BodyReference;
 import io.stageflow.core.graph.Codec;
 import io.stageflow.mail.proto.BodyRanges;
 import io.stageflow.mail.proto.ContentId;
@@ -158,11 +156,7 @@ record MailboxBackup(StoredMailClient client, TransferJobs jobs, MailboxFiles ta
                 packs.addFrame(id, Zstd.compress(content.toByteArray()));
                 jobs.countTransfers(1);
             } else if (!isExpunged) {
-                jobs.reportError("mailbox=%s: the cluster has no copy of message %s"
-                        .formatted(
-                                mailbox,
-                                MessageId.fromReference(
-                                        new BodyReference(id.getBodyReference().toByteArray()))));
+                jobs.reportError("mailbox=" + mailbox + ": a message has no copy left; see `cluster list-lost`");
             }
         }
     }

@@ -1,8 +1,6 @@
 package io.stageflow.mail.backup;
 
 import io.stageflow.mail.proto.MailboxImage;
-import io.stageflow.server.config.Json;
-import io.stageflow.server.config.UserError;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +14,8 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.commons.codec.digest.DigestUtils;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.json.JsonMapper;
 
 /** One complete backup of a cluster. */
 public record Snapshot(Path directory, Header header) {
@@ -23,6 +23,9 @@ public record Snapshot(Path directory, Header header) {
     public record Header(int formatVersion, String id, long epochSeconds, long mailboxCount, String registrySha256) {}
 
     static final int FORMAT_VERSION = 1;
+    static final JsonMapper HEADER_MAPPER = JsonMapper.builder()
+            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .build();
     static final String HEADER_NAME = "snapshot.json";
     static final String REGISTRY_NAME = "registry";
     private static final DateTimeFormatter NAME_FORMAT =
@@ -32,17 +35,18 @@ public record Snapshot(Path directory, Header header) {
     public static Snapshot openSnapshot(Path path) throws IOException {
         Path directory = Files.exists(path.resolve(HEADER_NAME))
                 ? path
-                : findNewest(path).orElseThrow(() -> new UserError("directory=" + path + " holds no complete backup"));
+                : findNewest(path)
+                        .orElseThrow(() -> new TransferException("directory=" + path + " holds no complete backup"));
         Path file = directory.resolve(HEADER_NAME);
         try {
-            Header header = Json.MAPPER.readValue(Files.readAllBytes(file), Header.class);
+            Header header = HEADER_MAPPER.readValue(Files.readAllBytes(file), Header.class);
             if (header.formatVersion() != FORMAT_VERSION) {
-                throw new UserError(
+                throw new TransferException(
                         "file=%s has the unsupported format_version=%d".formatted(file, header.formatVersion()));
             }
             return new Snapshot(directory, header);
         } catch (JacksonException failure) {
-            throw new UserError("file=" + file + " is damaged", failure);
+            throw new IOException("file=" + file + " is damaged", failure);
         }
     }
 

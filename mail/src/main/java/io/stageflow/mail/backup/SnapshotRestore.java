@@ -12,7 +12,6 @@ import io.stageflow.mail.proto.RestoreBatch;
 import io.stageflow.mail.proto.RestoreProgress;
 import io.stageflow.mail.proto.SubscriptionImage;
 import io.stageflow.mail.registry.AccountRegistry;
-import io.stageflow.server.config.UserError;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -40,7 +39,7 @@ public record SnapshotRestore(StoredMailClient client, TransferJobs jobs, Snapsh
     /** Restores the registry, and then every mailbox under its own key. */
     public void restoreCluster() throws IOException, InterruptedException {
         Path registryFile = snapshot.getVerifiedRegistryFile();
-        if (!client.sendName("/restore/start", snapshot.header().id(), Boolean.class)) {
+        if (!client.channel().sendName("/restore/start", snapshot.header().id(), Boolean.class)) {
             try (InputStream input = new BufferedInputStream(Files.newInputStream(registryFile))) {
                 for (RegisterImages page = RegisterImages.parseDelimitedFrom(input);
                         page != null;
@@ -48,13 +47,13 @@ public record SnapshotRestore(StoredMailClient client, TransferJobs jobs, Snapsh
                     client.sendMessage("/restore/registers", page);
                 }
             }
-            client.sendName("/restore/registry-end", snapshot.header().id(), Boolean.class);
+            client.channel().sendName("/restore/registry-end", snapshot.header().id(), Boolean.class);
             Thread.sleep(REGISTRY_PROPAGATION_DELAY);
         }
         snapshot.visitMailboxes(jobs, files -> {
             MailboxImage image = files.readManifest();
             String address = AccountRegistry.getFirstAddress(image.getMailbox());
-            if (!client.sendName("/restore/user", address, Boolean.class)) {
+            if (!client.channel().sendName("/restore/user", address, Boolean.class)) {
                 jobs.reportWarning("the directory has no user %s. A later user of that address will not get mailbox=%s."
                         .formatted(address, image.getMailbox()));
             }
@@ -72,7 +71,8 @@ public record SnapshotRestore(StoredMailClient client, TransferJobs jobs, Snapsh
     public String restoreBeside(String sourceMailbox, String targetMailbox) throws InterruptedException {
         MailboxFiles files = MailboxFiles.locateMailbox(snapshot.directory(), sourceMailbox);
         if (!Files.exists(files.directory())) {
-            throw new UserError("the snapshot %s has no mailbox=%s".formatted(snapshot.directory(), sourceMailbox));
+            throw new TransferException(
+                    "the snapshot %s has no mailbox=%s".formatted(snapshot.directory(), sourceMailbox));
         }
         String parentName = "Restored-" + Snapshot.formatName(snapshot.header().epochSeconds());
         jobs.startJob(
@@ -106,7 +106,7 @@ public record SnapshotRestore(StoredMailClient client, TransferJobs jobs, Snapsh
                 restoreFolder(
                         files, batch, new ArrayDeque<>(messages), summary.getLastUid() + (hasRoomForGap ? uidGap : 1));
                 messages.forEach(jobs::countMessage);
-            } catch (IOException | UserError failure) {
+            } catch (IOException | TransferException failure) {
                 jobs.reportFailure(description, failure);
             }
         }
@@ -154,7 +154,8 @@ public record SnapshotRestore(StoredMailClient client, TransferJobs jobs, Snapsh
                     files.readFrame(message.getExtent()),
                     Math.toIntExact(message.getContent().getSizeBytes())));
         }
-        long restoredUid = RestoreProgress.parseFrom(client.sendBytes("/restore/batch", request.toByteArray()))
+        long restoredUid = RestoreProgress.parseFrom(
+                        client.channel().sendBytes("/restore/batch", request.toByteArray()))
                 .getLastRestoredUid();
         jobs.countTransfers(batch.getFolder().getMessagesList().stream()
                 .filter(message -> message.getUid() <= restoredUid)

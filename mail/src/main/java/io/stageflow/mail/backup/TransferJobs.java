@@ -1,8 +1,8 @@
 package io.stageflow.mail.backup;
 
 import io.stageflow.mail.proto.MessageImage;
-import io.stageflow.server.config.UserError;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.time.Duration;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
@@ -40,7 +40,7 @@ public final class TransferJobs {
     /** {@code reporter} receives progress, warnings and errors, on any thread. */
     public TransferJobs(int jobCount, Consumer<String> reporter) {
         if (jobCount < 1) {
-            throw new UserError("--jobs " + jobCount + ": expected at least 1");
+            throw new TransferException("--jobs " + jobCount + ": expected at least 1");
         }
         this.jobCount = jobCount;
         this.permits = new Semaphore(jobCount);
@@ -58,7 +58,7 @@ public final class TransferJobs {
             try {
                 job.runJob();
                 mailboxCount.increment();
-            } catch (IOException | UserError failure) {
+            } catch (IOException | TransferException failure) {
                 reportFailure(name, failure);
             } catch (RuntimeException | Error defect) {
                 fatalFailure = defect;
@@ -83,8 +83,8 @@ public final class TransferJobs {
     }
 
     void reportFailure(String name, Exception failure) {
-        reportError(name + ": " + UserError.describeFailure(failure));
-        if (failure instanceof UserError error && error.isTemporary()) {
+        reportError(name + ": " + (failure instanceof FileSystemException ? failure.toString() : failure.getMessage()));
+        if (failure instanceof TransferException error && error.isClusterUnavailable()) {
             fatalFailure = failure;
         }
     }

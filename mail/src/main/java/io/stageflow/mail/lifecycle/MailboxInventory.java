@@ -1,10 +1,10 @@
 package io.stageflow.mail.lifecycle;
 
 import com.google.protobuf.ByteString;
-import io.stageflow.cluster.partition.PartitionClient;
 import io.stageflow.core.graph.BodyReader;
 import io.stageflow.core.graph.BodyReclaimedException;
 import io.stageflow.core.graph.BodyReference;
+import io.stageflow.core.graph.KeyedClient;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.Priority;
 import io.stageflow.core.util.SequenceSet;
@@ -34,21 +34,21 @@ import java.util.concurrent.CompletionException;
 import java.util.stream.Gatherers;
 
 /** Lists the mailboxes of the cluster and reads their messages. Methods block. Thread-safe. */
-public record MailboxInventory(PartitionClient partitions, BodyReader bodyReader, AccountRegistry registry) {
+public record MailboxInventory(
+        KeyLister keyLister, KeyedClient keyedClient, BodyReader bodyReader, AccountRegistry registry) {
     private static final int MAX_CONCURRENT_READ_COUNT = 16;
     private static final int BATCHES_PER_PAGE = 16;
 
     public KeyPage readPage(KeyCursor cursor) {
-        List<String> keys = partitions
-                .listKeys(cursor.getPartitionId(), cursor.hasPreviousKey() ? cursor.getPreviousKey() : null)
-                .join();
+        List<String> keys =
+                keyLister.listKeys(cursor.getPartitionId(), cursor.hasPreviousKey() ? cursor.getPreviousKey() : null);
         KeyPage.Builder page = KeyPage.newBuilder();
         keys.stream()
                 .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_READ_COUNT, this::readKey))
                 .forEach(page::mergeFrom);
         if (!keys.isEmpty()) {
             page.setNext(cursor.toBuilder().setPreviousKey(keys.getLast()));
-        } else if (cursor.getPartitionId() + 1 < partitions.getPartitionCount()) {
+        } else if (cursor.getPartitionId() + 1 < keyLister.getPartitionCount()) {
             page.getNextBuilder().setPartitionId(cursor.getPartitionId() + 1);
         }
         return page.build();
@@ -124,7 +124,7 @@ public record MailboxInventory(PartitionClient partitions, BodyReader bodyReader
     }
 
     MailboxClient createClient(String mailbox) {
-        return new MailboxClient(partitions, mailbox);
+        return new MailboxClient(keyedClient, mailbox);
     }
 
     private BodyRanges.Range readRange(BodyRanges.Range range) {

@@ -22,7 +22,6 @@ import io.stageflow.mail.proto.RestoreProgress;
 import io.stageflow.mail.proto.StoredMessage;
 import io.stageflow.mail.proto.SubscriptionImage;
 import io.stageflow.mail.registry.RegistryTransfer;
-import io.stageflow.server.config.UserError;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -54,7 +53,7 @@ public record RestoreTarget(MailboxInventory inventory, Source<Envelope> source,
                 .forEach(mailbox -> {
                     if (mailbox.getFoldersList().stream()
                             .anyMatch(folder -> folder.getSummary().getMessageCount() > 0)) {
-                        throw new UserError(
+                        throw new IllegalArgumentException(
                                 "A whole backup needs a cluster without mail, but mailbox=%s has some. Restore single mailboxes with --mailbox, or erase that mail with `mailbox delete`."
                                         .formatted(mailbox.getMailbox()));
                     }
@@ -116,7 +115,7 @@ public record RestoreTarget(MailboxInventory inventory, Source<Envelope> source,
             }
             return RestoreProgress.newBuilder().setLastRestoredUid(lastUid).build();
         } catch (MailboxException rejection) {
-            throw new UserError("the folder was rejected with " + rejection.getMessage(), rejection);
+            throw new IllegalArgumentException("the folder was rejected with " + rejection.getMessage(), rejection);
         }
     }
 
@@ -131,7 +130,7 @@ public record RestoreTarget(MailboxInventory inventory, Source<Envelope> source,
         MailboxReply target = client.peekState(folderId);
         if (target.getState().getSourceUidValidity() != 0
                 && !target.getState().getSourceId().equals(batch.getSnapshotId())) {
-            throw new UserError("the folder was imported or restored from another source");
+            throw new IllegalArgumentException("the folder was imported or restored from another source");
         }
         return MessageUploads.createCommand(folderId, folder.getName(), target)
                 .setImportMessages(MailboxCommand.Import.newBuilder()

@@ -1,20 +1,20 @@
 package io.stageflow.mail.lifecycle;
 
 import io.stageflow.mail.mailbox.Folders;
-import io.stageflow.server.config.Settings;
 import java.time.Duration;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Expunges the messages that have been in the folder {@code folderName} for {@code period}. */
 public record RetentionRule(String folderName, Duration period) {
     /** Parses a folder name and a period, such as {@code Junk 30d}. */
-    public static RetentionRule parseRule(String text) {
+    public static RetentionRule parseRule(String text, Function<String, Duration> periodParser) {
         Matcher matcher = Pattern.compile("(.*\\S)\\s+(\\S+)").matcher(text);
         if (!matcher.matches() || !Folders.isValidName(matcher.group(1))) {
             throw new IllegalArgumentException(
                     "expected a folder name in modified UTF-7 and a period, such as Junk 30d");
         }
-        return new RetentionRule(Folders.normalizeInbox(matcher.group(1)), Settings.parseDuration(matcher.group(2)));
+        return new RetentionRule(Folders.normalizeInbox(matcher.group(1)), periodParser.apply(matcher.group(2)));
     }
 }

@@ -1,7 +1,5 @@
 package io.stageflow.mail.lifecycle;
 
-import io.stageflow.cluster.membership.ClusterMap;
-import io.stageflow.cluster.membership.Placement;
 import io.stageflow.core.graph.Codec;
 import io.stageflow.core.util.SequenceSets;
 import io.stageflow.mail.mailbox.MailboxClient;
@@ -15,19 +13,16 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Applies the retention rules to the partitions that {@code partitionIds} returns.
+ * Applies the retention rules to the partitions that are assigned to this node.
  *
  * <p>A message keeps its date when it moves, so that date would expire old mail as soon as it enters Trash. Instead
  * each sweep records the folder's last UID with the time.
  */
-public record RetentionSweeper(
-        MailboxInventory inventory, List<RetentionRule> rules, Supplier<List<Integer>> partitionIds) {
+public record RetentionSweeper(MailboxInventory inventory, List<RetentionRule> rules) {
     private static final Logger LOGGER = LoggerFactory.getLogger(RetentionSweeper.class);
     private static final int MARKS_PER_PERIOD = 30;
     private static final long MIN_INTERVAL_MILLIS = 1000;
@@ -47,27 +42,12 @@ public record RetentionSweeper(
         });
     }
 
-    /** Assigns each partition to one of its members. */
-    public static List<Integer> selectPartitions(ClusterMap map, int nodeId) {
-        return IntStream.range(0, map.getPartitionCount())
-                .filter(partitionId ->
-                        map.getGroupCopyset(partitionId).nodeIds().get(partitionId % Placement.COPYSET_SIZE) == nodeId)
-                .boxed()
-                .toList();
-    }
-
     private void sweepPartitions() {
-        for (int partitionId : partitionIds.get()) {
+        for (int partitionId : inventory.keyLister().listAssignedPartitions()) {
             try {
-                for (List<String> keys = inventory
-                                .partitions()
-                                .listKeys(partitionId, null)
-                                .join();
+                for (List<String> keys = inventory.keyLister().listKeys(partitionId, null);
                         !keys.isEmpty();
-                        keys = inventory
-                                .partitions()
-                                .listKeys(partitionId, keys.getLast())
-                                .join()) {
+                        keys = inventory.keyLister().listKeys(partitionId, keys.getLast())) {
                     keys.stream()
                             .filter(key -> !RegistryTransfer.isRegistryKey(key))
                             .forEach(this::sweepMailbox);
@@ -114,7 +94,7 @@ public record RetentionSweeper(
             }
         }
         if (lastExpiredUid > 0) {
-            MailboxClient client = new MailboxClient(inventory.partitions(), mailbox, folder.getUidValidity());
+            MailboxClient client = new MailboxClient(inventory.keyedClient(), mailbox, folder.getUidValidity());
             client.expungeMessages(
                     folderId,
                     SequenceSets.computeIntersection(

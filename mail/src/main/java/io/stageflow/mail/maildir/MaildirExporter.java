@@ -14,7 +14,6 @@ import io.stageflow.mail.proto.Envelope;
 import io.stageflow.mail.proto.FolderEntry;
 import io.stageflow.mail.proto.MailboxReply;
 import io.stageflow.mail.proto.StoredMessage;
-import io.stageflow.server.config.PrivateFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
@@ -94,7 +93,7 @@ public final class MaildirExporter {
             deleteOtherFolders(tree, states.keySet());
         }
         tree.writeSubscriptions(Folders.listSubscriptions(client.readCatalog()));
-        PrivateFiles.syncFileSystem(root);
+        FileSystemSync.syncFileSystem(root);
         Files.deleteIfExists(tree.getUnfinishedMarker());
         IOUtils.fsync(root, true);
         errorsByFolder.keySet().retainAll(states.keySet());

@@ -1,6 +1,5 @@
 package io.stageflow.mail.search;
 
-import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.core.graph.BatchedDeferredStage;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.DeferredBatch;
@@ -36,7 +35,7 @@ public final class IndexStage implements BatchedDeferredStage {
      * progress, and half for the segments that await a commit.
      */
     public IndexStage(Path directory, long memoryBytes) {
-        this(directory, memoryBytes, NodeEnvironment.DEFAULT_ERASURE_PERIOD);
+        this(directory, memoryBytes, /* erasurePeriod= */ Duration.ofMillis(Long.MAX_VALUE));
     }
 
     /** The words of an expunged message leave the disk within {@code erasurePeriod}. */

@@ -36,16 +36,4 @@ public final class PrivateFiles {
         Files.write(temporaryFile, content, StandardOpenOption.SYNC);
         Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     }
-
-    /**
-     * Makes all files of the file system with {@code path} durable. One syncfs(2) costs far less than an fsync per
-     * file.
-     */
-    public static void syncFileSystem(Path path) throws IOException {
-        Process process = new ProcessBuilder("sync", "-f", path.toAbsolutePath().toString()).start();
-        String error = new String(process.getErrorStream().readAllBytes(), UTF_8);
-        if (process.onExit().join().exitValue() != 0) {
-            throw new IOException(error.strip());
-        }
-    }
 }

@@ -133,7 +133,7 @@ public final class ControlRoutes {
     }
 
     private AdminServer.Response declareRestore() {
-        PartitionClient partitions = (PartitionClient) services.runtime().getKeyedClient();
+        PartitionClient partitions = services.runtime().getKeyedClient();
         Futures.awaitAll(IntStream.range(0, partitions.getPartitionCount())
                         .mapToObj(partitions::declareRestore)
                         .toList())

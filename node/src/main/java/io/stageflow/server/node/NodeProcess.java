@@ -62,6 +62,7 @@ public final class NodeProcess {
             DataEraser eraser =
                     new DataEraser(environment, node, nodeSettings.dataDirectory(), application.listDataPaths());
             environment.setExclusionHandler(eraser::eraseIfEvacuated);
+            new RestoreDetector(environment, node, nodeSettings.dataDirectory()).start();
             node.start();
             eraser.deleteDamagedStoresAfterCatchUp();
             new ProcessMetrics(environment).registerMetrics(nodeSettings);

@@ -44,7 +44,7 @@ final class RestoreDetector {
     RestoreDetector(NodeEnvironment environment, ClusterNode<?> node, Path dataDirectory) {
         this.environment = environment;
         this.node = node;
-        this.partitions = (PartitionClient) node.getKeyedClient();
+        this.partitions = node.getKeyedClient();
         this.file = dataDirectory.resolve("origin");
         this.executor = environment.createBlockingExecutor("restore-detector", 1);
     }

@@ -1,7 +1,6 @@
 package io.stageflow.server.cli;
 
 import io.stageflow.mail.backup.ClusterBackup;
-import io.stageflow.mail.backup.StoredMailClient;
 import io.stageflow.mail.backup.TransferJobs;
 import io.stageflow.server.admin.AdminClient;
 import java.io.IOException;
@@ -30,8 +29,8 @@ final class BackupCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         TransferJobs jobs = options.createJobs();
         try (AdminClient client = admin.createClient()) {
-            Path snapshot =
-                    new ClusterBackup(new StoredMailClient(client), jobs, options.directory, !isQuick).writeSnapshot();
+            Path snapshot = new ClusterBackup(RetryingChannel.createClient(client), jobs, options.directory, !isQuick)
+                    .writeSnapshot();
             var result = new TransferOptions.Result(snapshot.toString(), jobs.getTotals());
             admin.printResult(result, result::printText);
             return result.getExitCode();

@@ -50,7 +50,7 @@ final class MailboxCommand {
         try (AdminClient client = admin.createClient()) {
             Stream<MailUsage> lines = name == null
                     ? MailUsage.sumDomains(streamMailboxes(client)).stream()
-                    : MailUsage.streamFolders(summarizeMailbox(new StoredMailClient(client), name, isKey));
+                    : MailUsage.streamFolders(summarizeMailbox(RetryingChannel.createClient(client), name, isKey));
             lines.forEach(usage -> usage.printLine(admin));
         }
     }
@@ -64,7 +64,7 @@ final class MailboxCommand {
                     boolean isConfirmed)
             throws IOException {
         try (AdminClient adminClient = admin.createClient()) {
-            StoredMailClient client = new StoredMailClient(adminClient);
+            StoredMailClient client = RetryingChannel.createClient(adminClient);
             MailboxImage mailbox = summarizeMailbox(client, name, isKey);
             MailUsage usage = MailUsage.sumFolders(mailbox.getMailbox(), mailbox);
             if (!isConfirmed) {
@@ -81,7 +81,7 @@ final class MailboxCommand {
     }
 
     private static Stream<MailboxImage> streamMailboxes(AdminClient client) {
-        return new StoredMailClient(client).streamPages().flatMap(page -> page.getMailboxesList().stream());
+        return RetryingChannel.createClient(client).streamPages().flatMap(page -> page.getMailboxesList().stream());
     }
 
     private static MailboxImage summarizeMailbox(StoredMailClient client, String name, boolean isKey) {

@@ -60,7 +60,7 @@ final class RestoreCommand implements Callable<Integer> {
         TransferJobs jobs = options.createJobs();
         Snapshot snapshot = Snapshot.openSnapshot(options.directory);
         try (AdminClient adminClient = admin.createClient()) {
-            StoredMailClient client = new StoredMailClient(adminClient);
+            StoredMailClient client = RetryingChannel.createClient(adminClient);
             SnapshotRestore restore = new SnapshotRestore(client, jobs, snapshot, keepsUidValidity);
             if (selection == null) {
                 restore.restoreCluster();

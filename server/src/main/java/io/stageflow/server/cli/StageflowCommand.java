@@ -3,6 +3,7 @@ package io.stageflow.server.cli;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.log.MessageId;
 import io.stageflow.cluster.raft.IncompatibleCodeException;
+import io.stageflow.mail.backup.TransferException;
 import io.stageflow.server.config.BuildName;
 import io.stageflow.server.config.UserError;
 import java.io.IOException;
@@ -65,10 +66,14 @@ public final class StageflowCommand {
             Exception failure = Futures.unwrapFailure(exception) instanceof Exception cause ? cause : exception;
             if (!(failure instanceof UserError
                     || failure instanceof IOException
+                    || failure instanceof TransferException
                     || failure instanceof IncompatibleCodeException)) {
                 throw exception;
             }
-            System.err.println("stageflow: " + UserError.describeFailure(failure));
+            System.err.println("stageflow: "
+                    + (failure instanceof TransferException
+                            ? failure.getMessage()
+                            : UserError.describeFailure(failure)));
             return 1;
         });
         return commandLine.execute(arguments);

@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.commons.codec.digest.Crypt;
 import org.apache.commons.codec.digest.DigestUtils;
+import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -136,6 +137,37 @@ class BackupTest {
                 .assertResult(1, "1 messages are in damaged packs");
         cluster.runCommand("backup " + backup).assertResult(0, "; 1 messages transferred");
         CommandResult.runCommand("verify-backup", backup).assertResult(0, "0 errors");
+    }
+
+    @Test
+    void reusesNoUidAfterTheDataDirectoriesAreCopiedBack(@TempDir Path copies) throws Exception {
+        cluster.runImap("eve", createAppend("INBOX", "in the copy"));
+        copyDataDirectories(directory, copies);
+        cluster.runImap("eve", createAppend("INBOX", "after the copy"));
+        long uidValidity = readStatus(cluster, "eve", "UIDVALIDITY");
+        assertThat(readStatus(cluster, "eve", "UIDNEXT")).isEqualTo(3);
+
+        copyDataDirectories(copies, directory);
+
+        assertThat(cluster.runImap(
+                        "eve", createAppend("INBOX", "after the restore"), "EXAMINE INBOX", "UID SEARCH ALL"))
+                .contains("* SEARCH 1 1048578");
+        assertThat(readStatus(cluster, "eve", "UIDVALIDITY")).isEqualTo(uidValidity);
+        cluster.runCommand("cluster declare-restore").assertResult(0, "12 partitions");
+        cluster.waitUntil("cluster status", result -> result.exitCode() == 0);
+        assertThat(readStatus(cluster, "eve", "UIDVALIDITY")).isGreaterThan(uidValidity);
+    }
+
+    private static void copyDataDirectories(Path source, Path target) throws Exception {
+        cluster.close();
+        for (int nodeId = 0; nodeId < 3; nodeId++) {
+            FileUtils.deleteDirectory(target.resolve("data-" + nodeId).toFile());
+            FileUtils.copyDirectory(
+                    source.resolve("data-" + nodeId).toFile(),
+                    target.resolve("data-" + nodeId).toFile());
+            cluster.startNode(nodeId);
+        }
+        cluster.waitUntil("cluster status", result -> result.exitCode() == 0);
     }
 
     private static ProductionCluster startCluster(Path clusterDirectory) throws Exception {

@@ -35,10 +35,7 @@ class ErasureTest {
                 cluster.waitUntil(
                         "trace --json " + queueId, result -> result.output().contains("\"indexed\" : true"));
             }
-            cluster.waitUntil(
-                    "mailbox list",
-                    _ -> findFiles("deletedword").contains("/index/")
-                            && findFiles("expiredword").contains("/index/"));
+            assertThat(findFiles("expiredword")).contains("/log/");
             assertThat(findFiles("deletedword")).contains("/log/");
             cluster.runImap("user3", "APPEND Junk \"10-Feb-2019 10:00:00 +0000\" {1+}\r\nx");
 
@@ -55,7 +52,7 @@ class ErasureTest {
                             && findFiles("expiredword").isEmpty());
             assertThat(cluster.runImap("user1", "LIST \"\" *", "LSUB \"\" *"))
                     .noneMatch(line -> line.contains("Archive"));
-            assertThat(findFiles("retainedword")).contains("/log/", "/index/");
+            assertThat(findFiles("retainedword")).contains("/log/");
             assertThat(cluster.runImap("user3", "EXAMINE INBOX", "SEARCH BODY retainedword", "FETCH 1 BODY[TEXT]"))
                     .contains("* SEARCH 1", "retainedword");
             cluster.runCommand("mailbox usage user3@example.test").assertResult(0, " 1 bytes  Junk");

@@ -36,7 +36,8 @@ class SlotMoveTest {
         elements.addAll(cluster.awaitElements("a", 240));
         cluster.machines.listMachines().forEach(machine -> machine.getDisk().setSlowdown(50));
         cluster.runCall(node -> node.getAdministration().drainNode(SOURCE_ID));
-        cluster.waitUntil(() -> cluster.machines.sumMetric("log_repaired_bytes") > 0);
+        // Checked after each event: between two polls, the target can copy all that it needs from the member.
+        cluster.simulation.runUntil(() -> cluster.machines.sumMetric("log_repaired_bytes") > 0, LogCluster.TIMEOUT);
         assertThat(cluster.machines.getNode(targetId).getLog().isRepaired(targetId, copyset.copysetId()))
                 .isFalse();
         cluster.machines.getMachine(memberIds.getLast()).cutPower();
