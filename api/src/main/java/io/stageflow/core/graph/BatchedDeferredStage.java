@@ -20,6 +20,11 @@ public interface BatchedDeferredStage {
         return 0;
     }
 
+    /** Returns how much of the body of {@code output} the stage reads. See {@link BodyReader#openPrefix}. */
+    default int findPrefixSizeBytes(KeyedOutput output) {
+        return BodyReader.WHOLE_BODY;
+    }
+
     /**
      * Whether a released body stays until this stage has processed the outputs that precede the release. A stage whose
      * results are obsolete by then returns false, so that its backlog holds no disk space.

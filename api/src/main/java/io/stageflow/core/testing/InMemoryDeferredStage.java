@@ -46,8 +46,9 @@ public final class InMemoryDeferredStage implements DeferredClient, Closeable {
             long retractedSequence = stage.findRetractedSequence(output);
             DeferredBatch batch = stage.startBatch(PARTITION_ID);
             if (retractedSequence == 0) {
-                Body body =
-                        bodyReader.openBody(output.body(), Priority.DEFERRED).join();
+                Body body = bodyReader
+                        .openPrefix(output.body(), stage.findPrefixSizeBytes(output), Priority.DEFERRED)
+                        .join();
                 batch.addOutput(output, body);
             }
             List<DeferredStore.Result> results = batch.finishBatch();

@@ -150,6 +150,7 @@ final class RangeProcessor {
         private final List<Throwable> failures = new ArrayList<>();
         private byte[] lastReference = new byte[0];
         private @Nullable CompletableFuture<Body> lastRead;
+        private int lastPrefixBytes;
         private int addedCount;
         private long endSequence;
         private boolean isFatal;
@@ -250,10 +251,14 @@ final class RangeProcessor {
         }
 
         private CompletableFuture<Item> readItem(KeyedOutput output) {
+            int prefixBytes = stage.findPrefixSizeBytes(output);
             // The outputs of a request with several keys in this partition are adjacent.
-            if (lastRead == null || !Arrays.equals(lastReference, output.body().encoded())) {
+            if (lastRead == null
+                    || prefixBytes > lastPrefixBytes
+                    || !Arrays.equals(lastReference, output.body().encoded())) {
                 lastReference = output.body().encoded();
-                lastRead = bodyReader.openBody(output.body(), priority);
+                lastPrefixBytes = prefixBytes;
+                lastRead = bodyReader.openPrefix(output.body(), prefixBytes, priority);
             }
             return lastRead.handle((body, failure) -> {
                 if (failure != null && !UnavailableException.isPermanentLoss(failure)) {

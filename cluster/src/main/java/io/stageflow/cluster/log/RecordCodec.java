@@ -9,6 +9,7 @@ import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.BodyReference;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +57,20 @@ public final class RecordCodec {
                 .put(header)
                 .put(tail, 0, storedSize);
         return record.putInt(0, computeChecksum(messageId, record.array())).array();
+    }
+
+    /**
+     * Returns a record with at least the first {@code prefixBytes} of the body and all chunk references, or
+     * {@code record} itself if it is not intact. The result is for readers of the body, and must not be stored.
+     */
+    public static byte[] truncateRecord(MessageId messageId, byte[] record, int prefixBytes) {
+        if (prefixBytes >= Math.min(record.length, Body.CHUNK_SIZE_BYTES) || !isIntact(messageId, record)) {
+            return record;
+        }
+        List<BodyReference> chunks = listChunks(decodeHeader(record));
+        byte[] tail = chunks.isEmpty() ? decodeTail(record, prefixBytes) : new byte[0];
+        byte[] prefix = Arrays.copyOf(tail, Math.clamp(prefixBytes, 0, tail.length));
+        return encodeRecord(messageId, new RecordContent(0, List.of(), null, chunks, prefix), Compression.NONE);
     }
 
     public static boolean isIntact(MessageId messageId, byte[] record) {

@@ -30,6 +30,11 @@ public final class MimeExtractor extends MimeParser {
     private boolean isInInvalidLines;
     private boolean hasInvalidLine;
 
+    /** Whether the handler has received nothing since the last located part. */
+    private boolean endsWithLocatedPart;
+
+    private final long stopOffset;
+
     private MimeExtractor(
             InputWindow input,
             List<Long> attachmentOffsets,
@@ -40,13 +45,15 @@ public final class MimeExtractor extends MimeParser {
         this.minLocatedBytes = minLocatedBytes;
         this.handler = handler;
         this.partDecoder = partDecoder;
+        this.stopOffset = handler.usesOnlyText() ? findTextEnd(attachmentOffsets) : Long.MAX_VALUE;
     }
 
     /**
      * Extracts {@code body} on the calling thread, and blocks unless it is in memory. {@code handler} must not call
      * this method.
      *
-     * @return the start and the end offset of each large part that is not text, with which later parses skip it
+     * @return the start and the end offset of each large part that is not text, with which later parses skip it. If the
+     *     last such part ends the content, its start is repeated as a final element.
      */
     public static List<Long> extractMessage(Body body, MimeHandler handler) throws IOException {
         return extractMessage(body, List.of(), handler);
@@ -62,7 +69,18 @@ public final class MimeExtractor extends MimeParser {
                 handler,
                 getPartDecoder());
         extractor.parseEntity(ContentFields.TEXT_TYPE, 0);
-        return extractor.locatedOffsets;
+        List<Long> offsets = extractor.locatedOffsets;
+        if (extractor.endsWithLocatedPart) {
+            offsets.add(offsets.get(offsets.size() - 2));
+        }
+        return offsets;
+    }
+
+    /**
+     * Returns the offset after which a message has no field and no text, or {@code Long.MAX_VALUE} if it is unknown.
+     */
+    public static long findTextEnd(List<Long> attachmentOffsets) {
+        return attachmentOffsets.size() % 2 == 1 ? attachmentOffsets.getLast() : Long.MAX_VALUE;
     }
 
     /** Returns only the result of {@link #extractMessage}. */
@@ -113,6 +131,7 @@ public final class MimeExtractor extends MimeParser {
     void endHeader(ContentFields fields) {
         endInvalidLines();
         hasInvalidLine = false;
+        endsWithLocatedPart = false;
     }
 
     @Override
@@ -132,7 +151,7 @@ public final class MimeExtractor extends MimeParser {
 
     @Override
     boolean isFinished() {
-        return handler.isFinished();
+        return handler.isFinished() || input.getOffset() >= stopOffset;
     }
 
     @Override
@@ -156,7 +175,8 @@ public final class MimeExtractor extends MimeParser {
             decodeContent(findContentEnd());
         }
         partDecoder.endPart();
-        if (input.getOffset() - start >= minLocatedBytes && !part.isText() && !isFinished()) {
+        endsWithLocatedPart = input.getOffset() - start >= minLocatedBytes && !part.isText() && !isFinished();
+        if (endsWithLocatedPart) {
             locatedOffsets.add(start);
             locatedOffsets.add(input.getOffset());
         }

@@ -2,9 +2,11 @@ package io.stageflow.mail.search;
 
 import io.stageflow.core.graph.BatchedDeferredStage;
 import io.stageflow.core.graph.Body;
+import io.stageflow.core.graph.BodyReader;
 import io.stageflow.core.graph.DeferredBatch;
 import io.stageflow.core.graph.DeferredStore;
 import io.stageflow.core.graph.KeyedOutput;
+import io.stageflow.mail.mime.MimeExtractor;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -92,6 +94,13 @@ public final class IndexStage implements BatchedDeferredStage {
     @Override
     public long findBodySizeBytes(KeyedOutput output) {
         return IndexOutputs.decodeOutput(output).getBodySizeBytes();
+    }
+
+    @Override
+    public int findPrefixSizeBytes(KeyedOutput output) {
+        return (int) Math.min(
+                BodyReader.WHOLE_BODY,
+                MimeExtractor.findTextEnd(IndexOutputs.decodeOutput(output).getAttachmentOffsetsList()));
     }
 
     /** Only expunged messages are released. */

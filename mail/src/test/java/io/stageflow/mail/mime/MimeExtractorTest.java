@@ -200,6 +200,15 @@ class MimeExtractorTest {
         assertThat(body.readIndexes).containsExactly(0, 4, 8);
     }
 
+    @ParameterizedTest
+    @CsvSource({"--a--,true", "--a--||,true", "'',true", "--a--|epilogue,false", "--a||footer,false", "--a|X: y,false"})
+    void findsTheEndOfTheTextOnlyIfNoneFollowsTheAttachment(String suffix, boolean hasTextEnd) throws IOException {
+        String prefix = MULTIPART + "--a\n\ntext\n--a\nContent-Type: image/png\n\n";
+        byte[] message = (prefix + "x\n".repeat(10_000) + suffix.replace('|', '\n')).getBytes(UTF_8);
+        assertThat(MimeExtractor.findTextEnd(MimeExtractor.locateAttachments(Body.wrap(message))))
+                .isEqualTo(hasTextEnd ? prefix.length() : Long.MAX_VALUE);
+    }
+
     @Test
     void decodesQuotedPrintableAndKeepsInvalidEscapes() throws IOException {
         assertThat(extractMessage(

@@ -9,6 +9,7 @@ import io.stageflow.core.graph.BodyReader;
 import io.stageflow.core.graph.BodyReference;
 import io.stageflow.core.graph.KeyedOutput;
 import io.stageflow.core.graph.UnavailableException;
+import io.stageflow.core.scheduler.Priority;
 import io.stageflow.core.testing.InMemoryDeferredStage;
 import io.stageflow.mail.proto.Delivery;
 import io.stageflow.mail.proto.Envelope;
@@ -19,6 +20,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +38,21 @@ final class SearchFixture implements AutoCloseable {
     private final List<KeyedOutput> outputs = new ArrayList<>();
     private final MailSearch search;
 
+    /** Returns no more than the index asks for. */
+    private static final class TruncatingReader implements BodyReader {
+        @Override
+        public CompletableFuture<Body> openBody(BodyReference reference, Priority priority) {
+            return openPrefix(reference, WHOLE_BODY, priority);
+        }
+
+        @Override
+        public CompletableFuture<Body> openPrefix(BodyReference reference, int prefixBytes, Priority priority) {
+            byte[] message = reference.encoded();
+            return CompletableFuture.completedFuture(
+                    Body.wrap(Arrays.copyOf(message, Math.min(prefixBytes, message.length))));
+        }
+    }
+
     SearchFixture(Path directory) {
         BodyReader bodyReader = (reference, _) -> {
             scannedCount++;
@@ -45,10 +62,7 @@ final class SearchFixture implements AutoCloseable {
             }
             return CompletableFuture.completedFuture(Body.wrap(reference.encoded()));
         };
-        index = new InMemoryDeferredStage(
-                new IndexStage(directory, 8 << 20),
-                () -> outputs,
-                (reference, _) -> CompletableFuture.completedFuture(Body.wrap(reference.encoded())));
+        index = new InMemoryDeferredStage(new IndexStage(directory, 8 << 20), () -> outputs, new TruncatingReader());
         search = new IndexedMailSearch(index, bodyReader);
     }
 

@@ -12,6 +12,7 @@ import io.stageflow.cluster.log.proto.RecordCopies;
 import io.stageflow.cluster.log.store.LogContext;
 import io.stageflow.cluster.log.store.Releases;
 import io.stageflow.cluster.rpc.Packet;
+import io.stageflow.core.graph.BodyReader;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.Priority;
 import java.util.List;
@@ -61,7 +62,12 @@ public final class CopyFinder {
      * node.
      */
     public CompletableFuture<Copy> readAnyCopy(List<RecordLocation> locations, Priority priority) {
-        return readFirstIntactCopy(locations, priority).exceptionallyCompose(failure -> {
+        return readAnyCopy(locations, BodyReader.WHOLE_BODY, priority);
+    }
+
+    /** The result may be {@linkplain RecordCodec#truncateRecord truncated} to {@code prefixBytes}. */
+    public CompletableFuture<Copy> readAnyCopy(List<RecordLocation> locations, int prefixBytes, Priority priority) {
+        return readFirstIntactCopy(locations, prefixBytes, priority).exceptionallyCompose(failure -> {
             Throwable cause = Futures.unwrapFailure(failure);
             if (!(cause instanceof RecordLostException || cause instanceof ReplicaSelector.RecordAbsentException)) {
                 return CompletableFuture.failedFuture(failure);
@@ -69,19 +75,20 @@ public final class CopyFinder {
             return findOtherCopies(locations)
                     .thenCompose(copies -> copies.isEmpty()
                             ? CompletableFuture.failedFuture(failure)
-                            : readFirstIntactCopy(copies, priority))
+                            : readFirstIntactCopy(copies, prefixBytes, priority))
                     .exceptionallyCompose(otherFailure -> CompletableFuture.failedFuture(
                             UnavailableException.isPermanentLoss(otherFailure) ? failure : otherFailure));
         });
     }
 
-    private CompletableFuture<Copy> readFirstIntactCopy(List<RecordLocation> locations, Priority priority) {
-        CompletableFuture<Copy> first = selector.readRecord(locations.getFirst(), priority)
+    private CompletableFuture<Copy> readFirstIntactCopy(
+            List<RecordLocation> locations, int prefixBytes, Priority priority) {
+        CompletableFuture<Copy> first = selector.readRecord(locations.getFirst(), prefixBytes, priority)
                 .thenApply(record -> new Copy(locations.getFirst(), record));
         return locations.size() == 1
                 ? first
                 : first.exceptionallyCompose(failure -> UnavailableException.isPermanentLoss(failure)
-                        ? readFirstIntactCopy(locations.subList(1, locations.size()), priority)
+                        ? readFirstIntactCopy(locations.subList(1, locations.size()), prefixBytes, priority)
                         : CompletableFuture.failedFuture(failure));
     }
 

@@ -14,6 +14,7 @@ import io.stageflow.cluster.log.store.PeerTable;
 import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.control.ControlSettings;
 import io.stageflow.control.peer.Resource;
+import io.stageflow.core.graph.BodyReader;
 import io.stageflow.core.graph.BodyReclaimedException;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.metrics.Metrics;
@@ -42,6 +43,7 @@ public final class ReplicaSelector {
 
     private static final class Read {
         final RecordLocation location;
+        final int prefixBytes;
         final Priority priority;
         final long mapEpoch;
         final List<Integer> untriedNodeIds;
@@ -52,9 +54,10 @@ public final class ReplicaSelector {
         boolean isReclaimed;
         boolean isDiscarded;
 
-        Read(RecordLocation location, Priority priority, long mapEpoch, List<Integer> nodeIds) {
+        Read(RecordLocation location, int prefixBytes, Priority priority, long mapEpoch, List<Integer> nodeIds) {
             this.mapEpoch = mapEpoch;
             this.location = location;
+            this.prefixBytes = prefixBytes;
             this.priority = priority;
             this.untriedNodeIds = new ArrayList<>(nodeIds);
         }
@@ -88,18 +91,24 @@ public final class ReplicaSelector {
     }
 
     public CompletableFuture<byte[]> readRecord(RecordLocation location, Priority priority) {
-        // Deferred stages read at these priorities. Repair and the search for lost bodies must see the disks.
-        return priority == Priority.DEFERRED || priority == Priority.ACCEPTED
-                ? recordPush.takeReceivedRecord(location, () -> readStoredRecord(location, priority))
-                : readStoredRecord(location, priority);
+        return readRecord(location, BodyReader.WHOLE_BODY, priority);
     }
 
-    private CompletableFuture<byte[]> readStoredRecord(RecordLocation location, Priority priority) {
+    /** The replica may {@linkplain RecordCodec#truncateRecord truncate} the record to {@code prefixBytes}. */
+    CompletableFuture<byte[]> readRecord(RecordLocation location, int prefixBytes, Priority priority) {
+        // Deferred stages read at these priorities. Repair and the search for lost bodies must see the disks.
+        return priority == Priority.DEFERRED || priority == Priority.ACCEPTED
+                ? recordPush.takeReceivedRecord(location, () -> readStoredRecord(location, prefixBytes, priority))
+                : readStoredRecord(location, prefixBytes, priority);
+    }
+
+    private CompletableFuture<byte[]> readStoredRecord(RecordLocation location, int prefixBytes, Priority priority) {
         if (!location.isKnownTo(context.getMap())) {
             return CompletableFuture.failedFuture(
                     new UnavailableException("this node's map lacks copysetId=" + location.copysetId()));
         }
-        Read read = new Read(location, priority, context.getMap().epoch(), location.listNodeIds(context.getMap()));
+        Read read = new Read(
+                location, prefixBytes, priority, context.getMap().epoch(), location.listNodeIds(context.getMap()));
         context.rpc().getRetryBudget().recordRequests(1);
         read.untriedNodeIds.addAll(
                 context.getMap().copysets().get(location.copysetId()).listPairSources(location.excludedSlot()));
@@ -222,8 +231,7 @@ public final class ReplicaSelector {
         };
         Futures.handleResult(
                 context.environment(),
-                requestRecords(
-                        destination, reads.stream().map(read -> read.location).toList()),
+                requestRecords(destination, reads),
                 response -> {
                     context.getHealth()
                             .recordLatency(
@@ -252,15 +260,18 @@ public final class ReplicaSelector {
                         || !read.location.listNodeIds(context.getMap()).contains(nodeId));
     }
 
-    private CompletableFuture<Packet<ReadResponse>> requestRecords(
-            Destination destination, List<RecordLocation> locations) {
+    private CompletableFuture<Packet<ReadResponse>> requestRecords(Destination destination, List<Read> reads) {
+        List<RecordLocation> locations =
+                reads.stream().map(read -> read.location).toList();
+        List<Integer> prefixSizes = reads.stream().map(read -> read.prefixBytes).toList();
         if (destination.nodeId() == context.getNodeId()) {
             localCount += locations.size();
-            return context.readLocalRecords(locations, destination.priority());
+            return context.readLocalRecords(locations, prefixSizes, destination.priority());
         }
         remoteCount += locations.size();
-        ReadRequest.Builder request =
-                ReadRequest.newBuilder().setPriority(destination.priority().name());
+        ReadRequest.Builder request = ReadRequest.newBuilder()
+                .addAllPrefixSizes(prefixSizes)
+                .setPriority(destination.priority().name());
         locations.forEach(location -> request.addLocations(location.toByteString()));
         return context.rpc()
                 .call(destination.nodeId(), LogMethods.READ, Packet.of(request.build()), LogMethods.TIMEOUT);

@@ -248,13 +248,22 @@ public final class ReplicatedLog implements MessageLog {
 
     @Override
     public CompletableFuture<Body> openBody(BodyReference reference, Priority priority) {
+        return openPrefix(reference, WHOLE_BODY, priority);
+    }
+
+    @Override
+    public CompletableFuture<Body> openPrefix(BodyReference reference, int prefixBytes, Priority priority) {
         if (reference.equals(BodyReference.EMPTY)) {
             return CompletableFuture.completedFuture(Body.wrap(new byte[0]));
         }
-        return readRecord(reference, priority).thenApply(record -> {
+        return readRecord(reference, prefixBytes, priority).thenCompose(record -> {
             RecordHeader header = RecordCodec.decodeHeader(record);
-            return prependChunks(
-                    RecordCodec.listChunks(header), new StoredBody(record, header.getTailSize()), priority);
+            List<BodyReference> chunks = RecordCodec.listChunks(header);
+            if (!chunks.isEmpty() && prefixBytes <= Body.CHUNK_SIZE_BYTES) {
+                return openPrefix(chunks.getFirst(), prefixBytes, priority);
+            }
+            return CompletableFuture.completedFuture(
+                    prependChunks(chunks, new StoredBody(record, header.getTailSize()), priority));
         });
     }
 
@@ -294,13 +303,13 @@ public final class ReplicatedLog implements MessageLog {
     public CompletableFuture<RecordContent> readContent(BodyReference reference, Priority priority) {
         return reference.equals(BodyReference.EMPTY)
                 ? CompletableFuture.completedFuture(new RecordContent(0, List.of(), null, List.of(), new byte[0]))
-                : readRecord(reference, priority).thenApply(RecordCodec::decodeRecord);
+                : readRecord(reference, WHOLE_BODY, priority).thenApply(RecordCodec::decodeRecord);
     }
 
-    private CompletableFuture<byte[]> readRecord(BodyReference reference, Priority priority) {
+    private CompletableFuture<byte[]> readRecord(BodyReference reference, int prefixBytes, Priority priority) {
         return CompletableFuture.supplyAsync(
                         () -> copyFinder
-                                .readAnyCopy(List.of(RecordLocation.decode(reference.encoded())), priority)
+                                .readAnyCopy(List.of(RecordLocation.decode(reference.encoded())), prefixBytes, priority)
                                 .thenApply(CopyFinder.Copy::record),
                         context.environment().getEventLoop())
                 .thenCompose(Function.identity());

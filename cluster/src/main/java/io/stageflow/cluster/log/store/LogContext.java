@@ -3,6 +3,7 @@ package io.stageflow.cluster.log.store;
 import com.google.protobuf.MessageLite;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.log.LogMethods;
+import io.stageflow.cluster.log.RecordCodec;
 import io.stageflow.cluster.log.RecordLocation;
 import io.stageflow.cluster.log.proto.ReadResponse;
 import io.stageflow.cluster.membership.ClusterMap;
@@ -15,6 +16,7 @@ import io.stageflow.core.scheduler.EventLoop;
 import io.stageflow.core.scheduler.Priority;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** What all parts of one node's message log use. */
 public record LogContext(
@@ -36,12 +38,30 @@ public record LogContext(
         return membership.getMap();
     }
 
-    public CompletableFuture<Packet<ReadResponse>> readLocalRecords(List<RecordLocation> locations, Priority priority) {
+    /** {@code prefixSizes} is empty, or has the argument of {@link RecordCodec#truncateRecord} for each location. */
+    public CompletableFuture<Packet<ReadResponse>> readLocalRecords(
+            List<RecordLocation> locations, List<Integer> prefixSizes, Priority priority) {
         ReadResponse response = ReadResponse.newBuilder()
                 .setMapEpoch(getMap().epoch())
                 .addAllRepairedCopysetIds(peers.getPeer(getNodeId()).repairedCopysetIds)
                 .build();
-        return store.readRecords(locations, priority).thenApply(records -> new Packet<>(response, records));
+        return store.readRecords(locations, priority)
+                .thenCompose(records -> truncateRecords(locations, records, prefixSizes, priority))
+                .thenApply(records -> new Packet<>(response, records));
+    }
+
+    private CompletableFuture<List<byte[]>> truncateRecords(
+            List<RecordLocation> locations, List<byte[]> records, List<Integer> prefixSizes, Priority priority) {
+        if (IntStream.range(0, prefixSizes.size())
+                .allMatch(index -> records.get(index).length <= prefixSizes.get(index))) {
+            return CompletableFuture.completedFuture(records);
+        }
+        return store.readExecutor.submit(
+                priority,
+                () -> IntStream.range(0, records.size())
+                        .mapToObj(index -> RecordCodec.truncateRecord(
+                                locations.get(index).messageId(), records.get(index), prefixSizes.get(index)))
+                        .toList());
     }
 
     public long getNanoTime() {

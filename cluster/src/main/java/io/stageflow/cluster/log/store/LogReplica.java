@@ -105,7 +105,8 @@ public final class LogReplica {
         List<RecordLocation> locations = request.getLocationsList().stream()
                 .map(location -> RecordLocation.decode(location.toByteArray()))
                 .toList();
-        return context.readLocalRecords(locations, Priority.valueOf(request.getPriority()));
+        return context.readLocalRecords(
+                locations, request.getPrefixSizesList(), Priority.valueOf(request.getPriority()));
     }
 
     private CompletableFuture<StreamExchange> exchangeStreams(int senderNodeId, StreamExchange request) {
