@@ -191,11 +191,11 @@ async function pollCluster() {
     const cluster = await fetchCluster();
     const hasRates = nodes.length > 0;
     nodes = createNodeViews(cluster, nodes);
+    Object.assign(getElement("panels"), { hidden: !hasRates, className: "" });
     renderStages(cluster.stages);
     if (hasRates) renderLoad();
     renderHealth(cluster.partition_count + 1);
     renderNodes();
-    Object.assign(getElement("panels"), { hidden: !hasRates, className: "" });
     getElement("summary").textContent =
       `${formatCount(nodes.length)} nodes, ${formatCount(cluster.partition_count)} partitions, map epoch ${cluster.map_epoch}`;
   } catch (error) {

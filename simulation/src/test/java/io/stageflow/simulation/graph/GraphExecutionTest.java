@@ -14,6 +14,7 @@ import io.stageflow.core.graph.GraphRuntime;
 import io.stageflow.core.graph.KeyedState;
 import io.stageflow.core.graph.RequestOutcome;
 import io.stageflow.core.graph.SourceSession;
+import io.stageflow.core.graph.StatelessStage;
 import io.stageflow.core.graph.TrackingOptions;
 import io.stageflow.core.graph.Upload;
 import io.stageflow.simulation.GraphSimulation;
@@ -89,7 +90,8 @@ class GraphExecutionTest {
             cluster.waitUntilIdle();
         }
         assertThat(listItems("end", "a"))
-                .containsExactlyInAnyOrder("good first@a end@a", "early first@a end@a", "late first@a end@a");
+                .containsExactlyInAnyOrder(
+                        "good first@a to a end@a", "early first@a to a end@a", "late first@a to a end@a");
     }
 
     @Test
@@ -107,13 +109,13 @@ class GraphExecutionTest {
         RequestOutcome repeated = sendTracked("one", "token");
 
         assertThat(repeated.requestId()).isEqualTo(first.requestId());
-        assertThat(repeated.result()).isEqualTo(first.result()).asString().isEqualTo("one first@a");
+        assertThat(repeated.result()).isEqualTo(first.result()).asString().isEqualTo("one first@a to b");
         assertThat(sendTracked("two", "token").isConflict()).isTrue();
         assertThat(listItems("end", "b")).hasSize(1);
 
         cluster.getMachines().listMachines().forEach(machine -> machine.shiftWallClock(Duration.ofHours(25)));
         sendTracked("three", "other token");
-        assertThat(sendTracked("two", "token").result()).asString().isEqualTo("two first@a");
+        assertThat(sendTracked("two", "token").result()).asString().isEqualTo("two first@a to b");
     }
 
     @Test
@@ -124,10 +126,12 @@ class GraphExecutionTest {
                 .addKeyedStage("second", new RecordingStage.Emitting("second", item -> item))
                 .addStatelessStage(
                         "slow",
-                        new FunctionStage(item -> {
-                            SimulatedProcess.consumeCpu(environment, 3_000_000_000L / capacityPerSecond);
-                            return item;
-                        }),
+                        StatelessStage.of(
+                                item -> {
+                                    SimulatedProcess.consumeCpu(environment, 3_000_000_000L / capacityPerSecond);
+                                    return item;
+                                },
+                                item -> item),
                         Codec.TEXT)
                 .addKeyedStage("end", new RecordingStage("end")));
         Duration duration = Duration.ofSeconds(60);
@@ -177,12 +181,16 @@ class GraphExecutionTest {
     @Test
     void takesTheFallbackForAnEmittedItemThatKillsProcesses() {
         startCluster((environment, flow) -> flow.addKeyedStage("first", new RecordingStage.Emitting("first", _ -> "b"))
-                .addStatelessStage("killer", new FunctionStage(item -> killIfFatal(environment, item)), Codec.TEXT)
+                .addStatelessStage(
+                        "killer",
+                        StatelessStage.of(item -> killIfFatal(environment, item), item -> item + " fallback"),
+                        Codec.TEXT)
                 .addKeyedStage("end", new RecordingStage("end")));
         sendRequests("before", "fatal", "after");
 
         assertThat(listItems("end", "b"))
-                .containsExactly("before first@a end@b", "fatal first@a fallback end@b", "after first@a end@b");
+                .containsExactly(
+                        "before first@a to b end@b", "fatal first@a to b fallback end@b", "after first@a to b end@b");
     }
 
     @Test

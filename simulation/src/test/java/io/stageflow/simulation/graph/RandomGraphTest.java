@@ -12,6 +12,7 @@ import io.stageflow.core.graph.Graph;
 import io.stageflow.core.graph.GraphBuilder;
 import io.stageflow.core.graph.GraphRuntime;
 import io.stageflow.core.graph.SourceSession;
+import io.stageflow.core.graph.StatelessStage;
 import io.stageflow.core.graph.Upload;
 import io.stageflow.core.scheduler.Priority;
 import io.stageflow.core.testing.InMemoryRuntime;
@@ -189,8 +190,10 @@ class RandomGraphTest {
                 case 4 -> openFlows.addAll(List.of(markPath(flow, name), flow));
                 case 5 -> openFlows.add(openFlows.isEmpty() ? flow : flow.merge(openFlows.removeLast()));
                 case 6, 7 ->
-                    openFlows.add(
-                            flow.addStatelessStage(name, new FunctionStage(item -> item + " " + name), Codec.TEXT));
+                    openFlows.add(flow.addStatelessStage(
+                            name,
+                            StatelessStage.of(item -> item + " " + name, item -> item + " fallback"),
+                            Codec.TEXT));
                 default -> {
                     var keyed =
                             flow.addKeyedStage(name, new RecordingStage.Emitting(name, item -> selectKey(item, salt)));
