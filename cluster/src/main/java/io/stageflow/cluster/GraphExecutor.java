@@ -25,7 +25,6 @@ import io.stageflow.cluster.source.DurableSource;
 import io.stageflow.cluster.source.OutcomeReader;
 import io.stageflow.cluster.source.VertexSource;
 import io.stageflow.cluster.takeover.TakeoverCoordinator;
-import io.stageflow.control.batch.BatchController;
 import io.stageflow.core.graph.Graph;
 import io.stageflow.core.graph.OverloadReason;
 import io.stageflow.core.graph.Source;
@@ -39,7 +38,6 @@ public final class GraphExecutor {
     private static final int MAX_REPORTED_PARTITION_COUNT = 16;
 
     private final ExecutionContext context;
-    private final RaftGroups groups;
     private final DeliveryForwarder forwarder;
     private final DurableSource source;
     private final TakeoverCoordinator takeovers;
@@ -56,7 +54,6 @@ public final class GraphExecutor {
             KeyedStateMachine stateMachine,
             AttemptJournal attempts,
             Graph<?> graph) {
-        this.groups = groups;
         this.forwarder = forwarder;
         StatelessPipeline pipeline = new StatelessPipeline(environment, rpc, membership, log, graph);
         DeliveryRouter router = new DeliveryRouter(environment, membership, forwarder);
@@ -91,13 +88,11 @@ public final class GraphExecutor {
         source.start(deferredRunner);
         takeovers.start();
         outboxSender.start();
-        context.environment().getEventLoop().scheduleRepeatedly(Membership.HEARTBEAT_INTERVAL, () -> {
-            double load =
-                    BatchController.computeLoad(source.isOverloaded() ? 1 : 0, deferredRunner.getBacklogAgeNanos());
-            context.log().setSourceLoad(load);
-            groups.setSourceLoad(load);
-            forwarder.setDeferredBacklogAgeNanos(deferredRunner.getBacklogAgeNanos());
-        });
+        context.environment()
+                .getEventLoop()
+                .scheduleRepeatedly(
+                        Membership.HEARTBEAT_INTERVAL,
+                        () -> forwarder.setDeferredBacklogAgeNanos(deferredRunner.getBacklogAgeNanos()));
     }
 
     /** Runs a record of the message log through the stateless stages, and returns the inputs of the keyed stages. */

@@ -95,14 +95,6 @@ public final class DeferredRunner {
                 .orElse(0);
     }
 
-    /** Returns how long a new output waits. At the cap that is less than the backlog's age, because it goes first. */
-    public long getNewOutputWaitNanos() {
-        return drivers.values().stream()
-                .mapToLong(StageDriver::getNewOutputWaitNanos)
-                .max()
-                .orElse(0);
-    }
-
     /** Returns the output up to which no stage needs released bodies, for a partition that this node leads. */
     public long findReleasableSequence(int partitionId) {
         return drivers.values().stream()

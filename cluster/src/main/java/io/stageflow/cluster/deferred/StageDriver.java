@@ -41,7 +41,6 @@ final class StageDriver implements DeferredClient {
     private List<List<Integer>> holderOrders = List.of();
     private long holderOrderEpoch = -1;
     private long backlogAgeNanos;
-    private long excessAgeNanos;
 
     StageDriver(
             DeferredContext context,
@@ -78,10 +77,6 @@ final class StageDriver implements DeferredClient {
 
     long getBacklogAgeNanos() {
         return backlogAgeNanos;
-    }
-
-    long getNewOutputWaitNanos() {
-        return deferral.isAtCap() ? excessAgeNanos : backlogAgeNanos;
     }
 
     /** See {@link DeferredRunner#findReleasableSequence}. */
@@ -156,7 +151,6 @@ final class StageDriver implements DeferredClient {
         long totalCount = 0;
         long recentCount = 0;
         long excessCount = 0;
-        excessAgeNanos = 0;
         backlogAgeNanos = 0;
         for (int partitionId : partitionIds) {
             long lastSequence = context.outputs().getLastSequence(partitionId);
@@ -175,7 +169,6 @@ final class StageDriver implements DeferredClient {
 
                 SequenceSet uncovered = scheduler.coverage.findUncovered();
                 totalCount += SequenceSets.countSequences(uncovered);
-                excessAgeNanos = Math.max(excessAgeNanos, scheduler.getAgeNanos(excess));
                 recentCount += SequenceSets.countSequences(scheduler.findRecentBacklog());
                 backlogAgeNanos = Math.max(backlogAgeNanos, scheduler.getAgeNanos(uncovered));
             }

@@ -156,7 +156,7 @@ public final class DeliveryForwarder {
         int partitionId = batch.getPartitionId();
         int leaderId = channel.getLeaderId(partitionId);
         if (groups.isLocalLeader(partitionId) || leaderlessPartitionIds.get(partitionId) || isAvoided(leaderId)) {
-            partitionOutbox.addBatch(partitionId, batch);
+            mergeBatch(batch);
         } else {
             leaderOutbox.addBatch(leaderId, batch.withFailureListener(() -> leaderlessPartitionIds.set(partitionId)));
         }
@@ -164,11 +164,21 @@ public final class DeliveryForwarder {
 
     /** The failure makes the sender look up the leader. */
     private void mergeIfLeader(PendingBatch batch) {
-        if (batch.getPartitionId() >= 0 && groups.isLocalLeader(batch.getPartitionId())) {
-            partitionOutbox.addBatch(batch.getPartitionId(), batch);
+        if (groups.isLocalLeader(batch.getPartitionId())) {
+            mergeBatch(batch);
         } else {
             batch.onOutcome().accept(BatchOutcome.BATCH_FAILED);
         }
+    }
+
+    /** Pushed records are not part of an operation, so they must not count toward its size limit. */
+    private void mergeBatch(PendingBatch batch) {
+        if (groups.isLocalLeader(batch.getPartitionId())) {
+            recordPush.addReceivedRecords(batch.batch().getPushedRecordsList());
+        }
+        partitionOutbox.addBatch(
+                batch.getPartitionId(),
+                new PendingBatch(batch.batch().toBuilder().clearPushedRecords().build(), batch.onOutcome()));
     }
 
     private void sendToRelay(int relayId, List<PendingBatch> batches) {
@@ -199,9 +209,6 @@ public final class DeliveryForwarder {
         MergedBatches.Builder merged = MergedBatches.newBuilder();
         for (PendingBatch batch : batches) {
             merged.addBatches(batch.batch().getBatch());
-            if (isLeader) {
-                recordPush.addReceivedRecords(batch.batch().getPushedRecordsList());
-            }
         }
         operationCount++;
         // A leader that cannot commit steps down by itself within twice the timeout.

@@ -136,7 +136,8 @@ public final class DeliveryRouter {
     public void deliverItem(Route route, RoutedItems items, BodyReference body, Runnable onApplied) {
         route.onApplied = onApplied;
         route.unappliedCount = route.entries.size();
-        long dueNanos = eventLoop.getNanoTime() + getExtraLingerNanos();
+        // A delivery lingers for up to a round here, and normally for less than half of one at the later hops.
+        long dueNanos = eventLoop.getNanoTime() + forwarder.writerLinger.getMaxDelayNanos() * 3 / 2;
         for (PartitionQueue.Entry entry : route.entries.values()) {
             entry.record
                     .setSequence(route.messageId.sequence())
@@ -191,11 +192,6 @@ public final class DeliveryRouter {
             }
         }
         behindPartitionIds = partitionIds;
-    }
-
-    /** Returns how long a delivery normally lingers beyond the 150 ms that the admission target includes. */
-    public long getExtraLingerNanos() {
-        return Math.max(0, forwarder.writerLinger.getMaxDelayNanos() * 3 / 2 - 150_000_000);
     }
 
     private PartitionQueue getQueue(int partitionId) {

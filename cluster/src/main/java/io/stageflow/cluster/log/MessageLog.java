@@ -37,9 +37,6 @@ public interface MessageLog extends BodyReader {
     /** Sends the appended records without waiting for more. */
     void endLinger();
 
-    /** Sets the admission load, with which repair slows down. */
-    void setSourceLoad(double sourceLoad);
-
     /** Stores one full chunk of a large body on a pair. Fails while no stream is open. */
     CompletableFuture<BodyReference> appendChunk(byte[] chunk);
 

@@ -35,9 +35,6 @@ public interface RaftGroups {
 
     boolean isLocalLeader(int groupId);
 
-    /** Sets the admission load, with which entries linger longer to share an fsync. */
-    default void setSourceLoad(double sourceLoad) {}
-
     /** Returns the groups that have a replica on this node, in ascending order. */
     List<Integer> listLocalGroups();
 

@@ -117,6 +117,16 @@ public final class PeerHealth {
         return isSlow(nodeId) || isSuspected.test(nodeId);
     }
 
+    /**
+     * Returns 0 while the node's CPU delay is insignificant, and 1 from twice that. Repair and moves slow down with it.
+     */
+    public double getSaturation(int nodeId) {
+        return Math.clamp(
+                LOOP_WAITS_PER_REQUEST * (double) getReport(nodeId).cpuDelayNanos() / SIGNIFICANT_DELAY_NANOS - 1,
+                0,
+                1);
+    }
+
     /** Unlike {@link #isSlow}, ignores a single stall. */
     public boolean isLocalNodeSlow() {
         return slowFlag.isSet();

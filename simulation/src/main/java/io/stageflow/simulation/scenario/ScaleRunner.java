@@ -1,6 +1,7 @@
 package io.stageflow.simulation.scenario;
 
 import io.stageflow.cluster.ClusterNode;
+import io.stageflow.cluster.delivery.DeliveryForwarder;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.simulation.SimulatedCluster;
 import io.stageflow.simulation.SimulatedNetwork;
@@ -12,13 +13,13 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Measures how the counts of socket writes, syncs and Raft operations grow with the cluster size, with direct delivery
- * and with relays.
+ * Measures how the counts of socket writes, syncs and Raft operations grow with the cluster size, with one row of
+ * relays and with the default grid.
  */
 public final class ScaleRunner {
     private static final Duration REQUEST_INTERVAL = Duration.ofMillis(2);
     private static final Duration WARMUP_DURATION = Duration.ofSeconds(2);
-    private static final Duration MEASUREMENT_DURATION = Duration.ofSeconds(2);
+    private static final Duration MEASUREMENT_DURATION = Duration.ofSeconds(3);
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
     private static final int KEY_COUNT = 40_000_000;
 
@@ -61,8 +62,8 @@ public final class ScaleRunner {
                 coldStartMillis,
                 mapSpreadMillis,
                 idle.writes() / nodeCount / (double) MEASUREMENT_DURATION.toSeconds()));
-        System.out.println(measureLoad("direct", Integer.MAX_VALUE));
-        System.out.println(measureLoad("relayed", 0));
+        System.out.println(measureLoad("one row", Integer.MAX_VALUE));
+        System.out.println(measureLoad("default grid", DeliveryForwarder.DEFAULT_MIN_RELAY_NODE_COUNT));
     }
 
     private String measureLoad(String phaseName, int minRelayNodeCount) {

@@ -11,7 +11,7 @@ import io.stageflow.cluster.log.proto.ReleaseEntry;
 import io.stageflow.cluster.log.store.LogContext;
 import io.stageflow.cluster.log.store.LogReplica;
 import io.stageflow.cluster.log.store.Releases;
-import io.stageflow.control.batch.BatchController;
+import io.stageflow.control.peer.PeerHealth;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -137,14 +137,10 @@ final class RangeCopy {
     }
 
     private long computePauseNanos(long stepNanos) {
-        return !isRepair
-                ? 0
-                : BatchController.scaleInterval(
-                        0,
-                        Math.min(SATURATED_PAUSE_FACTOR * stepNanos, stepNanos + MAX_SATURATED_PAUSE.toNanos()),
-                        Math.max(
-                                context.peers().getPeer(context.getNodeId()).sourceLoad,
-                                context.peers().getPeer(nodeId).sourceLoad));
+        PeerHealth health = context.membership().getPeerHealth();
+        double saturation = Math.max(health.getSaturation(context.getNodeId()), health.getSaturation(nodeId));
+        long maxPauseNanos = Math.min(SATURATED_PAUSE_FACTOR * stepNanos, stepNanos + MAX_SATURATED_PAUSE.toNanos());
+        return isRepair ? (long) (saturation * (double) maxPauseNanos) : 0;
     }
 
     private CompletableFuture<List<BatchHeader>> compareBatches(

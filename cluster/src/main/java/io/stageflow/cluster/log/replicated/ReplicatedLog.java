@@ -202,11 +202,6 @@ public final class ReplicatedLog implements MessageLog {
     }
 
     @Override
-    public void setSourceLoad(double sourceLoad) {
-        self.sourceLoad = sourceLoad;
-    }
-
-    @Override
     public CompletableFuture<BodyReference> appendChunk(byte[] chunk) {
         return CompletableFuture.completedFuture(chunk)
                 .thenCompose(tail -> append(new RecordContent(0, List.of(), null, List.of(), tail))
@@ -366,7 +361,6 @@ public final class ReplicatedLog implements MessageLog {
                     .setIncarnation(self.incarnation)
                     .addAllReadyCopysetIds(context.store().isIndexBlocked() ? List.of() : self.readyCopysetIds)
                     .addAllRepairedCopysetIds(self.repairedCopysetIds)
-                    .setSourceLoad((float) self.sourceLoad)
                     .setIsFull(context.store().isFull());
             KnownStream ownStream = opener.getCurrentStream();
             if (ownStream != null) {
@@ -387,7 +381,6 @@ public final class ReplicatedLog implements MessageLog {
             peer.currentEpoch = heartbeat.getCurrentEpoch();
             peer.incarnation = heartbeat.getIncarnation();
             peer.isFull = heartbeat.getIsFull();
-            peer.sourceLoad = heartbeat.getSourceLoad();
             peer.readyCopysetIds.clear();
             peer.readyCopysetIds.addAll(heartbeat.getReadyCopysetIdsList());
             peer.repairedCopysetIds.clear();

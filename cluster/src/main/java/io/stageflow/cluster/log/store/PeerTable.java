@@ -19,7 +19,6 @@ public final class PeerTable {
 
         public long currentEpoch = UNKNOWN_EPOCH;
         public boolean isFull;
-        public double sourceLoad;
         public final Set<Integer> readyCopysetIds = new TreeSet<>();
         public final Set<Integer> repairedCopysetIds = new TreeSet<>();
         public int outstandingReadCount;

@@ -42,8 +42,6 @@ public final class RaftContext {
     /** One thread for catch-up reads, state transfers and flushes of the store, in submission order. */
     public final TaskExecutor background;
 
-    public double sourceLoad;
-
     private final Map<Integer, List<GroupMessage>> outbox = new LinkedHashMap<>();
     private final Map<Integer, FollowerLimits> followerLimits = new HashMap<>();
     private int outboxSizeBytes;

@@ -8,7 +8,6 @@ import io.stageflow.cluster.raft.proto.StateChunk;
 import io.stageflow.cluster.raft.proto.StateChunkRequest;
 import io.stageflow.cluster.raft.wal.GroupState;
 import io.stageflow.cluster.rpc.Packet;
-import io.stageflow.control.batch.BatchController;
 import io.stageflow.core.scheduler.EventLoop;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -123,7 +122,8 @@ public final class StateReceiver {
 
     private long scaleMovePause(long saturatedPauseNanos) {
         return context.membership.getMap().getGroupCopyset(request.getGroupId()).isMoveTarget(context.nodeId)
-                ? BatchController.scaleInterval(0, saturatedPauseNanos, context.sourceLoad)
+                ? (long) (context.membership.getPeerHealth().getSaturation(context.nodeId)
+                        * (double) saturatedPauseNanos)
                 : 0;
     }
 

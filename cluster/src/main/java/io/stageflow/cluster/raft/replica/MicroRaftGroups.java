@@ -149,11 +149,6 @@ public final class MicroRaftGroups implements RaftGroups {
     }
 
     @Override
-    public void setSourceLoad(double sourceLoad) {
-        context.sourceLoad = sourceLoad;
-    }
-
-    @Override
     public List<Integer> listLocalGroups() {
         return List.copyOf(replicas.keySet());
     }
