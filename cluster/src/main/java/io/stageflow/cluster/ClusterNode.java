@@ -85,7 +85,7 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
         log = new ReplicatedLog(environment, rpc, membership);
         KeyWatchers watchers = new KeyWatchers(environment, rpc, membership, groups, stateMachine);
         keyedClient = new PartitionClient(
-                environment.getEventLoop(),
+                environment,
                 membership,
                 groups,
                 log,

@@ -62,6 +62,17 @@ class ArchitectureTest {
     }
 
     @Test
+    void mailUsesOnlyThePublicApi() {
+        noClasses()
+                .that()
+                .resideInAPackage("io.stageflow.mail..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("io.stageflow.cluster..")
+                .check(CLASSES);
+    }
+
+    @Test
     void packagesHaveNoCycle() {
         slices().matching("io.stageflow.(**)").should().beFreeOfCycles().check(CLASSES);
     }

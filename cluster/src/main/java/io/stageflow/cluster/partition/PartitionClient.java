@@ -1,6 +1,7 @@
 package io.stageflow.cluster.partition;
 
 import com.google.protobuf.ByteString;
+import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.keyed.proto.ChangeWatch;
 import io.stageflow.cluster.keyed.proto.CommandResult;
 import io.stageflow.cluster.keyed.proto.KeyList;
@@ -10,10 +11,13 @@ import io.stageflow.cluster.keyed.proto.PartitionOperation;
 import io.stageflow.cluster.keyed.proto.Restore;
 import io.stageflow.cluster.log.MessageLog;
 import io.stageflow.cluster.log.StreamId;
+import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.Membership;
+import io.stageflow.cluster.membership.Placement;
 import io.stageflow.cluster.raft.RaftGroups;
 import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.Graph;
+import io.stageflow.core.graph.KeyDirectory;
 import io.stageflow.core.graph.KeyedClient;
 import io.stageflow.core.graph.StageFailureException;
 import io.stageflow.core.graph.UnavailableException;
@@ -27,11 +31,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Commands and queries of one keyed stage, from any thread. */
-public final class PartitionClient implements KeyedClient {
+public final class PartitionClient implements KeyedClient, KeyDirectory {
 
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
@@ -42,6 +47,7 @@ public final class PartitionClient implements KeyedClient {
     private final KeyWatchers watchers;
     private final KeyedStateMachine stateMachine;
     private final String stageName;
+    private final int nodeId;
 
     /** Owned by the event loop, and shared by the clients of all stages. */
     private final Map<Integer, CommandIds> commandIdsByPartition;
@@ -53,7 +59,7 @@ public final class PartitionClient implements KeyedClient {
     }
 
     public PartitionClient(
-            EventLoop eventLoop,
+            NodeEnvironment environment,
             Membership membership,
             RaftGroups groups,
             MessageLog log,
@@ -63,7 +69,8 @@ public final class PartitionClient implements KeyedClient {
         this.stageName = stageName;
         this.commandIdsByPartition = new HashMap<>();
         this.stateMachine = stateMachine;
-        this.eventLoop = eventLoop;
+        this.eventLoop = environment.getEventLoop();
+        this.nodeId = environment.getNodeId();
         this.membership = membership;
         this.groups = groups;
         this.log = log;
@@ -76,6 +83,7 @@ public final class PartitionClient implements KeyedClient {
         this.commandIdsByPartition = other.commandIdsByPartition;
         this.stateMachine = other.stateMachine;
         this.eventLoop = other.eventLoop;
+        this.nodeId = other.nodeId;
         this.membership = other.membership;
         this.groups = other.groups;
         this.log = other.log;
@@ -144,13 +152,22 @@ public final class PartitionClient implements KeyedClient {
         return changed;
     }
 
+    @Override
+    public List<Integer> listAssignedPartitionIds() {
+        ClusterMap map = membership.getMap();
+        return IntStream.range(0, map.getPartitionCount())
+                .filter(partitionId ->
+                        map.getGroupCopyset(partitionId).nodeIds().get(partitionId % Placement.COPYSET_SIZE) == nodeId)
+                .boxed()
+                .toList();
+    }
+
+    @Override
     public int getPartitionCount() {
         return membership.getMap().getPartitionCount();
     }
 
-    /**
-     * Returns the next keys that have entries, from the start if {@code previousKey} is null. The last page is empty.
-     */
+    @Override
     public CompletableFuture<List<String>> listKeys(int partitionId, @Nullable String previousKey) {
         byte[] query = KeyedQuery.newBuilder()
                 .setKeysAfter(KeyList.newBuilder()

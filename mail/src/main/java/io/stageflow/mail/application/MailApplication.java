@@ -1,6 +1,5 @@
 package io.stageflow.mail.application;
 
-import io.stageflow.cluster.io.MemoryShare;
 import io.stageflow.core.graph.Graph;
 import io.stageflow.mail.MailGraph;
 import io.stageflow.mail.directory.UserDirectory;
@@ -108,20 +107,21 @@ public final class MailApplication implements Application<Envelope> {
         smtpServer = receiver.startServer(services, directory, certificate::getContext);
         new MigrationRoutes(migrationDirectory, services.runtime(), directory).addRoutes(services.adminServer());
         MailboxInventory inventory = new MailboxInventory(
-                new PartitionKeyLister(services.runtime(), nodeSettings.nodeId()),
+                services.keys(),
                 services.runtime().getKeyedClient(),
                 services.runtime().getBodyReader(),
                 registry);
         new LifecycleRoutes(
                         services.adminServer(),
                         inventory,
-                        new RestoreTarget(inventory, services.runtime().getSource(), directory))
+                        new RestoreTarget(
+                                inventory,
+                                services.runtime().getSource(MailGraph.IMPORT_STAGE, MailGraph.ENVELOPE),
+                                directory))
                 .addRoutes();
         new RetentionSweeper(inventory, retentionRules).start();
-        ImapResources imapResources = new ImapResources(
-                maxImapConnectionCount,
-                MemoryShare.CLIENT_READS.getBytes(nodeSettings.memoryBudgetBytes()),
-                services.metrics());
+        ImapResources imapResources =
+                new ImapResources(maxImapConnectionCount, nodeSettings.getFrontEndMemoryBytes(), services.metrics());
         LoginThrottle loginThrottle = new LoginThrottle(services.runtime(), System::nanoTime);
         services.metrics()
                 .registerCounter("imap_failed_logins", "Logins with wrong credentials", loginThrottle::getFailureCount);
@@ -158,8 +158,7 @@ public final class MailApplication implements Application<Envelope> {
             return true;
         });
         services.adminServer().addRoute("POST", "/reindex", exchange -> {
-            int nodeId =
-                    ControlRoutes.getNodeParameter(exchange, services.runtime()).nodeId();
+            int nodeId = ControlRoutes.getNodeIdParameter(exchange, services.operations());
             var result = services.operations()
                     .runOnNode(nodeId, "reindex", "", Boolean.class, Duration.ofMinutes(1))
                     .join();

@@ -1,9 +1,8 @@
 package io.stageflow.mail.application;
 
 import com.google.protobuf.ByteString;
-import io.stageflow.cluster.io.ChecksummedFile;
-import io.stageflow.cluster.io.FileDisk;
 import io.stageflow.mail.sender.SenderRegistry;
+import io.stageflow.server.config.StateFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -16,12 +15,12 @@ final class SenderHistoryFile {
     private static final int SAVE_INTERVAL_SECONDS = 60;
 
     private final SenderRegistry registry;
-    private final ChecksummedFile file;
+    private final StateFile file;
 
     /** Restores the stored verdicts. A missing or damaged file has none. */
     SenderHistoryFile(SenderRegistry registry, Path dataDirectory) throws IOException {
         this.registry = registry;
-        file = new ChecksummedFile(new FileDisk(dataDirectory), "", "sender-histories");
+        file = new StateFile(dataDirectory.resolve("sender-histories"));
         ByteBuffer payload = file.readPayload();
         if (payload != null) {
             registry.mergeGossip(ByteString.copyFrom(payload).toByteArray());
@@ -41,7 +40,7 @@ final class SenderHistoryFile {
             file.writePayload(registry.exportHistories());
         } catch (IOException failure) {
             LoggerFactory.getLogger(SenderHistoryFile.class)
-                    .warn("Cannot write {}: {}", file.name(), failure.toString());
+                    .warn("Cannot write {}: {}", file.getName(), failure.toString());
         }
     }
 }

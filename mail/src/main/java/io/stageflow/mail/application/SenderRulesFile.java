@@ -3,8 +3,7 @@ package io.stageflow.mail.application;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.protobuf.ByteString;
-import io.stageflow.cluster.io.ChecksummedFile;
-import io.stageflow.cluster.io.FileDisk;
+import io.stageflow.server.config.StateFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -13,10 +12,10 @@ import org.slf4j.LoggerFactory;
 
 /** Keeps the sender rules across restarts, as an encoded {@code SenderGossip} with a checksum. Every method blocks. */
 final class SenderRulesFile {
-    private final ChecksummedFile file;
+    private final StateFile file;
 
     SenderRulesFile(Path path) {
-        file = new ChecksummedFile(new FileDisk(path.resolveSibling("")), "", String.valueOf(path.getFileName()));
+        file = new StateFile(path);
     }
 
     /** Returns no bytes if the file is missing or damaged. Converts a file of version 1, which is Base64 text. */
@@ -34,7 +33,7 @@ final class SenderRulesFile {
             return rules;
         } catch (IllegalArgumentException _) {
             LoggerFactory.getLogger(SenderRulesFile.class)
-                    .warn("{} is damaged; partners will resend the rules", file.name());
+                    .warn("{} is damaged; partners will resend the rules", file.getName());
             return new byte[0];
         }
     }

@@ -2,15 +2,8 @@ package io.stageflow.mail.application;
 
 import com.google.protobuf.ByteString;
 import io.netty.util.NetUtil;
-import io.stageflow.cluster.ClusterNode;
-import io.stageflow.cluster.delivery.UndeliveredRequest;
-import io.stageflow.cluster.io.Futures;
-import io.stageflow.cluster.log.MessageId;
-import io.stageflow.cluster.log.RecordContent;
-import io.stageflow.core.graph.BodyReclaimedException;
-import io.stageflow.core.graph.BodyReference;
-import io.stageflow.core.graph.UnavailableException;
-import io.stageflow.core.scheduler.Priority;
+import io.stageflow.core.graph.Codec;
+import io.stageflow.core.graph.GraphRuntime;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.mail.MailGraph;
 import io.stageflow.mail.directory.UserDirectory;
@@ -27,15 +20,13 @@ import io.stageflow.mail.search.TextCondition;
 import io.stageflow.server.admin.AdminServer;
 import io.stageflow.server.config.UserError;
 import io.stageflow.server.node.Application;
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import io.stageflow.server.node.RequestLookup;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
@@ -46,54 +37,31 @@ import org.jspecify.annotations.Nullable;
  * for it.
  */
 final class TraceRoutes {
-    /** One node's part of a trace. */
-    record NodeFinding(List<byte[]> references, @Nullable String waitsFor) {}
 
     private record FolderMessage(String folder, StoredMessage message) {}
 
-    private static final Duration NODE_TIMEOUT = Duration.ofSeconds(5);
     private static final int MAX_TRACE_COUNT = 20;
 
     private final Application.Services<Envelope> services;
-    private final ClusterNode<Envelope> node;
+    private final GraphRuntime<Envelope> runtime;
     private final UserDirectory directory;
     private final IndexedMailSearch search;
 
     TraceRoutes(Application.Services<Envelope> services, UserDirectory directory) {
         this.services = services;
-        this.node = services.runtime();
+        this.runtime = services.runtime();
         this.directory = directory;
-        search = new IndexedMailSearch(node.getDeferredClient(MailGraph.INDEX_STAGE), node.getBodyReader());
+        search = new IndexedMailSearch(runtime.getDeferredClient(MailGraph.INDEX_STAGE), runtime.getBodyReader());
     }
 
     void addRoutes() {
-        services.operations()
-                .addOperation(
-                        "trace",
-                        queueId -> node.getLog()
-                                .findLocalCopies(MessageId.parseText(queueId))
-                                .thenApplyAsync(
-                                        references -> new NodeFinding(
-                                                references.stream()
-                                                        .map(BodyReference::encoded)
-                                                        .toList(),
-                                                node
-                                                        .listUndeliveredRequests(
-                                                                request -> request.id()
-                                                                        .equals(queueId),
-                                                                1)
-                                                        .stream()
-                                                        .map(UndeliveredRequest::reason)
-                                                        .findFirst()
-                                                        .orElse(null)),
-                                        node.getEventLoop())
-                                .join());
+
         services.adminServer()
                 .addRoute(
                         "GET",
                         "/trace",
-                        exchange -> createResponse(
-                                Stream.of(AdminServer.getParameter(exchange, "queue_id", MessageId::parseText))));
+                        exchange -> createResponse(Stream.of(
+                                AdminServer.getParameter(exchange, "queue_id", RequestLookup::parseRequestId))));
         services.adminServer()
                 .addRoute(
                         "GET",
@@ -103,7 +71,7 @@ final class TraceRoutes {
                                 AdminServer.getParameter(exchange, "message_id").strip())));
     }
 
-    private AdminServer.Response createResponse(Stream<MessageId> queueIds) {
+    private AdminServer.Response createResponse(Stream<String> queueIds) {
         return AdminServer.Response.createJson(
                 200,
                 queueIds.distinct()
@@ -112,7 +80,7 @@ final class TraceRoutes {
                         .toList());
     }
 
-    private Stream<MessageId> findQueueIds(String recipient, String messageId) {
+    private Stream<String> findQueueIds(String recipient, String messageId) {
         List<UserDirectory.Account> accounts =
                 directory.resolveRecipient(recipient).join();
         if (accounts.isEmpty()) {
@@ -126,70 +94,22 @@ final class TraceRoutes {
                 .map(TraceRoutes::getQueueId);
     }
 
-    private Optional<MessageTrace> traceMessage(MessageId queueId) {
-        List<Integer> holderNodeIds = new ArrayList<>();
-        List<Integer> silentNodeIds = new ArrayList<>();
-        Set<BodyReference> references = new LinkedHashSet<>();
-        String waitsFor = null;
-        for (var result :
-                services.operations().runOnAllNodes("trace", queueId.toString(), NodeFinding.class, NODE_TIMEOUT)) {
-            NodeFinding finding = result.value();
-            if (finding == null) {
-                silentNodeIds.add(result.nodeId());
-                continue;
-            }
-            if (!finding.references().isEmpty()) {
-                holderNodeIds.add(result.nodeId());
-            }
-            finding.references().forEach(encoded -> references.add(new BodyReference(encoded)));
-            waitsFor = waitsFor == null ? finding.waitsFor() : waitsFor;
-        }
-        RecordContent content = readAnyCopy(references);
-        if (content == null) {
-            if (!silentNodeIds.isEmpty()) {
-                throw new UnavailableException(
-                        "queueId=%s was not found, but nodes %s did not answer".formatted(queueId, silentNodeIds));
-            }
-            return Optional.empty();
-        }
-        Envelope envelope = content.input() == null ? null : parseEnvelope(content.input());
-        return Optional.of(new MessageTrace(
-                queueId.toString(),
-                queueId.streamId().nodeId(),
+    private Optional<MessageTrace> traceMessage(String queueId) {
+        return services.requests().findRequest(queueId).map(request -> describeRequest(queueId, request));
+    }
+
+    private MessageTrace describeRequest(String queueId, RequestLookup.FoundRequest request) {
+        Envelope envelope = request.input() == null ? null : Codec.decodeTrusted(Envelope::parseFrom, request.input());
+        return new MessageTrace(
+                queueId,
+                request.writerNodeId(),
                 envelope == null || envelope.hasMailboxCommand() ? null : describeReceipt(envelope),
-                holderNodeIds,
-                waitsFor,
-                content.keys().stream()
+                request.holderNodeIds(),
+                request.waitsFor(),
+                request.keys().stream()
                         .map(mailbox -> describeMailbox(mailbox, queueId, envelope))
                         .toList(),
-                silentNodeIds));
-    }
-
-    /** Returns null if every copy has been reclaimed. */
-    private @Nullable RecordContent readAnyCopy(Set<BodyReference> references) {
-        CompletionException lastFailure = null;
-        for (BodyReference reference : references) {
-            try {
-                return node.getLog()
-                        .readContent(reference, Priority.INTERACTIVE)
-                        .join();
-            } catch (CompletionException failure) {
-                lastFailure = failure.getCause() instanceof BodyReclaimedException ? lastFailure : failure;
-            }
-        }
-        if (lastFailure != null) {
-            throw lastFailure;
-        }
-        return null;
-    }
-
-    private static Envelope parseEnvelope(byte[] input) {
-        try {
-            return Envelope.parseFrom(io.stageflow.cluster.graph.proto.StoredRequest.parseFrom(input)
-                    .getInput());
-        } catch (IOException failure) {
-            throw new UncheckedIOException(failure);
-        }
+                request.silentNodeIds());
     }
 
     private static MessageTrace.Receipt describeReceipt(Envelope envelope) {
@@ -214,7 +134,7 @@ final class TraceRoutes {
         return folder.filterByDay(uids, day, day + 1);
     }
 
-    private MessageTrace.MailboxState describeMailbox(String mailbox, MessageId queueId, @Nullable Envelope envelope) {
+    private MessageTrace.MailboxState describeMailbox(String mailbox, String queueId, @Nullable Envelope envelope) {
         try {
             return new MessageTrace.MailboxState(
                     mailbox,
@@ -235,13 +155,14 @@ final class TraceRoutes {
             return new MessageTrace.MailboxState(
                     mailbox,
                     List.of(),
-                    String.valueOf(Futures.unwrapFailure(failure).getMessage()));
+                    String.valueOf(Objects.requireNonNullElse(failure.getCause(), failure)
+                            .getMessage()));
         }
     }
 
     private Stream<FolderMessage> findMessages(
             String mailbox, BiFunction<FolderSearch, SequenceSet, SequenceSet> filter) {
-        MailboxClient client = new MailboxClient(node.getKeyedClient(), mailbox);
+        MailboxClient client = new MailboxClient(runtime.getKeyedClient(), mailbox);
         return Folders.listFolders(client.readCatalog()).stream().flatMap(entry -> {
             int folderId = entry.getFolderId();
             SequenceSet uids = client.readUids(folderId);
@@ -254,7 +175,7 @@ final class TraceRoutes {
         });
     }
 
-    private static MessageId getQueueId(FolderMessage entry) {
-        return MessageId.fromReference(MailboxStage.getBodyReference(entry.message()));
+    private static String getQueueId(FolderMessage entry) {
+        return RequestLookup.getRequestId(MailboxStage.getBodyReference(entry.message()));
     }
 }

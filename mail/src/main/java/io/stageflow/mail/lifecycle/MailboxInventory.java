@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.stageflow.core.graph.BodyReader;
 import io.stageflow.core.graph.BodyReclaimedException;
 import io.stageflow.core.graph.BodyReference;
+import io.stageflow.core.graph.KeyDirectory;
 import io.stageflow.core.graph.KeyedClient;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.Priority;
@@ -35,13 +36,14 @@ import java.util.stream.Gatherers;
 
 /** Lists the mailboxes of the cluster and reads their messages. Methods block. Thread-safe. */
 public record MailboxInventory(
-        KeyLister keyLister, KeyedClient keyedClient, BodyReader bodyReader, AccountRegistry registry) {
+        KeyDirectory keyLister, KeyedClient keyedClient, BodyReader bodyReader, AccountRegistry registry) {
     private static final int MAX_CONCURRENT_READ_COUNT = 16;
     private static final int BATCHES_PER_PAGE = 16;
 
     public KeyPage readPage(KeyCursor cursor) {
-        List<String> keys =
-                keyLister.listKeys(cursor.getPartitionId(), cursor.hasPreviousKey() ? cursor.getPreviousKey() : null);
+        List<String> keys = keyLister
+                .listKeys(cursor.getPartitionId(), cursor.hasPreviousKey() ? cursor.getPreviousKey() : null)
+                .join();
         KeyPage.Builder page = KeyPage.newBuilder();
         keys.stream()
                 .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_READ_COUNT, this::readKey))

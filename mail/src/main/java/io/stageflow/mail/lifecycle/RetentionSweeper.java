@@ -43,11 +43,17 @@ public record RetentionSweeper(MailboxInventory inventory, List<RetentionRule> r
     }
 
     private void sweepPartitions() {
-        for (int partitionId : inventory.keyLister().listAssignedPartitions()) {
+        for (int partitionId : inventory.keyLister().listAssignedPartitionIds()) {
             try {
-                for (List<String> keys = inventory.keyLister().listKeys(partitionId, null);
+                for (List<String> keys = inventory
+                                .keyLister()
+                                .listKeys(partitionId, null)
+                                .join();
                         !keys.isEmpty();
-                        keys = inventory.keyLister().listKeys(partitionId, keys.getLast())) {
+                        keys = inventory
+                                .keyLister()
+                                .listKeys(partitionId, keys.getLast())
+                                .join()) {
                     keys.stream()
                             .filter(key -> !RegistryTransfer.isRegistryKey(key))
                             .forEach(this::sweepMailbox);

@@ -6,6 +6,7 @@ import com.google.protobuf.Int32Value;
 import com.google.protobuf.StringValue;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.Membership;
+import io.stageflow.cluster.membership.NodeInfo;
 import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.cluster.rpc.Rpc;
 import io.stageflow.cluster.rpc.RpcMethod;
@@ -56,6 +57,11 @@ public final class NodeOperations {
                 RUN_OPERATION,
                 (_, request) -> CompletableFuture.supplyAsync(() -> runLocally(request), executor)
                         .whenCompleteAsync((_, _) -> {}, eventLoop));
+    }
+
+    /** Throws an {@code IllegalArgumentException} if {@code nodeId} is not in the cluster. */
+    public NodeInfo getNode(int nodeId) {
+        return membership.getMap().getNode(nodeId);
     }
 
     public void addOperation(String name, Operation operation) {

@@ -1,8 +1,9 @@
 package io.stageflow.server.node;
 
 import io.netty.channel.EventLoopGroup;
-import io.stageflow.cluster.ClusterNode;
 import io.stageflow.core.graph.Graph;
+import io.stageflow.core.graph.GraphRuntime;
+import io.stageflow.core.graph.KeyDirectory;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.server.admin.AdminServer;
 import io.stageflow.server.admin.NodeOperations;
@@ -20,11 +21,13 @@ public interface Application<I> {
 
     /** What the front ends of a running node use. */
     record Services<I>(
-            ClusterNode<I> runtime,
+            GraphRuntime<I> runtime,
             EventLoopGroup eventLoopGroup,
             Metrics metrics,
             AdminServer adminServer,
-            NodeOperations operations) {}
+            NodeOperations operations,
+            RequestLookup requests,
+            KeyDirectory keys) {}
 
     Graph<I> createGraph() throws IOException;
 

@@ -9,6 +9,7 @@ import io.stageflow.cluster.membership.NodeInfo;
 import io.stageflow.cluster.partition.PartitionClient;
 import io.stageflow.cluster.topology.ClusterAdministration;
 import io.stageflow.server.admin.AdminServer;
+import io.stageflow.server.admin.NodeOperations;
 import io.stageflow.server.config.Json;
 import io.stageflow.server.config.Settings;
 import io.stageflow.server.config.UserError;
@@ -26,21 +27,26 @@ public final class ControlRoutes {
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
 
     private final Application.Services<?> services;
+    private final ClusterNode<?> clusterNode;
     private final ClusterAdministration administration;
     private final NodeSettings nodeSettings;
 
-    ControlRoutes(Application.Services<?> services, NodeSettings nodeSettings) {
+    ControlRoutes(ClusterNode<?> clusterNode, Application.Services<?> services, NodeSettings nodeSettings) {
         this.services = services;
-        this.administration = services.runtime().getAdministration();
+        this.clusterNode = clusterNode;
+        this.administration = clusterNode.getAdministration();
         this.nodeSettings = nodeSettings;
     }
 
     /** Returns the node that the parameter {@code id} names. */
-    public static NodeInfo getNodeParameter(HttpExchange exchange, ClusterNode<?> node) {
-        return node.getMembership()
-                .getMap()
-                .getNode(AdminServer.getParameter(
-                        exchange, "id", Settings.createIntegerParser(0, NodeSettings.MAX_NODE_ID)));
+    /** Returns the parameter {@code id}, which must name a node of the cluster. */
+    public static int getNodeIdParameter(HttpExchange exchange, NodeOperations operations) {
+        return getNodeParameter(exchange, operations).nodeId();
+    }
+
+    private static NodeInfo getNodeParameter(HttpExchange exchange, NodeOperations operations) {
+        return operations.getNode(
+                AdminServer.getParameter(exchange, "id", Settings.createIntegerParser(0, NodeSettings.MAX_NODE_ID)));
     }
 
     void addRoutes(Settings settings) {
@@ -54,21 +60,20 @@ public final class ControlRoutes {
         server.addRoute(
                 "POST",
                 ClusterSize.CREATION_PATH,
-                _ -> ClusterSize.createResponse(
-                        services.runtime().getMembership().getMap()));
+                _ -> ClusterSize.createResponse(clusterNode.getMembership().getMap()));
         server.addRoute("POST", "/nodes/join", this::joinNode);
         server.addRoute(
                 "GET",
                 "/nodes/check-stop",
                 exchange -> AdminServer.Response.createJson(
                         200,
-                        services.runtime()
-                                .checkStop(getNodeParameter(exchange, services.runtime())
+                        clusterNode
+                                .checkStop(getNodeParameter(exchange, services.operations())
                                         .nodeId())
                                 .join()));
         server.addRoute("GET", "/nodes/copyset-count", exchange -> {
-            int nodeId = getNodeParameter(exchange, services.runtime()).nodeId();
-            ClusterMap map = services.runtime().getMembership().getMap();
+            int nodeId = getNodeParameter(exchange, services.operations()).nodeId();
+            ClusterMap map = clusterNode.getMembership().getMap();
             // A node that has left its last copyset holds data until its successor has copied it and it has deleted it.
             return AdminServer.Response.createJson(
                     200,
@@ -88,8 +93,7 @@ public final class ControlRoutes {
                 .addOperation(
                         "is-evacuated",
                         _ -> CompletableFuture.supplyAsync(
-                                        services.runtime().getLog()::isEvacuated,
-                                        services.runtime().getEventLoop())
+                                        clusterNode.getLog()::isEvacuated, clusterNode.getEventLoop())
                                 .join());
         services.operations().addOperation("reload", _ -> settings.reloadFiles());
         server.addRoute(
@@ -101,7 +105,7 @@ public final class ControlRoutes {
 
     private CompletableFuture<ClusterMap> removeNode(NodeInfo node) {
         if (node.state() == NodeInfo.State.DRAINING
-                && !services.runtime().getMembership().getMap().holdsData(node.nodeId())
+                && !clusterNode.getMembership().getMap().holdsData(node.nodeId())
                 && isDeletingBodies(node.nodeId())) {
             throw new UserError(
                     "nodeId=%d has not yet deleted its bodies; `node drain` waits for that".formatted(node.nodeId()));
@@ -124,7 +128,7 @@ public final class ControlRoutes {
                 .addRoute(
                         "POST",
                         "/nodes/" + name,
-                        exchange -> awaitEpoch(change.apply(getNodeParameter(exchange, services.runtime()))));
+                        exchange -> awaitEpoch(change.apply(getNodeParameter(exchange, services.operations()))));
     }
 
     private static AdminServer.Response awaitEpoch(CompletableFuture<ClusterMap> change) {
@@ -133,7 +137,7 @@ public final class ControlRoutes {
     }
 
     private AdminServer.Response declareRestore() {
-        PartitionClient partitions = services.runtime().getKeyedClient();
+        PartitionClient partitions = clusterNode.getKeyedClient();
         Futures.awaitAll(IntStream.range(0, partitions.getPartitionCount())
                         .mapToObj(partitions::declareRestore)
                         .toList())
@@ -142,7 +146,7 @@ public final class ControlRoutes {
     }
 
     private AdminServer.Response updateNode(HttpExchange exchange) {
-        int nodeId = getNodeParameter(exchange, services.runtime()).nodeId();
+        int nodeId = getNodeParameter(exchange, services.operations()).nodeId();
         return awaitEpoch(administration.updateNode(
                 AdminServer.getParameter(exchange, "node", value -> Bootstrap.parseNode(nodeId, value))));
     }

@@ -37,9 +37,10 @@ public final class MonitoringRoutes {
     private final NodeOperations operations;
     private final List<ClusterStatus.Stage> stages;
 
-    MonitoringRoutes(ProductionEnvironment environment, Application.Services<?> services, Graph<?> graph) {
+    MonitoringRoutes(
+            ProductionEnvironment environment, ClusterNode<?> node, Application.Services<?> services, Graph<?> graph) {
         this.environment = environment;
-        node = services.runtime();
+        this.node = node;
         server = services.adminServer();
         operations = services.operations();
         stages = ClusterStatus.Stage.listStages(graph);

@@ -14,6 +14,7 @@ import io.stageflow.server.admin.AdminServer;
 import io.stageflow.server.admin.AgentCheckServer;
 import io.stageflow.server.admin.NodeOperations;
 import io.stageflow.server.config.Settings;
+import io.stageflow.server.config.UserError;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
@@ -55,7 +56,7 @@ public final class NodeProcess {
         ProductionEnvironment environment = new ProductionEnvironment(nodeSettings);
         ClusterMap initialMap = new BootstrapRunner(environment, nodeSettings).obtainMap();
         Graph<I> graph = application.createGraph();
-        Application.Services<I> services = environment.callOnEventLoop(() -> {
+        ClusterNode<I> startedNode = environment.callOnEventLoop(() -> {
             ClusterNode<I> node = new ClusterNode<>(environment, initialMap, graph);
             node.getAdministration().setReplacementDelay(nodeSettings.replacementDelay());
             node.getDeliveryForwarder().setMinRelayNodeCount(nodeSettings.minRelayNodeCount());
@@ -73,23 +74,33 @@ public final class NodeProcess {
                             Membership.HEARTBEAT_INTERVAL,
                             () -> priorities.updatePriorities(
                                     node.getMembership().getPeerHealth().isLocalCpuSlow()));
-            return new Application.Services<>(
-                    node,
-                    createFrontEndLoops(environment),
-                    environment.getMetrics(),
-                    new AdminServer(nodeSettings.httpAddress(), nodeSettings.credentials()),
-                    new NodeOperations(environment.getEventLoop(), node.getRpc(), node.getMembership()));
+            return node;
         });
+        NodeOperations operations = environment.callOnEventLoop(() ->
+                new NodeOperations(environment.getEventLoop(), startedNode.getRpc(), startedNode.getMembership()));
+        Application.Services<I> services = new Application.Services<>(
+                startedNode,
+                createFrontEndLoops(environment),
+                environment.getMetrics(),
+                new AdminServer(nodeSettings.httpAddress(), nodeSettings.credentials()),
+                operations,
+                new RequestLookup(startedNode, operations),
+                startedNode.getKeyedClient());
         environment.listenForPeers();
-        new MonitoringRoutes(environment, services, graph).addRoutes();
-        new ControlRoutes(services, nodeSettings).addRoutes(settings);
-        new FailedItemRoutes(services.runtime(), services.adminServer()).addRoutes();
-        application.startFrontEnds(services);
+        new MonitoringRoutes(environment, startedNode, services, graph).addRoutes();
+        new ControlRoutes(startedNode, services, nodeSettings).addRoutes(settings);
+        new FailedItemRoutes(startedNode, services.adminServer()).addRoutes();
+        try {
+            application.startFrontEnds(services);
+        } catch (NoSuchMethodError failure) {
+            throw new UserError(
+                    "the application was built against another release; build its jar again: " + failure, failure);
+        }
         services.adminServer().start();
         if (nodeSettings.agentCheckAddress() != null) {
             AgentCheckServer.start(
                     nodeSettings.agentCheckAddress(),
-                    () -> services.runtime().isAccepting() ? application.getWeightPercent() : 0);
+                    () -> startedNode.isAccepting() ? application.getWeightPercent() : 0);
         }
     }
 

@@ -3,6 +3,7 @@ package io.stageflow.server.node;
 import io.stageflow.cluster.delivery.DeliveryForwarder;
 import io.stageflow.cluster.io.Compression;
 import io.stageflow.cluster.io.Mechanism;
+import io.stageflow.cluster.io.MemoryShare;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.topology.ClusterAdministration;
 import io.stageflow.server.config.PrivateFiles;
@@ -81,5 +82,10 @@ public record NodeSettings(
                 settings.find("relay_min_node_count", Settings.createIntegerParser(0, MAX_NODE_ID))
                         .orElse(DeliveryForwarder.DEFAULT_MIN_RELAY_NODE_COUNT),
                 Set.copyOf(settings.getList("disabled_mechanisms", Settings.createEnumParser(Mechanism.class))));
+    }
+
+    /** Returns the part of the memory budget that front ends may use for their responses. */
+    public long getFrontEndMemoryBytes() {
+        return MemoryShare.CLIENT_READS.getBytes(memoryBudgetBytes);
     }
 }

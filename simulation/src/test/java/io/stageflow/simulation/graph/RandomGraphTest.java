@@ -126,7 +126,7 @@ class RandomGraphTest {
     private static void runSession(GraphRuntime<String> runtime, int sessionId, List<Request> requests) {
         String sourceName = "source" + sessionId % SOURCE_COUNT;
         List<String> keys = Stream.of("key" + sessionId % KEY_COUNT, selectKey("", sessionId))
-                .limit(sessionId % 3 == 0 ? 2 : 1)
+                .limit(hasTwoKeys(sessionId) ? 2 : 1)
                 .distinct()
                 .toList();
         SourceSession<String> session =
@@ -212,7 +212,10 @@ class RandomGraphTest {
         }
         keyedFlows.get(random.nextInt(keyedFlows.size())).addDeferredStage("export", (output, body) -> {
             exported.add(output.decodeValue(Codec.TEXT) + " bodySizeBytes=" + body.getSizeBytes());
-            bodies.add(output.body());
+            // After a takeover, two keys may refer to different copies of a body, and both copies then stay.
+            if (!hasTwoKeys(Integer.parseInt(output.decodeValue(Codec.TEXT).split(" session| ", -1)[1]))) {
+                bodies.add(output.body());
+            }
             return new byte[0];
         });
         return builder.build(sources.getFirst());
@@ -220,6 +223,10 @@ class RandomGraphTest {
 
     private static Flow<String> markPath(Flow<String> flow, String name) {
         return flow.map(item -> item + " " + name, Codec.TEXT);
+    }
+
+    private static boolean hasTwoKeys(int sessionId) {
+        return sessionId % 3 == 0;
     }
 
     private static String selectKey(String item, int salt) {

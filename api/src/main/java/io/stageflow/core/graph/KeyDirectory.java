@@ -1,0 +1,18 @@
+package io.stageflow.core.graph;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Lists the keys of the graph's first keyed stage, for example for a backup. Thread-safe. */
+public interface KeyDirectory {
+    int getPartitionCount();
+
+    /**
+     * Returns the next keys that have entries, from the start if {@code previousKey} is null. The last page is empty.
+     */
+    CompletableFuture<List<String>> listKeys(int partitionId, @Nullable String previousKey);
+
+    /** Returns the partitions whose periodic work this node does. Each belongs to one of its members. */
+    List<Integer> listAssignedPartitionIds();
+}
