@@ -1,5 +1,7 @@
 # Deciding that a leader is slow
 
+The leaders' verdicts have since been replaced by [each node's own report](peer-health.md).
+
 **Problem.** A slow follower delays nothing; a slow leader delays all mail of its partitions. The signal must cover CPU, disk and network, and must not fire under uniform overload.
 
 | Option | Outcome |

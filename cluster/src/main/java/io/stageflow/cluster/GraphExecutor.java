@@ -60,6 +60,7 @@ public final class GraphExecutor {
         OutputRouter outputs = new OutputRouter(graph, pipeline, log, attempts);
         context = new ExecutionContext(environment, log, pipeline, outputs, router);
         source = new DurableSource(context, graph, new OutcomeReader(environment, membership, groups));
+        membership.getPeerHealth().setOverloadSignal(source::isOverloaded);
         outboxSender = new OutboxSender(environment, groups, forwarder, outputs, graph);
         stateMachine.setOutboxListener(outboxSender::onItemAdded);
         takeovers = new TakeoverCoordinator(context, rpc, membership, groups, recovery);

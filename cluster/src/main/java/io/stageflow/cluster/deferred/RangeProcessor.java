@@ -8,6 +8,7 @@ import io.stageflow.cluster.proto.ProcessRangeRequest;
 import io.stageflow.cluster.proto.ProcessRangeResponse;
 import io.stageflow.cluster.proto.StoreResultsRequest;
 import io.stageflow.cluster.rpc.Packet;
+import io.stageflow.control.peer.PeerHealth;
 import io.stageflow.core.graph.BatchedDeferredStage;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.BodyReader;
@@ -202,6 +203,12 @@ final class RangeProcessor {
         }
 
         private CompletableFuture<List<DeferredStore.Result>> runNextStep(DeferredBatch batch) {
+            PeerHealth health = context.membership().getPeerHealth();
+            if (health.isLocalCpuSlow()
+                    && !context.listMemberIds(partitionId).stream().allMatch(health::isAvoided)) {
+                return CompletableFuture.failedFuture(
+                        new UnavailableException("this node lacks the CPU for a range of partitionId=" + partitionId));
+            }
             if (addedCount == outputs.size()
                     || !hasRoom(batch, outputs.get(addedCount), readItems.isEmpty() ? 1 : 2)
                     || (readItems.isEmpty() && context.getNanoTime() - deadlineNanos > 0)) {

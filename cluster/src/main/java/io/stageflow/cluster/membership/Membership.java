@@ -51,8 +51,6 @@ public interface Membership {
 
     PeerSelector getPeerSelector();
 
-    boolean isLocalNodeCpuStarved();
-
     /** Whether a partner has missed three heartbeats. Suspicion affects routing only, never safety. */
     default boolean isSuspected(int nodeId) {
         return getSilenceNanos(nodeId) > 3 * HEARTBEAT_INTERVAL.toNanos();

@@ -147,11 +147,6 @@ public final class MembershipService implements Membership {
         return peerSelector;
     }
 
-    @Override
-    public boolean isLocalNodeCpuStarved() {
-        return environment.getLoadMonitor().getLoad().isStarved();
-    }
-
     /** Adopts and spreads a map that the map group has committed, unless a newer one is known. */
     public void adoptCommittedMap(MapRecord record) {
         mergeKnowledge(record, List.of());

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.ToDoubleFunction;
@@ -27,6 +28,8 @@ import java.util.stream.DoubleStream;
  */
 public final class PeerHealth {
     private static final int MAX_HOLD_DOUBLING_COUNT = 4;
+    /** Admission regulates the delay of an overloaded node, so a lower one would feign spare CPU. */
+    private static final long MIN_OVERLOADED_DELAY_NANOS = STARVATION_DELAY_NANOS / 4;
 
     final int localNodeId;
     final IntPredicate isSuspected;
@@ -35,6 +38,7 @@ public final class PeerHealth {
     private final Map<Integer, HealthReport> partnerReports = new HashMap<>();
     private final Hysteresis busyFlag = new Hysteresis(CONDITION_HOLD_TICKS << MAX_HOLD_DOUBLING_COUNT);
     private final Hysteresis slowFlag = new Hysteresis(CONDITION_HOLD_TICKS);
+    private BooleanSupplier isOverloaded = () -> false;
     private HealthReport localReport = HealthReport.UNKNOWN;
     /** The reports of the live partners. A node that has lost them all still compares itself with the last ones. */
     private List<HealthReport> referenceReports = List.of();
@@ -44,6 +48,11 @@ public final class PeerHealth {
         this.localNodeId = localNodeId;
         this.clock = clock;
         this.isSuspected = isSuspected;
+    }
+
+    /** {@code isOverloaded} says whether this node refuses requests for lack of capacity. */
+    public void setOverloadSignal(BooleanSupplier isOverloaded) {
+        this.isOverloaded = isOverloaded;
     }
 
     public void recordLatency(int nodeId, Resource resource, double latencyNanos) {
@@ -134,7 +143,7 @@ public final class PeerHealth {
 
     /** Whether this node is slow, and its CPU is a cause. */
     public boolean isLocalCpuSlow() {
-        return isLocalNodeSlow() && (double) localReport.cpuDelayNanos() > SIGNIFICANT_DELAY_NANOS;
+        return isLocalNodeSlow() && localReport.cpuDelayNanos() > MIN_OVERLOADED_DELAY_NANOS;
     }
 
     /** Whether this node has less spare CPU than its partners even now, after the work that it has shed so far. */
@@ -161,7 +170,9 @@ public final class PeerHealth {
         referenceReports = liveReports.isEmpty() ? referenceReports : liveReports;
         boolean isStalled = stallNanos > 0;
         long nowNanos = clock.getAsLong();
-        long cpuNanos = Math.max(load.eventLoopDelayNanos(), stallNanos);
+        long cpuNanos = Math.max(
+                Math.max(load.eventLoopDelayNanos(), stallNanos),
+                isOverloaded.getAsBoolean() ? MIN_OVERLOADED_DELAY_NANOS : 0);
         long diskNanos =
                 subtractLoopWaits(getEstimate(localNodeId, Resource.SYNC).getMedianNanos(nowNanos), cpuNanos);
         long networkNanos = subtractLoopWaits(
@@ -178,12 +189,14 @@ public final class PeerHealth {
                 || exceedsMedian(networkNanos, report -> (double) report.networkDelayNanos());
         // A node that lacks CPU has few ticks, so two in a row suffice.
         slowFlag.recordTick(isSlow, lacksCpu ? CONDITION_ONSET_TICKS / 2 : 1);
+        // After one pause, the mean delay falls by a third per tick. Those ticks are no new evidence.
+        boolean isDecaying = cpuNanos < localReport.cpuDelayNanos() * 4 / 5;
         // The lower quartile still finds spare CPU when half of the nodes lack it.
         busyFlag.recordTick(
                 isSlow
                         || exceedsCpuDelay(
                                 cpuNanos, findPartnerQuantile(report -> (double) report.cpuDelayNanos(), 0.25)),
-                1);
+                isDecaying ? 0 : 1);
         NodeCondition condition = busyFlag.isSet() ? NodeCondition.BUSY : NodeCondition.HEALTHY;
         if (isStalled || slowFlag.isSet()) {
             condition = isStalled ? NodeCondition.STALLED : NodeCondition.SLOW;

@@ -47,6 +47,16 @@ class PeerHealthTest {
     }
 
     @Test
+    void overloadedNodeAttractsNoWorkByItsLowDelay() {
+        health.setOverloadSignal(() -> true);
+        reportPartners(30, 30);
+
+        runTicks(6, 5);
+
+        assertThat(health.isBusier(1, 0)).isFalse();
+    }
+
+    @Test
     void holdTimeDoublesWhenTheLoadReturns() {
         reportPartners(1, 1);
         runTicks(6, 20);

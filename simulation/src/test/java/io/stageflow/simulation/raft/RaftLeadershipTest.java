@@ -190,6 +190,19 @@ class RaftLeadershipTest {
     }
 
     @Test
+    void singleShortPauseMovesNoLeader() {
+        RaftCluster cluster = startCluster(_ -> {});
+        double transferCount = cluster.sumMetric("raft_leadership_transfers");
+
+        cluster.nodes.getMachine(0).pause();
+        cluster.simulation.advanceTime(Duration.ofMillis(400));
+        cluster.nodes.getMachine(0).resume();
+        cluster.simulation.advanceTime(Duration.ofSeconds(4));
+
+        assertThat(cluster.sumMetric("raft_leadership_transfers")).isEqualTo(transferCount);
+    }
+
+    @Test
     void slowCpuBelowTheTransferMarginKeepsLatencyLow() {
         RaftCluster cluster = startCluster(_ -> {});
         cluster.nodes.getMachine(0).setCpuSlowdown(200);

@@ -261,7 +261,7 @@ public final class LogMaintenance {
     }
 
     private void scrubFrom(byte[] startKey) {
-        if (context.membership().isLocalNodeCpuStarved()) {
+        if (context.environment().getLoadMonitor().getLoad().isStarved()) {
             context.schedule(FIRST_SCRUB_DELAY.toNanos(), () -> scrubFrom(startKey));
             return;
         }

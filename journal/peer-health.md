@@ -1,0 +1,71 @@
+# One table of peer health
+
+## Problem
+
+Twelve estimators measured slowness, each with its own decay and its own preference for the local node. They moved work only
+away from a node that had nearly stopped: at the peak of eight machines, under 1% of the scoring moved, while the fastest machines
+idled. Each forgot its estimate in order to probe, and the probes alone [overloaded a slow node](cpu-starved-nodes.md).
+
+## Decisions
+
+- **Nodes report their own delays.** [Leaders used to judge their followers](leadership-transfer.md), because a node seemed blind
+  to its own network. An echoed timestamp in the heartbeats removes that: if even its shortest round trip is long, the link is its own.
+- **Event loop delay stands for spare CPU.** Utilization would need the quota, and misses time that other processes take. At the
+  peak, the delay was 1-5 ms on the faster machines and 8-20 ms on those with half a core.
+- **A node subtracts its own delay from what it measures of others.** Otherwise every peer looks as slow as the node itself.
+- **Leadership moves gradually.** The old verdict took all groups from a half-speed node, and gave them all back a few seconds later.
+- **Index ranges skip a member with a much longer delay**, whatever their latency there. Under a quota, a range runs at full speed and
+  then stalls the whole process.
+
+The constants were chosen from the delays above and not varied. Scoring, appends, ranges and leadership were changed together;
+their separate gains were not measured.
+
+Three estimators remain. `FailureDetector` measures silence and `DegradationTimer` duration, and both feed or read the table.
+A relay need not be a partner and then sends no heartbeats, so a failed one still gets an empty request every 10 s.
+
+## Peak
+
+Groups of eight two-core machines whose speeds differ by up to 2x, `inbound` with readers, one pinned core per node. The control is the
+commit before the change. Each figure is one run, in messages per second.
+
+| Machines | Control | With the table |
+|---|---|---|
+| Group A | 3,672 | 4,913; and 3,210 in an earlier run |
+| Group C | 4,301 | 4,408 |
+| Group B, every second node at half a core | 2,589 | 3,101 |
+
+The 3,210 and the 3,101 are the goodput of the peak phase; those two runs were stopped during their read-back. Group A shows that
+the machines drift more between runs than equal nodes gain.
+
+**A wrong guess.** The nodes use only 83-85% of their cores at the peak, with either design, and that was taken for idle time. The
+machines' network tunnel runs on the same core. Its idle time was 0-7% per machine in the control, and 0-2% with the table.
+
+With half-speed nodes, the nodes used 5.07 of their 6 cores in the control and 5.29 with the table, refusing 0.07% of the attempts.
+The half-speed nodes sent 13-88% of their scoring away, against none, and three of the four led no partition.
+
+## Two slow members of a copyset
+
+`bad-day` for 50 s on 16 machines at 70,000 messages/s, with two nodes at 10% of a core. One run each; the first ran on other machines.
+
+| Changes, cumulative | Oldest undelivered at the onset | Afterwards | IMAP p99 | Slowest IMAP command |
+|---|---|---|---|---|
+| None | 19.0 s | Up to 11 s | 2.1 s | 15.1 s |
+| The table, and one delivery path | 15.4 s | Up to 6 s | 1.3 s | 13.6 s |
+| Nice 19 for nonessential threads, and admission by one cutoff | 11.6 s | Up to 3 s | 1.5 s | 9.4 s |
+ROWS
+
+- In the second row, each slow node still accepted 600-800 messages in its first 10 s, which was all of its CPU.
+- The event loop had 37-44% of a slow node, and that node's own IMAP sessions 25%. With the nice values it had 66%, and they 6%.
+- In the third row, applying its partners' gossip about refused senders took 23-28% of a slow node.
+
+A separate connection for heartbeats and Raft was considered and not built. Frames did not wait behind other frames, but for the
+loop's next iteration, which lasted up to 1.5 s.
+
+## Failures on the way
+
+- Counting six heartbeats until a node is slow took too long on a node whose heartbeats are seconds apart. Two now suffice for it.
+- A node with a slow disk gave up its slots, then had no partner to compare itself with, and took them back. It keeps their last reports.
+- Catching up made a recovered follower congested again, now at its full speed, so its throttle lasted 30 s. It remembers its lowest speed.
+- Under uniform overload on three nodes, one node ended up leading every partition. Admission regulates the delay, which then varies
+  from 5 to 30 ms without meaning. An overloaded node reports at least 20 ms.
+- One pause of 400 ms moved a leader, because the mean delay takes 1.2 s to decay. Ticks in which it falls quickly no longer count.
