@@ -34,6 +34,5 @@ a client's retry gets the other messages and `NO [CORRUPTION]`.
 
 ## Left
 
-A header costs the whole first record of its message: the replica sends it compressed, and the reader decompresses all of it.
-Sending only the header needs a read with a length limit in the message log. Windows of 1 MiB do not overlap, so a long FETCH waits
+[Reader sessions](reader-sessions.md) covers the cost of headers. Windows of 1 MiB do not overlap, so a long FETCH waits
 for one round trip per window.

@@ -23,7 +23,10 @@ of three alternating runs on a busy machine.
 | A substring of the subject | 49, 31, 44 | 46, 59, 54 |
 | A rare word, in a mailbox of one message | 0.4, 0.4, 0.4 | 1.4, 1.0, 1.4 |
 
-A cache of verified pages was not tried.
+Blaming the pages for the first row was a wrong guess. Shared content, below, landed with them, and its query stepped through every
+document of the mailbox. It now advances to the next recipient document. Three alternating runs of a similar index on a separate
+machine gave 8.7, 5.2 and 9.6 ms before, and 2.5, 2.3 and 2.5 ms after. A term lookup also reads 2 KiB instead of 8; the mailbox of one
+message shows no gain from that (0.17-0.28 ms before, 0.19-0.23 after). A cache of verified pages was not tried.
 
 ## Recipients
 

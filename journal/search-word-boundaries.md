@@ -19,5 +19,21 @@ and with the shared MIME parser.
 | `TEXT 48213` | 0.5-0.7 ms | 47-50 ms |
 | `FROM yahoo` | 11-13 ms | 15 ms |
 
-`TEXT` pays for its complete answer: it is now linear in the mailbox, like `FROM`. One column for all five fields would need one
-lookup per message instead of five; not tried.
+`TEXT` pays for its complete answer: it is now linear in the mailbox, like `FROM`.
+
+## One column
+
+The five fields now share a column, in which a control byte ends each value and names its field. Three alternating runs on a
+machine with no other work:
+
+| 100,000 messages | Five columns | One column |
+|---|---|---|
+| `TEXT 48213` | 55, 32, 45 ms | 17, 22, 19 ms |
+| `FROM yahoo` | 15, 9, 8 ms | 14, 26, 22 ms |
+| Bytes written per message | 883 | 876 |
+
+`FROM` loses, because it reads the other four fields too. That was accepted for the usual mailbox, whose messages lie far apart
+in a segment: each costs a page read per column, whatever its length. That case was not measured.
+
+`TEXT` stays far above its former 0.6 ms. Two designs were estimated and not built. Suffixes as terms would add about 15% to
+indexing. A 256-bit trigram signature per message would reach about 4 ms, add 4% to the index, and add page reads to the usual mailbox.

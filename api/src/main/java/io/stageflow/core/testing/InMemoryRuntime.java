@@ -9,6 +9,7 @@ import io.stageflow.core.graph.GraphRuntime;
 import io.stageflow.core.graph.RequestOutcome;
 import io.stageflow.core.graph.TrackingOptions;
 import io.stageflow.core.graph.Upload;
+import io.stageflow.core.scheduler.Priority;
 import io.stageflow.core.stage.GraphTraversal;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -101,13 +102,25 @@ public final class InMemoryRuntime<I> implements GraphRuntime<I> {
 
     @Override
     public BodyReader getBodyReader() {
-        return (reference, _) -> {
-            RuntimeException failure = reference.equals(BodyReference.EMPTY)
-                    ? null
-                    : readFailures.get(ByteBuffer.wrap(reference.encoded()).getInt());
-            return failure == null
-                    ? CompletableFuture.completedFuture(getBody(reference))
-                    : CompletableFuture.failedFuture(failure);
+        return new BodyReader() {
+            /** Returns no more than it must, so that a test finds code that reads further. */
+            @Override
+            public CompletableFuture<Body> openPrefix(BodyReference reference, int prefixBytes, Priority priority) {
+                return openBody(reference, priority)
+                        .thenCompose(body -> prefixBytes > Body.CHUNK_SIZE_BYTES
+                                ? CompletableFuture.completedFuture(body)
+                                : body.readRange(0, prefixBytes).thenApply(Body::wrap));
+            }
+
+            @Override
+            public CompletableFuture<Body> openBody(BodyReference reference, Priority priority) {
+                RuntimeException failure = reference.equals(BodyReference.EMPTY)
+                        ? null
+                        : readFailures.get(ByteBuffer.wrap(reference.encoded()).getInt());
+                return failure == null
+                        ? CompletableFuture.completedFuture(getBody(reference))
+                        : CompletableFuture.failedFuture(failure);
+            }
         };
     }
 

@@ -56,6 +56,10 @@ record BodySection(String label, List<Long> path, String kind, Set<String> field
         return new BodySection(label + "<" + offset + ">", path, kind, lowerCaseNames, offset, maxLength);
     }
 
+    boolean isInMessageHeader() {
+        return path.isEmpty() && kind.startsWith("HEADER");
+    }
+
     boolean filtersFields() {
         return kind.startsWith("HEADER.");
     }

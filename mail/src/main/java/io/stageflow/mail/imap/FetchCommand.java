@@ -149,10 +149,12 @@ final class FetchCommand {
         }
         boolean readsBodies = !sections.isEmpty()
                 || Stream.of("ENVELOPE", "BODY", "BODYSTRUCTURE").anyMatch(itemNames::contains);
+        boolean readsOnlyHeaders = sections.stream().allMatch(BodySection::isInMessageHeader)
+                && Stream.of("BODY", "BODYSTRUCTURE").noneMatch(itemNames::contains);
         int writtenCount = 0;
         long windowBytes = 0;
         for (StoredMessage message : reply.getMessagesList()) {
-            MessageContent content = new MessageContent(message, bodyReader, cache);
+            MessageContent content = new MessageContent(message, readsOnlyHeaders, bodyReader, cache);
             long bufferBytes = readsBodies ? content.estimateBufferBytes() : 0;
             if (windowBytes + bufferBytes > WINDOW_BYTES) {
                 writtenCount += writeWindow(reply.getState(), windowBytes, readsBodies);

@@ -18,6 +18,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,10 @@ final class MessageContent {
     final StoredMessage message;
     private final BodyReader bodyReader;
     private final FetchCache cache;
+
+    /** Whether the body is read only up to its first large attachment, which cannot start within the header. */
+    private final boolean omitsAttachments;
+
     private @Nullable CompletableFuture<Body> body;
 
     /** The start of the body, if it was read for the header alone. */
@@ -46,7 +51,10 @@ final class MessageContent {
     private @Nullable Structure header;
     private @Nullable Structure structure;
 
-    MessageContent(StoredMessage message, BodyReader bodyReader, FetchCache cache) {
+    MessageContent(StoredMessage message, boolean readsOnlyHeader, BodyReader bodyReader, FetchCache cache) {
+        this.omitsAttachments = readsOnlyHeader
+                && message.getAttachmentOffsetsCount() > 0
+                && message.getAttachmentOffsets(0) < CHUNK_SIZE_BYTES;
         this.message = message;
         this.bodyReader = bodyReader;
         this.cache = cache;
@@ -67,15 +75,25 @@ final class MessageContent {
 
     /** Starts the reads of {@code contents} together, so that they share requests. */
     static void openBodies(Collection<MessageContent> contents, BodyReader bodyReader) {
+        List<MessageContent> wholeContents =
+                contents.stream().filter(content -> !content.omitsAttachments).toList();
         Iterator<CompletableFuture<Body>> bodies = bodyReader
-                .openBodies(contents.stream().map(MessageContent::getReference).toList(), Priority.INTERACTIVE)
+                .openBodies(
+                        wholeContents.stream().map(MessageContent::getReference).toList(), Priority.INTERACTIVE)
                 .iterator();
-        contents.forEach(content -> content.body = bodies.next().thenApply(CachingBody::new));
+        for (MessageContent content : contents) {
+            content.body = content.omitsAttachments
+                    ? content.openBody()
+                    : bodies.next().thenApply(CachingBody::new);
+        }
     }
 
     CompletableFuture<Body> openBody() {
         if (body == null) {
-            body = bodyReader.openBody(getReference(), Priority.INTERACTIVE).thenApply(CachingBody::new);
+            CompletableFuture<Body> opened = omitsAttachments
+                    ? bodyReader.openPrefix(getReference(), (int) message.getAttachmentOffsets(0), Priority.INTERACTIVE)
+                    : bodyReader.openBody(getReference(), Priority.INTERACTIVE);
+            body = opened.thenApply(CachingBody::new);
         }
         return body;
     }

@@ -35,6 +35,23 @@ class FetchTest {
         fixture = new ImapFixture(directory);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Content-Type: image/png\nSubject: a\n\n",
+                "Content-Type: image/png\ninvalid line\nSubject: a\n\n",
+                "Subject: a\nContent-Type: multipart/mixed; boundary=b\n\n--b\nContent-Type: image/png\n\n"
+            })
+    void headerIsTheSameWithoutTheAttachment(String start) throws IOException {
+        fixture.deliverMessage(start + ATTACHMENT);
+        ImapFixture.Client reader = fixture.selectInbox();
+        String items = "ENVELOPE BODY.PEEK[HEADER] BODY.PEEK[HEADER.FIELDS (Subject)]";
+        assertThat(reader.runCommand("FETCH 1 (" + items + ")"))
+                .contains("{14}\nSubject: a\n\n")
+                .isEqualTo(reader.runCommand("FETCH 1 (" + items + " BODY.PEEK[9])")
+                        .replace(" BODY[9] {0}\n", ""));
+    }
+
     @Test
     void reportsParametersAsTheyWereSent() throws IOException {
         assertThat(fetchItem("BODYSTRUCTURE", """
