@@ -124,7 +124,7 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
                 log,
                 log.getRecordPush(),
                 log::isDiskExhausted,
-                executor::isOverloaded,
+                executor::getRefusedPriority,
                 attempts,
                 graph.deferredVertices());
         administration =

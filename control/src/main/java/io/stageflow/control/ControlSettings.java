@@ -30,14 +30,14 @@ public final class ControlSettings {
      */
     public static final long TARGET_LATENCY_NANOS = 100_000_000;
 
-    /** How often a request waits for an event loop until it is scored. journal/admission-cutoff.md. */
-    public static final int QUEUE_VISIT_COUNT = 8;
+    /** How often a request waits for an event loop until it is stored, at most. journal/admission-cutoff.md. */
+    public static final int QUEUE_VISIT_COUNT = 10;
 
     /** Admission closes when most accepted requests wait longer for their partitions. journal/admission-cutoff.md. */
     public static final long MAX_BACKLOG_AGE_NANOS = 4_000_000_000L;
 
     /** The smallest admission window, in requests. journal/admission-cutoff.md. */
-    public static final int MIN_WINDOW_SIZE = 16;
+    public static final int MIN_WINDOW_SIZE = 32;
 
     /** The window to which an idle node returns, which sets the burst that it admits. journal/admission-cutoff.md. */
     public static final int INITIAL_WINDOW_SIZE = 128;
@@ -62,6 +62,9 @@ public final class ControlSettings {
      * half of peak. journal/admission-cutoff.md.
      */
     public static final long MAX_DEFERRED_WORK_NANOS = 40_000_000_000L;
+
+    /** Requests of low priority fill that backlog no sooner than this. journal/admission-cutoff.md. */
+    public static final long MIN_LOW_PRIORITY_DEFERRAL_NANOS = 900_000_000_000L;
 
     // Peer selection.
 

@@ -1,6 +1,8 @@
 package io.stageflow.cluster.deferred;
 
+import static io.stageflow.control.ControlSettings.LOAD_SMOOTHING;
 import static io.stageflow.control.ControlSettings.MAX_DEFERRED_WORK_NANOS;
+import static io.stageflow.control.ControlSettings.MIN_LOW_PRIORITY_DEFERRAL_NANOS;
 
 import java.time.Duration;
 
@@ -11,10 +13,13 @@ import java.time.Duration;
  * overload too, until half of the backlog is gone, and those that wait raise the pressure, which narrows the admission
  * window in proportion. The stage then runs exactly as fast as outputs arrive, on bodies that are still cached. An
  * error in the cap changes where the backlog stops growing, but cannot make it shrink at the expense of intake.
+ *
+ * <p>While only requests of low priority are refused, the backlog approaches the cap at a fixed pace. They would
+ * otherwise use up the deferral that ordinary requests need later.
  */
 final class DeferralController {
     /** The CPU time beyond the cap at which the pressure is 2. */
-    private static final double MAX_EXCESS_WORK_NANOS = MAX_DEFERRED_WORK_NANOS / 10.0;
+    private static final double MAX_EXCESS_WORK_NANOS = MAX_DEFERRED_WORK_NANOS / 2.0;
 
     /**
      * A short range waits this long for more outputs. Merging ranges of 32 messages costs three times as much per
@@ -24,17 +29,23 @@ final class DeferralController {
     /** At the cap, older outputs have waited for minutes anyway. */
     private static final long CAPPED_RANGE_LINGER_NANOS = Duration.ofSeconds(6).toNanos();
 
+    /** Just below the priority of ordinary requests. */
+    private static final double MAX_LOW_PRIORITY = 0.9;
+
+    /** A paced backlog grows in steps of this share of the cap, each of which leaves one gap in the coverage. */
+    private static final double PACING_STEP = 0.02;
+
     private static final double MIN_CAP_COUNT = 1000;
     private static final double CPU_SHARE_SMOOTHING = 0.02;
 
     /** The cost is a mean over about this many outputs. */
-    private static final double COST_WINDOW_COUNT = 5000;
+    private static final double COST_WINDOW_COUNT = 2000;
 
     /**
-     * Under overload, one partition assigns its ranges whenever the backlog has grown by this many outputs. The outputs
-     * of an overload can cost several times as much as earlier ones.
+     * Under overload, one partition assigns its ranges whenever the backlog has grown by this share of the cap. The
+     * outputs of an overload can cost several times as much as earlier ones.
      */
-    private static final long SAMPLE_INTERVAL_COUNT = 50_000;
+    private static final double SAMPLE_INTERVAL_SHARE = 0.2;
 
     /** Starts as 1,000 outputs of 0.1 ms each. */
     private double costSumNanos = 1e8;
@@ -47,6 +58,9 @@ final class DeferralController {
     private long lastTickNanos;
     private long lastCpuNanos;
     private boolean isOverloaded;
+    private double meanRefusedPriority;
+    private double pacedFillRatio;
+    private boolean isAheadOfPace;
     private boolean isSampling;
     private long sampledBacklogCount;
     private double pressure;
@@ -67,24 +81,33 @@ final class DeferralController {
         outputCount = outputCount * decay + rangeOutputCount;
     }
 
-    void recordCpuTime(long nowNanos, long cpuNanosPerCore) {
+    void advanceTime(long nowNanos, long cpuNanosPerCore) {
         if (isOverloaded) {
             cpuShare += CPU_SHARE_SMOOTHING
                     * ((double) (cpuNanosPerCore - lastCpuNanos) / (double) (nowNanos - lastTickNanos) - cpuShare);
         }
+        pacedFillRatio += isOverloaded ? (double) (nowNanos - lastTickNanos) / MIN_LOW_PRIORITY_DEFERRAL_NANOS : 0;
         lastTickNanos = nowNanos;
         lastCpuNanos = cpuNanosPerCore;
     }
 
-    void updateState(boolean isOverloaded, Backlog backlog) {
-        this.isOverloaded = isOverloaded;
-        isSampling = backlog.totalCount() >= sampledBacklogCount + SAMPLE_INTERVAL_COUNT;
+    void updateState(double refusedPriority, Backlog backlog) {
+        isOverloaded = refusedPriority > 0;
+        meanRefusedPriority += LOAD_SMOOTHING * (refusedPriority - meanRefusedPriority);
+        double capCount = Math.max(MIN_CAP_COUNT, cpuShare * MAX_DEFERRED_WORK_NANOS / getCostNanos());
+        isSampling = backlog.totalCount() - sampledBacklogCount >= SAMPLE_INTERVAL_SHARE * capCount;
         if (isSampling || !isOverloaded) {
             sampledBacklogCount = backlog.totalCount();
         }
-        double fillRatio = (double) backlog.recentCount()
-                / Math.max(MIN_CAP_COUNT, cpuShare * MAX_DEFERRED_WORK_NANOS / getCostNanos());
-        if (!isAtCap() || backlog.totalCount() < cappedCount / 2) {
+        double fillRatio = (double) backlog.recentCount() / capCount;
+        double deferredRatio = (double) (backlog.recentCount() - backlog.excessCount()) / capCount;
+        if (!isOverloaded || meanRefusedPriority > MAX_LOW_PRIORITY) {
+            pacedFillRatio = fillRatio + 2 * PACING_STEP;
+        }
+        // A new cost estimate shifts the ratios, and must not stop the pace or skip ahead.
+        pacedFillRatio = Math.clamp(pacedFillRatio, deferredRatio - 2 * PACING_STEP, deferredRatio + 2 * PACING_STEP);
+        isAheadOfPace = deferredRatio > pacedFillRatio - (isAheadOfPace ? PACING_STEP : 0);
+        if (cappedCount == 0 || backlog.totalCount() < cappedCount / 2) {
             cappedCount = fillRatio >= 1 ? backlog.recentCount() : 0;
         }
         pressure = isAtCap() ? 1 + (double) backlog.excessCount() * getCostNanos() / MAX_EXCESS_WORK_NANOS : fillRatio;
@@ -103,7 +126,7 @@ final class DeferralController {
     }
 
     boolean isAtCap() {
-        return cappedCount > 0;
+        return cappedCount > 0 || isAheadOfPace;
     }
 
     double getPressure() {

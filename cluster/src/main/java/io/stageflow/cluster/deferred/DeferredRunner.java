@@ -19,12 +19,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.DoubleSupplier;
 
 /** The deferred stages of one node. Owned by the event loop; {@link #getClient} is thread-safe. */
 public final class DeferredRunner {
     private final Map<String, StageDriver> drivers = new LinkedHashMap<>();
 
-    /** The stages yield to new requests while {@code isOverloaded}. */
+    /** {@code refusedPriority} is the highest priority that the node lacks capacity for, or 0 without overload. */
     public DeferredRunner(
             NodeEnvironment environment,
             Rpc rpc,
@@ -34,14 +35,14 @@ public final class DeferredRunner {
             BodyReader bodyReader,
             RecordPush recordPush,
             BooleanSupplier isDiskExhausted,
-            BooleanSupplier isOverloaded,
+            DoubleSupplier refusedPriority,
             AttemptJournal attempts,
             List<Graph.DeferredVertex> vertices) {
         for (Graph.DeferredVertex vertex : vertices) {
             DeferredContext context = new DeferredContext(
                     environment, rpc, membership, outputs, recordPush, isDiskExhausted, attempts, vertex);
             long memoryBytes = MemoryShare.DEFERRED_STAGES.getBytes(environment) / vertices.size();
-            drivers.put(vertex.name(), new StageDriver(context, groups, bodyReader, isOverloaded, memoryBytes));
+            drivers.put(vertex.name(), new StageDriver(context, groups, bodyReader, refusedPriority, memoryBytes));
         }
         rpc.registerHandler(
                 DeferredMethods.GET_COVERAGE,

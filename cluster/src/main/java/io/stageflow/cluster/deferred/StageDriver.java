@@ -19,7 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
+import java.util.function.DoubleSupplier;
 import java.util.function.Function;
 
 /**
@@ -35,7 +35,7 @@ final class StageDriver implements DeferredClient {
     private final DeferredContext context;
     private final NodeEnvironment environment;
     private final RaftGroups groups;
-    private final BooleanSupplier isOverloaded;
+    private final DoubleSupplier refusedPriority;
     private final Map<Integer, OutputHistory> histories = new TreeMap<>();
     private final Map<Integer, RangeScheduler> schedulers = new TreeMap<>();
     private List<List<Integer>> holderOrders = List.of();
@@ -46,12 +46,12 @@ final class StageDriver implements DeferredClient {
             DeferredContext context,
             RaftGroups groups,
             BodyReader bodyReader,
-            BooleanSupplier isOverloaded,
+            DoubleSupplier refusedPriority,
             long memoryBytes) {
         this.context = context;
         this.environment = context.environment();
         this.groups = groups;
-        this.isOverloaded = isOverloaded;
+        this.refusedPriority = refusedPriority;
         this.store = new LocalStore(context, memoryBytes / 5);
         this.processor = new RangeProcessor(context, bodyReader, memoryBytes * 3 / 5);
         String[] labels = {"stage", context.vertex().name()};
@@ -173,13 +173,13 @@ final class StageDriver implements DeferredClient {
                 backlogAgeNanos = Math.max(backlogAgeNanos, scheduler.getAgeNanos(uncovered));
             }
         }
-        deferral.recordCpuTime(nowNanos, environment.getProcessCpuNanos());
+        deferral.advanceTime(nowNanos, environment.getProcessCpuNanos());
         // All members process a backlog, so leading more than a third of its partitions must not lower this node's cap.
         double ownShare = Math.max(1, (double) partitionIds.size() / Placement.COPYSET_SIZE)
                 / (double) Math.max(
                         1, partitionIds.stream().filter(groups::isLocalLeader).count());
         deferral.updateState(
-                environment.isEnabled(Mechanism.DEFERRAL) && isOverloaded.getAsBoolean(),
+                environment.isEnabled(Mechanism.DEFERRAL) ? refusedPriority.getAsDouble() : 0,
                 new DeferralController.Backlog(
                         Math.round(ownShare * (double) totalCount),
                         Math.round(ownShare * (double) recentCount),

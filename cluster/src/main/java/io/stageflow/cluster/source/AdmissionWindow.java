@@ -30,11 +30,16 @@ final class AdmissionWindow {
         private final long startNanos = clock.getNanoTime();
         private BacklogTracker.@Nullable Cohort cohort;
         private boolean isHeld = true;
+        private long storeNanos;
+
+        void markAcknowledged() {
+            storeNanos = clock.getNanoTime() - startNanos;
+        }
 
         /** The request now waits for partitions only. */
         void markProcessed() {
             release();
-            controller.recordCompletion(clock.getNanoTime() - startNanos);
+            controller.recordCompletion(storeNanos, clock.getNanoTime() - startNanos);
             cohort = backlog.addRequest();
         }
 
@@ -72,10 +77,6 @@ final class AdmissionWindow {
         metrics.registerGauge("admission_in_flight_requests", "Requests that hold the window", this::getInFlightCount);
         metrics.registerGauge("admission_cutoff_priority", "The priority that a request must exceed", this::getCutoff);
         metrics.registerGauge(
-                "event_loop_delay_seconds",
-                "Time that ready work waits for an event loop",
-                () -> (double) monitor.getLoad().eventLoopDelayNanos() / 1e9);
-        metrics.registerGauge(
                 "admission_target_delay_seconds",
                 "Time in which the window should drain",
                 () -> controller.getTargetLatencyNanos() / 1e9);
@@ -94,6 +95,11 @@ final class AdmissionWindow {
     /** Thread-safe. */
     boolean admitPriority(double priority) {
         return controller.admitPriority(priority, getInFlightCount());
+    }
+
+    /** Thread-safe. */
+    double getMarginalPriority() {
+        return controller.getMarginalPriority();
     }
 
     /** Thread-safe. */

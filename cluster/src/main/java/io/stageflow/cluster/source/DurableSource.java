@@ -129,6 +129,11 @@ public final class DurableSource {
         return isAdmissionControlEnabled && window.isOverloaded();
     }
 
+    /** Returns the highest priority that the node lacks capacity for, or 0 without overload. */
+    public double getRefusedPriority() {
+        return isOverloaded() ? window.getMarginalPriority() : 0;
+    }
+
     boolean isCpuStarved() {
         return context.environment().getLoadMonitor().getLoad().isStarved();
     }

@@ -229,6 +229,7 @@ final class RequestWriter {
         void markAcknowledged() {
             acknowledgedNanos = environment.getEventLoop().getNanoTime();
             acknowledgedCount++;
+            slot.markAcknowledged();
             undeliveredRequests.add(this);
         }
 

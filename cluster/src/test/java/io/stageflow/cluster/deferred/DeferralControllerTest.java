@@ -12,6 +12,8 @@ class DeferralControllerTest {
     private final DeferralController controller = new DeferralController();
     private long deferredCount;
     private long excessCount;
+    private long nowNanos;
+    private double refusedPriority = 1;
 
     DeferralControllerTest() {
         IntStream.range(0, 200).forEach(_ -> controller.recordCost(1000, 1000 * 500_000L));
@@ -32,7 +34,7 @@ class DeferralControllerTest {
     @Test
     void raisesThePressureAboveOneWhenTheStageFallsBehind() {
         runOverload(400, 500_000, true);
-        runOverload((int) (ControlSettings.MAX_DEFERRED_WORK_NANOS / 1e10), 500_000, false);
+        runOverload((int) (ControlSettings.MAX_DEFERRED_WORK_NANOS / 2e9), 500_000, false);
         assertThat(controller.getPressure()).isBetween(1.4, 1.6);
     }
 
@@ -46,18 +48,31 @@ class DeferralControllerTest {
 
     @Test
     void samplesTheCostOfAGrowingBacklog() {
-        runOverload(49, 500_000, true);
+        runOverload(15, 500_000, true);
         assertThat(controller.isOverloaded()).isTrue();
-        controller.updateState(true, new DeferralController.Backlog(50_000, 50_000, 0));
+        controller.updateState(refusedPriority, new DeferralController.Backlog(17_000, 17_000, 0));
         assertThat(controller.isOverloaded()).isFalse();
         controller.endSample();
         assertThat(controller.isOverloaded()).isTrue();
     }
 
+    @Test
+    void pacesTheBacklogUntilOrdinaryRequestsAreRefused() {
+        refusedPriority = 0.75;
+        runOverload(450, 500_000, true);
+        assertThat(deferredCount).as("half of the cap").isBetween(38_000L, 46_000L);
+        refusedPriority = 1;
+        runOverload(60, 500_000, true);
+        assertThat(deferredCount).isGreaterThan(79_000);
+    }
+
     private void runOverload(int seconds, long costNanos, boolean isProcessing) {
         for (int tick = 0; tick < 5 * seconds; tick++) {
+            nowNanos += 200_000_000;
+            controller.advanceTime(nowNanos, nowNanos);
             long totalCount = deferredCount + excessCount;
-            controller.updateState(true, new DeferralController.Backlog(totalCount, totalCount, excessCount));
+            controller.updateState(
+                    refusedPriority, new DeferralController.Backlog(totalCount, totalCount, excessCount));
             if (!controller.isAtCap()) {
                 deferredCount += OUTPUTS_PER_TICK;
             } else if (isProcessing) {

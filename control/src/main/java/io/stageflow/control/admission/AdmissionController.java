@@ -1,5 +1,6 @@
 package io.stageflow.control.admission;
 
+import static io.stageflow.control.ControlSettings.APPEND_INTERVAL;
 import static io.stageflow.control.ControlSettings.CUTOFF_GAIN;
 import static io.stageflow.control.ControlSettings.INITIAL_WINDOW_SIZE;
 import static io.stageflow.control.ControlSettings.LOAD_SMOOTHING;
@@ -19,9 +20,9 @@ import io.stageflow.control.load.NodeLoad;
  * stateless stages are done, at which their latency meets the target (Little's law). Occupancy is the share of the
  * window that is in use.
  *
- * <p>The cutoff is {@code base + PRIORITY_STEP * occupancy^2}. The second term reacts to each request. The base
- * integrates the occupancy's distance from 1, so it settles one step below the lowest priority that fits. That priority
- * then fills the window, lower ones get nothing, and higher ones may exceed the window in a burst.
+ * <p>The cutoff is {@code base + PRIORITY_STEP * occupancy^2}. The second term reacts to each request. Under overload,
+ * the base is one step below the highest priority that does not fit. That priority then fills the window, lower ones
+ * get nothing, and higher ones may exceed the window in a burst.
  *
  * <p>Owned by the event loop; the getters and {@link #admitPriority} are thread-safe.
  */
@@ -34,6 +35,7 @@ public final class AdmissionController {
     /** Bounds the effect of one sample, so that a pause of a process does not count as sustained overload. */
     private static final double MAX_ERROR_RATIO = 4;
 
+    private static final double DEFERRED_PRESSURE_GAIN = 5;
     private static final double MEMORY_TICK_COUNT = 60e9 / LOAD_TICK_NANOS;
 
     private volatile double windowSize = INITIAL_WINDOW_SIZE;
@@ -45,11 +47,13 @@ public final class AdmissionController {
 
     private double targetLatencyNanos = TARGET_LATENCY_NANOS;
 
-    /** The window of the last overload, which estimates the capacity of an idle node. */
-    private double saturatedSize = INITIAL_WINDOW_SIZE;
+    /** At most twice the window of the last overload. It returns to the initial size within minutes. */
+    private double idleSize = INITIAL_WINDOW_SIZE;
 
     private double meanInFlightCount;
     private double recentInFlightCount;
+    private double recentRefusedPriority;
+    private double storeSumNanos;
     private double latencySumNanos;
     private double completionCount;
 
@@ -62,7 +66,10 @@ public final class AdmissionController {
     }
 
     public double computeCutoff(int inFlightCount) {
-        double occupancy = Math.max(inFlightCount / windowSize, minOccupancy);
+        double size = windowSize;
+        // Random arrivals often exceed a small window by half, so its excess counts as that of a larger one.
+        double scale = inFlightCount > size ? Math.max(size, INITIAL_WINDOW_SIZE / 2.0) : size;
+        double occupancy = Math.max(1 + (inFlightCount - size) / scale, minOccupancy);
         return baseCutoff + PRIORITY_STEP * occupancy * occupancy;
     }
 
@@ -75,14 +82,20 @@ public final class AdmissionController {
         return isAdmitted;
     }
 
+    /** Returns the priority that fills the window. */
+    public double getMarginalPriority() {
+        return baseCutoff + PRIORITY_STEP;
+    }
+
     /** Whether the window has been full for longer than a burst, so that deferred work must yield. */
     public boolean isOverloaded() {
         return baseCutoff > PRIORITY_STEP / 4;
     }
 
-    /** Records a request that left the acceptance loop {@code latencyNanos} after its body was complete. */
-    public void recordCompletion(long latencyNanos) {
+    /** Records a request that was stored in {@code storeNanos}, and left the window after {@code latencyNanos}. */
+    public void recordCompletion(long storeNanos, long latencyNanos) {
         completionCount++;
+        storeSumNanos += Math.min((double) storeNanos, MAX_ERROR_RATIO * targetLatencyNanos);
         latencySumNanos += Math.min((double) latencyNanos, MAX_ERROR_RATIO * targetLatencyNanos);
     }
 
@@ -93,32 +106,40 @@ public final class AdmissionController {
      * @param deferredPressure 0 while the deferred stages may wait or keep up, and 1 when admission must stop for them
      */
     public void endTick(NodeLoad load, int inFlightCount, long blockingNanos, double deferredPressure) {
-        targetLatencyNanos = (double) (TARGET_LATENCY_NANOS + 2 * blockingNanos);
+        targetLatencyNanos = computeTargetNanos(load, blockingNanos, deferredPressure);
+        double latencyPressure = latencySumNanos / (completionCount + 1) / targetLatencyNanos;
         meanInFlightCount += LOAD_SMOOTHING * (inFlightCount - meanInFlightCount);
         // The first half of MAX_BACKLOG_AGE_NANOS is for deliberate linger.
         double backlogPressure = 2.0 * (double) load.backlogAgeNanos() / MAX_BACKLOG_AGE_NANOS - 1;
         double loopPressure = 2.0 * (double) load.eventLoopDelayNanos() / STARVATION_DELAY_NANOS;
-        double fittingSize = computeFittingSize(
-                Math.max(Math.max(computeLatencyPressure(load), loopPressure), backlogPressure) + deferredPressure);
+        double fittingSize = computeFittingSize(Math.max(Math.max(latencyPressure, loopPressure), backlogPressure));
         // Even the smallest window can be too much for a starved node, for delivery or for a deferred stage.
         double starvedOccupancy = isOverloaded() ? loopPressure : 0;
         minOccupancy = Math.max(
                 Math.max(starvedOccupancy, 2 * load.memoryShare()), Math.max(backlogPressure, deferredPressure));
-        resizeWindow(fittingSize, inFlightCount);
-        moveBase(Math.max(inFlightCount / fittingSize, minOccupancy), inFlightCount);
+        moveCutoff(fittingSize, inFlightCount);
         latencySumNanos *= 1 - LOAD_SMOOTHING;
+        storeSumNanos *= 1 - LOAD_SMOOTHING;
         completionCount *= 1 - LOAD_SMOOTHING;
     }
 
     /**
-     * A request waits for the event loop about {@code QUEUE_VISIT_COUNT} times. The rest of its latency is network time
-     * or linger, which a smaller window would not remove, so it extends the target.
+     * The part of the time to store a request that the node's own queues and linger do not explain is network time,
+     * which a smaller window would not remove. It extends the target, and up to triples the queue that the target
+     * allows, because a longer round trip makes arrivals less regular. A longer queue makes batches cheaper, so the
+     * target also grows by up to half with the priority that is being refused.
      */
-    private double computeLatencyPressure(NodeLoad load) {
-        double queueDelayNanos = (double)
-                (QUEUE_VISIT_COUNT * load.eventLoopDelayNanos() + load.logDelayNanos() + load.stageDelayNanos());
-        double latencyNanos = latencySumNanos / (completionCount + 1);
-        return latencyNanos / (targetLatencyNanos + Math.max(0, latencyNanos - queueDelayNanos));
+    private double computeTargetNanos(NodeLoad load, long blockingNanos, double deferredPressure) {
+        long queueDelayNanos =
+                QUEUE_VISIT_COUNT * load.eventLoopDelayNanos() + load.logDelayNanos() + APPEND_INTERVAL.toNanos();
+        double networkNanos = Math.clamp(
+                storeSumNanos / (completionCount + 1) - (double) queueDelayNanos, 0, MAX_BACKLOG_AGE_NANOS / 2.0);
+        double queueNanos = TARGET_LATENCY_NANOS * (1 + Math.min(1, baseCutoff) / 2)
+                + Math.min(networkNanos, 2.0 * TARGET_LATENCY_NANOS);
+        // Halving the queue leaves a deferred stage all the CPU that it can use. A shorter one would leave it idle.
+        return queueNanos * Math.max(0.5, 1 - DEFERRED_PRESSURE_GAIN * deferredPressure)
+                + networkNanos
+                + 2.0 * (double) blockingNanos;
     }
 
     /**
@@ -127,38 +148,40 @@ public final class AdmissionController {
      */
     private double computeFittingSize(double pressure) {
         double loadedSize = Math.max(MIN_WINDOW_SIZE, meanInFlightCount / Math.max(pressure, 0.5));
-        saturatedSize += isOverloaded() && pressure > 1
-                ? LOAD_SMOOTHING * (loadedSize - saturatedSize)
-                : (INITIAL_WINDOW_SIZE - saturatedSize) / MEMORY_TICK_COUNT;
+        idleSize += isOverloaded() && pressure > 1
+                ? LOAD_SMOOTHING * (Math.min(2 * loadedSize, INITIAL_WINDOW_SIZE) - idleSize)
+                : (INITIAL_WINDOW_SIZE - idleSize) / MEMORY_TICK_COUNT;
         double drainableCount = completionCount * LOAD_SMOOTHING / LOAD_TICK_NANOS * targetLatencyNanos;
-        return Math.max(loadedSize, (1 - pressure) * Math.max(saturatedSize, drainableCount));
+        double retainedSize = pressure < 1 ? Math.min(windowSize, 2 * meanInFlightCount) : 0;
+        return Math.max(Math.max(loadedSize, retainedSize), (1 - pressure) * Math.max(idleSize, drainableCount));
     }
 
-    /**
-     * The base rises quickly until it excludes the priorities that are already being refused. Otherwise it holds while
-     * the queue moves toward its target, and approaches the next priority slowly.
-     */
-    private void moveBase(double occupancy, int inFlightCount) {
+    private void moveCutoff(double fittingSize, int inFlightCount) {
         double trend = inFlightCount - recentInFlightCount;
         recentInFlightCount += 2 * LOAD_SMOOTHING * trend;
-        double ratio = Math.clamp(occupancy, 1 / MAX_ERROR_RATIO, MAX_ERROR_RATIO);
-        double excludingRise = maxRefusedPriority + PRIORITY_STEP / 2 - computeCutoff(inFlightCount);
+        double refusedPriority = maxRefusedPriority;
         maxRefusedPriority = 0;
-        double change = Math.clamp(
-                CUTOFF_GAIN * (ratio - 1 / ratio),
-                trend < 1 ? -MAX_PRIORITY : 0,
-                Math.max(excludingRise, trend > -1 ? CUTOFF_GAIN : 0));
-        double previousBase = baseCutoff;
-        baseCutoff = Math.clamp(previousBase + change, 0, MAX_PRIORITY - PRIORITY_STEP);
-    }
-
-    /**
-     * The window shrinks no faster than it drains, or a queue of low priority would exclude the higher ones. One that
-     * is almost empty does not cause the pressure, and shrinks slowly.
-     */
-    private void resizeWindow(double fittingSize, int inFlightCount) {
+        recentRefusedPriority = Math.max(refusedPriority, recentRefusedPriority - CUTOFF_GAIN);
+        double occupancy = Math.max(inFlightCount / fittingSize, minOccupancy);
+        // The window shrinks no faster than it drains, or a queue of low priority would exclude the higher ones.
+        double drainingSize = Math.max(fittingSize, (1 - LOAD_SMOOTHING) * inFlightCount);
+        double base = baseCutoff;
         double size = windowSize;
-        double change = Math.max(fittingSize, Math.min(size, inFlightCount)) - size;
-        windowSize = size + change * (change > 0 ? 2 * LOAD_SMOOTHING : Math.min(1, Math.pow(inFlightCount / size, 2)));
+        if (occupancy > 1) {
+            // While the queue drains, the cutoff is high enough.
+            if (trend > -1 && refusedPriority - PRIORITY_STEP > base) {
+                base = refusedPriority - PRIORITY_STEP;
+                size = drainingSize;
+            } else if (trend > -1) {
+                base += CUTOFF_GAIN * Math.min(1, occupancy - 1);
+            }
+            size = Math.min(size, drainingSize);
+        } else {
+            base = Math.min(base, Math.max(recentRefusedPriority - PRIORITY_STEP, PRIORITY_STEP / 2));
+            base -= trend < 1 ? CUTOFF_GAIN * Math.min(MAX_ERROR_RATIO, 1 / occupancy - 1) : 0;
+            size -= LOAD_SMOOTHING * occupancy * Math.max(0, size - fittingSize);
+        }
+        baseCutoff = Math.clamp(base, 0, MAX_PRIORITY - PRIORITY_STEP);
+        windowSize = size + 2 * LOAD_SMOOTHING * Math.max(0, fittingSize - size);
     }
 }

@@ -17,7 +17,7 @@ public final class KeyShares {
 
     public boolean exceedsShare(String key) {
         return countsByKeyHash.get(findBucket(key))
-                >= Math.max(MIN_WINDOW_SIZE / 2.0, MAX_KEY_SHARE * previousTotalCount);
+                >= Math.max(MIN_WINDOW_SIZE / 4.0, MAX_KEY_SHARE * previousTotalCount);
     }
 
     public void recordAdmission(String key) {

@@ -21,8 +21,10 @@ class AdmissionControllerTest {
     @ValueSource(ints = {1, 5, 20})
     void findsTheWindowOfAnyCapacity(int capacityPerMilli) {
         runQueue(capacityPerMilli, 1);
-        int expectedSize = (int) (capacityPerMilli * TARGET_LATENCY_NANOS / 1_000_000);
+        int expectedSize = (int) (capacityPerMilli * controller.getTargetLatencyNanos() / 1_000_000);
         assertThat(controller.getWindowSize()).isCloseTo(expectedSize, withinPercentage(10));
+        assertThat(controller.getTargetLatencyNanos())
+                .isBetween(1.0 * TARGET_LATENCY_NANOS, 1.5 * TARGET_LATENCY_NANOS);
         assertThat(controller.isOverloaded()).isTrue();
         runQueue(capacityPerMilli);
         assertThat(controller.computeCutoff(0)).isZero();
@@ -37,11 +39,11 @@ class AdmissionControllerTest {
     @Test
     void closesWhileTheEventLoopStaysLateWithoutRequests() {
         NodeLoad starved = new NodeLoad(100_000_000, 0, 0, 0, 0, true);
-        IntStream.range(0, 200).forEach(_ -> controller.endTick(starved, 0, 0, 0));
+        IntStream.range(0, 400).forEach(_ -> controller.endTick(starved, 0, 0, 0));
         assertThat(controller.computeCutoff(0)).as("without overload").isZero();
         assertThat(controller.getWindowSize()).isEqualTo(INITIAL_WINDOW_SIZE);
         runQueue(1, 1);
-        IntStream.range(0, 200).forEach(_ -> controller.endTick(starved, 0, 0, 0));
+        IntStream.range(0, 400).forEach(_ -> controller.endTick(starved, 0, 0, 0));
         assertThat(controller.computeCutoff(0)).isGreaterThan(AdmissionController.MAX_PRIORITY);
     }
 
@@ -64,7 +66,7 @@ class AdmissionControllerTest {
                 controller.endTick(new NodeLoad(0, 0, delayNanos, 0, 0, false), admissionNanos.size(), 0, 0);
             }
             for (int count = 0; count < capacityPerMilli && !admissionNanos.isEmpty(); count++) {
-                controller.recordCompletion(nowNanos - admissionNanos.remove());
+                controller.recordCompletion(0, nowNanos - admissionNanos.remove());
             }
         }
         return admittedCount;

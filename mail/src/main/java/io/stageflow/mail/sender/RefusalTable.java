@@ -12,7 +12,7 @@ import java.util.function.LongConsumer;
  * fingerprint of the key (17 bits), whether its network is suspected (1), and the time in units of 4 s (14).
  */
 final class RefusalTable {
-    /** What one gossip message carries. */
+    /** What one gossip message carries. It adds an eighth as many keys of suspected networks. */
     private static final int MAX_UNSHARED_KEY_COUNT = 2500;
 
     private static final int ENTRY_COUNT = 1 << 20;
@@ -28,6 +28,7 @@ final class RefusalTable {
 
     private final int[] entries = new int[ENTRY_COUNT];
     private final LongArrayFIFOQueue unsharedKeys = new LongArrayFIFOQueue();
+    private final LongArrayFIFOQueue unsharedSuspectedKeys = new LongArrayFIFOQueue();
 
     /** Returns the time since the first refusal of {@code key}, or 0 if none is known. */
     int getWaitSeconds(long key, long epochSecond) {
@@ -36,8 +37,8 @@ final class RefusalTable {
         return isMatch(entry, hash, epochSecond) ? getAgeSeconds(entry, epochSecond) : 0;
     }
 
-    /** Records a refusal by this node or another. A first one is passed on, so it spreads beyond the partners. */
-    void recordRefusal(long key, boolean isSuspected, long epochSecond) {
+    /** Records a refusal. A first one is passed on, after this node's own, so it spreads beyond the partners. */
+    void recordRefusal(long key, boolean isSuspected, boolean isLocal, long epochSecond) {
         long hash = HashCommon.murmurHash3(key);
         int index = findIndex(hash, epochSecond);
         if (isMatch(entries[index], hash, epochSecond)) {
@@ -46,20 +47,22 @@ final class RefusalTable {
         entries[index] = getFingerprint(hash)
                 | (isSuspected ? SUSPECTED_BIT : 0)
                 | ((int) (epochSecond / SECONDS_PER_UNIT) & TIME_MASK);
-        if (isSuspected) {
-            unsharedKeys.enqueue(key);
+        LongArrayFIFOQueue keys = isSuspected ? unsharedSuspectedKeys : unsharedKeys;
+        if (isLocal) {
+            keys.enqueueFirst(key);
         } else {
-            unsharedKeys.enqueueFirst(key);
+            keys.enqueue(key);
         }
-        if (unsharedKeys.size() > MAX_UNSHARED_KEY_COUNT) {
-            unsharedKeys.dequeueLastLong();
+        if (keys.size() > (isSuspected ? MAX_UNSHARED_KEY_COUNT / 8 : MAX_UNSHARED_KEY_COUNT)) {
+            keys.dequeueLastLong();
         }
     }
 
     /** Removes the keys that partners have not seen, and passes them to {@code consumer}. */
-    void takeUnsharedKeys(LongConsumer consumer) {
-        while (!unsharedKeys.isEmpty()) {
-            consumer.accept(unsharedKeys.dequeueLong());
+    void takeUnsharedKeys(boolean isSuspected, LongConsumer consumer) {
+        LongArrayFIFOQueue keys = isSuspected ? unsharedSuspectedKeys : unsharedKeys;
+        while (!keys.isEmpty()) {
+            consumer.accept(keys.dequeueLong());
         }
     }
 

@@ -52,7 +52,8 @@ public final class SenderAdmission {
     private static final double MAX_WAIT_SECONDS = 900;
 
     private static final int MAX_CONSECUTIVE_REFUSAL_COUNT = 20;
-    private static final int MIN_FAIR_SHARE = 2;
+    private static final int REFUSALS_PER_CLOSE = 10;
+    private static final int MIN_FAIR_SHARE = 8;
 
     /** From this share of the connection limit, slow connections close and senders are held to their fair share. */
     private static final double CONTENDED_CONNECTION_SHARE = 0.5;
@@ -74,6 +75,8 @@ public final class SenderAdmission {
     private final Map<SenderClass, ClassCounts> countsByClass = new EnumMap<>(SenderClass.class);
     private int connectionCount;
     private long unknownConnectionCount;
+    private long refusalCountSinceClose;
+    private boolean hasAdmittedSinceClose;
     private long memoryPressureEndNanos;
 
     public SenderAdmission(SenderRegistry registry, Source<?> source, int maxConnectionCount, LongSupplier nanoClock) {
@@ -114,7 +117,7 @@ public final class SenderAdmission {
     /** The client's address is IPv6 or IPv4-mapped, in two halves. */
     public synchronized Decision admitConnection(long addressHigh, long addressLow) {
         long senderKey = SenderKeys.createKey(addressHigh, addressLow);
-        SenderClass senderClass = registry.classifySender(addressHigh, addressLow);
+        SenderClass senderClass = classifySender(addressHigh, addressLow);
         boolean isOverShare = exceedsFairShare(senderClass, connectionCountsBySender.get(senderKey) + 1);
         boolean isPromoted = (senderClass == SenderClass.UNKNOWN || senderClass == SenderClass.PROBATIONARY)
                 && !isOverShare
@@ -138,10 +141,22 @@ public final class SenderAdmission {
         return connectionCount;
     }
 
+    /**
+     * A sender with most of the connections is usually a relay of mixed mail. It counts as unknown at worst, because
+     * its history would otherwise oscillate with the mail that its class admits.
+     */
+    private SenderClass classifySender(long addressHigh, long addressLow) {
+        SenderClass senderClass = registry.classifySender(addressHigh, addressLow);
+        boolean isRelay = (senderClass == SenderClass.SPAM || senderClass == SenderClass.SUSPECTED)
+                && connectionCountsBySender.get(SenderKeys.createKey(addressHigh, addressLow))
+                        > Math.max(MIN_FAIR_SHARE, connectionCount / 2);
+        return isRelay ? SenderClass.UNKNOWN : senderClass;
+    }
+
     private double computePriority(SenderClass senderClass, long senderKey) {
         return senderClass == SenderClass.PROBATIONARY
                 ? senderClass.priority
-                        + SourceSession.PRIORITY_STEP
+                        + (SenderClass.GOOD.priority - senderClass.priority)
                                 * Math.min(1, registry.getWaitSeconds(senderKey) / MAX_WAIT_SECONDS)
                 : senderClass.priority;
     }
@@ -191,10 +206,11 @@ public final class SenderAdmission {
 
         public <I> Admission<I> admitMessage(SourceSession<I> session, long declaredSizeBytes) {
             synchronized (SenderAdmission.this) {
-                SenderClass senderClass = registry.classifySender(addressHigh, addressLow);
+                SenderClass senderClass = classifySender(addressHigh, addressLow);
                 Admission<I> admission = session.admitRequest(declaredSizeBytes, computeMessagePriority(senderClass));
                 hasRequestedMessage = true;
                 boolean isAdmitted = admission instanceof Admission.Admitted;
+                hasAdmittedSinceClose |= isAdmitted;
                 ClassCounts counts = getCounts(senderClass);
                 registry.countAttempt(senderKey, isAdmitted);
                 (isAdmitted ? counts.admittedMessages : counts.refusedMessages).increment();
@@ -211,7 +227,15 @@ public final class SenderAdmission {
          * connections would otherwise cost a refusal for each of their messages.
          */
         public boolean countOverloadRefusal() {
-            return ++overloadCount > MAX_CONSECUTIVE_REFUSAL_COUNT;
+            synchronized (SenderAdmission.this) {
+                // A stalled node admits nothing, and will need its connections afterwards.
+                boolean isExcess = ++refusalCountSinceClose >= REFUSALS_PER_CLOSE && hasAdmittedSinceClose;
+                if (isExcess) {
+                    refusalCountSinceClose = 0;
+                    hasAdmittedSinceClose = false;
+                }
+                return isExcess || ++overloadCount > MAX_CONSECUTIVE_REFUSAL_COUNT;
+            }
         }
 
         /**
@@ -275,7 +299,7 @@ public final class SenderAdmission {
 
         public int getMinContentBytesPerSecond() {
             synchronized (SenderAdmission.this) {
-                return isOverShare(registry.classifySender(addressHigh, addressLow))
+                return isOverShare(classifySender(addressHigh, addressLow))
                         ? OVER_SHARE_MIN_CONTENT_BYTES_PER_SECOND
                         : MIN_CONTENT_BYTES_PER_SECOND;
             }

@@ -139,7 +139,7 @@ public final class SenderRegistry {
     private void recordRefusal(long key, long epochSecond) {
         SenderClass senderClass = classifyVerdicts(key, epochSecond);
         if (isRetryEvidence(senderClass, key, epochSecond)) {
-            refusals.recordRefusal(key, senderClass == SenderClass.SUSPECTED, epochSecond);
+            refusals.recordRefusal(key, senderClass == SenderClass.SUSPECTED, /* isLocal= */ true, epochSecond);
         }
     }
 
@@ -151,9 +151,12 @@ public final class SenderRegistry {
     private SenderClass classifyVerdicts(long key, long epochSecond) {
         SenderClass addressClass = addresses.classifyKey(key, epochSecond);
         // A mixed history of its own keeps a sender from inheriting the class of its network.
-        return addressClass != SenderClass.UNKNOWN || addresses.hasVerdicts(key, epochSecond)
-                ? addressClass
-                : networks.classifyKey(SenderKeys.getNetworkKey(key), epochSecond);
+        if (addressClass != SenderClass.PROBATIONARY
+                && (addressClass != SenderClass.UNKNOWN || addresses.hasVerdicts(key, epochSecond))) {
+            return addressClass;
+        }
+        SenderClass networkClass = networks.classifyKey(SenderKeys.getNetworkKey(key), epochSecond);
+        return addressClass == SenderClass.UNKNOWN || networkClass == SenderClass.GOOD ? networkClass : addressClass;
     }
 
     synchronized void countAttempt(long senderKey, boolean isAdmitted) {
@@ -188,8 +191,11 @@ public final class SenderRegistry {
 
     synchronized byte[] createRefusalGossip() {
         SenderGossip.Builder gossip = SenderGossip.newBuilder().setFormatVersion(FORMAT_VERSION);
-        refusals.takeUnsharedKeys(gossip::addRefusedKeys);
-        return gossip.getRefusedKeysCount() == 0 ? new byte[0] : gossip.build().toByteArray();
+        refusals.takeUnsharedKeys(false, gossip::addRefusedKeys);
+        refusals.takeUnsharedKeys(true, gossip::addRefusedSuspectedKeys);
+        return gossip.getRefusedKeysCount() + gossip.getRefusedSuspectedKeysCount() == 0
+                ? new byte[0]
+                : gossip.build().toByteArray();
     }
 
     /** Returns all histories, for {@link #mergeGossip}. Encodes them without the lock. */
@@ -224,9 +230,10 @@ public final class SenderRegistry {
             long epochSecond = getEpochSecond();
             gossip.getAddressesList().forEach(history -> addresses.mergeHistory(history, epochSecond));
             gossip.getNetworksList().forEach(history -> networks.mergeHistory(history, epochSecond));
-            for (int index = 0; index < gossip.getRefusedKeysCount(); index++) {
-                recordRefusal(gossip.getRefusedKeys(index), epochSecond);
-            }
+            gossip.getRefusedKeysList()
+                    .forEach(key -> refusals.recordRefusal(key, false, /* isLocal= */ false, epochSecond));
+            gossip.getRefusedSuspectedKeysList()
+                    .forEach(key -> refusals.recordRefusal(key, true, /* isLocal= */ false, epochSecond));
             rules.mergeRules(gossip.getRulesList());
         }
     }

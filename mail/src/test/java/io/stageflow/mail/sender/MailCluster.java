@@ -23,7 +23,7 @@ import java.util.List;
  * that compete for the core. A request is the CPU cost of its message, in microseconds.
  */
 final class MailCluster {
-    static final int NODE_COUNT = 3;
+    static final int MACHINE_COUNT = 3;
 
     /** The shares of a message's cost. */
     static final double RECEIVE_SHARE = 0.25;
@@ -37,8 +37,8 @@ final class MailCluster {
     final Simulation simulation;
 
     MailCluster() {
-        ClusterMap map = SimulatedCluster.createMap(NODE_COUNT);
-        machines = new SimulatedCluster<>(1, NODE_COUNT, environment -> startNode(environment, map));
+        ClusterMap map = SimulatedCluster.createMap(MACHINE_COUNT);
+        machines = new SimulatedCluster<>(1, MACHINE_COUNT, environment -> startNode(environment, map));
         simulation = machines.getSimulation();
         machines.listMachines().forEach(machine -> machine.setSharesCores(true));
         machines.startNodes();

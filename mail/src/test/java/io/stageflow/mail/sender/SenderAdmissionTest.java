@@ -39,7 +39,7 @@ class SenderAdmissionTest {
         assertThat(listAdmitted(0.4)).containsExactly(SPAM, "10.0.0.1", GOOD, RELAY);
         assertThat(listAdmitted(0.8)).containsExactly("10.0.0.1", GOOD, RELAY);
         assertThat(listAdmitted(1)).containsExactly(GOOD, RELAY);
-        assertThat(listAdmitted(1.5)).containsExactly(RELAY);
+        assertThat(listAdmitted(2)).containsExactly(RELAY);
         assertThat(listAdmitted(Double.POSITIVE_INFINITY)).isEmpty();
         assertThat(registry.listSenders(1))
                 .containsExactly(new SenderRegistry.Report(SPAM, SenderClass.SPAM, 0, 2, 0, 4));
@@ -47,7 +47,7 @@ class SenderAdmissionTest {
 
     @Test
     void guaranteesUnknownSendersAShare() {
-        source.setLoad(1.49);
+        source.setLoad(1.99);
         assertThat(countAdmitted(6400, this::createUnknownAddress)).isEqualTo(100);
     }
 
@@ -58,9 +58,9 @@ class SenderAdmissionTest {
         assertThat(listAdmitted(1.2)).doesNotContain("10.0.0.1");
         nowNanos += 30_000_000_000L;
         assertThat(listAdmitted(1.2)).containsExactly("10.0.0.1", GOOD, RELAY);
-        assertThat(listAdmitted(1.49)).doesNotContain("10.0.0.1");
+        assertThat(listAdmitted(1.99)).doesNotContain("10.0.0.1");
         nowNanos += 900_000_000_000L;
-        assertThat(listAdmitted(1.49)).contains("10.0.0.1");
+        assertThat(listAdmitted(1.99)).contains("10.0.0.1");
         registry.recordVerdict(IpRange.parseRange("10.0.0.1"), true);
         assertThat(listAdmitted(0.8)).doesNotContain("10.0.0.1");
     }
@@ -68,13 +68,21 @@ class SenderAdmissionTest {
     @Test
     void keepsThePriorityOfAConnectionUntilItsSenderSendsSpam() {
         SenderAdmission.Permit good = openConnection(GOOD).orElseThrow();
-        source.setLoad(1.7);
+        source.setLoad(2.2);
         List<Boolean> outcomes = new ArrayList<>();
         for (int index = 0; index < 8; index++) {
             outcomes.add(sendMessage(good));
             registry.recordVerdict(IpRange.parseRange(GOOD), true);
         }
         assertThat(outcomes).containsExactly(true, true, true, true, true, true, false, false);
+    }
+
+    @Test
+    void ignoresTheSpamOfARelayWithMostOfTheConnections() {
+        assertThat(countAdmitted(20, () -> SPAM)).isEqualTo(20);
+        assertThat(listAdmitted(0.8)).contains(SPAM);
+        assertThat(countAdmitted(30, this::createUnknownAddress)).isEqualTo(30);
+        assertThat(listAdmitted(0.8)).doesNotContain(SPAM);
     }
 
     @Test
@@ -100,7 +108,7 @@ class SenderAdmissionTest {
         assertThat(sendMessage(openConnection("10.9.0.2").orElseThrow())).isTrue();
         source.setLoad(1.2);
         assertThat(sendMessage(heavy)).isFalse();
-        source.setLoad(1.79);
+        source.setLoad(2.49);
         assertThat(openConnection(RELAY)).isPresent();
     }
 

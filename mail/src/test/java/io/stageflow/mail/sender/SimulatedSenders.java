@@ -44,9 +44,9 @@ final class SimulatedSenders {
 
     /** The messages per second that the cluster's CPUs allow, with indexing. */
     static final double CORPUS_PEAK =
-            MailCluster.NODE_COUNT * 1e6 / Mix.CORPUS.costFactor / (LEGITIMATE_MICROS + COMMAND_MICROS);
+            MailCluster.MACHINE_COUNT * 1e6 / Mix.CORPUS.costFactor / (LEGITIMATE_MICROS + COMMAND_MICROS);
 
-    static final double INBOUND_PEAK = MailCluster.NODE_COUNT
+    static final double INBOUND_PEAK = MailCluster.MACHINE_COUNT
             * 2e6
             / Mix.INBOUND.costFactor
             / (LEGITIMATE_MICROS + SPAM_MICROS + ACCEPT_MICROS + 4 * COMMAND_MICROS + 0.22 * HANDSHAKE_MICROS);
@@ -108,7 +108,7 @@ final class SimulatedSenders {
     }
 
     private final class Connection {
-        private final MailCluster.Node node = cluster.machines.getNode(random.nextInt(MailCluster.NODE_COUNT));
+        private final MailCluster.Node node = cluster.machines.getNode(random.nextInt(MailCluster.MACHINE_COUNT));
         private final SourceSession<Integer> session = node.source().openSession();
         private final boolean isSpam = random.nextDouble() < mix.spamConnectionShare;
         private final IpRange address = drawAddress();

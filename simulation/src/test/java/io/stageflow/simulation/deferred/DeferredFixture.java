@@ -119,7 +119,7 @@ final class DeferredFixture {
                 replica,
                 new RecordPush(environment, membership, environment.getWorkers(), () -> false),
                 () -> environment.getNodeId() == fullDiskNodeId,
-                () -> isOverloaded,
+                () -> isOverloaded ? 1 : 0,
                 new AttemptJournal(environment),
                 List.of(new Graph.DeferredVertex("export", replica, "")));
         runner.start();
