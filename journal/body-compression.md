@@ -39,3 +39,30 @@ more disk space for as long as the mail is kept. zstd is the default again, and 
 A batch is compressed at once, on a worker if it has 32 KB and the node has more than one core. The first reader of a body
 decompresses it. On one core that gained nothing: 4.4% before and 4.9% after for `corpus`, 6.2% and 5.2% for `inbound`. Its
 purpose is to free the event loop of a larger node; that gain has not been measured.
+
+## Base64
+
+Half of the bytes of legitimate mail are base64. zstd only entropy-codes them, to 76%. Decoding gives 73%, the JDK does it with
+vector instructions, and zstd then either finds real redundancy or gives up quickly. `ZstdCodec` decodes only groups of eight
+regular lines, which encode back to the same bytes, and needs no knowledge of MIME.
+
+Per message, 6,000 messages, with the builds [alternating in one JVM](cpu-per-message.md#legitimate-mail):
+
+| Mail | Stored bytes | Compress, µs | Decompress, µs |
+|---|---|---|---|
+| Legitimate `inbound` | 21,026 to 20,480 | 100 to 84 | 51 to 34 |
+| `corpus`, which has few attachments | 2,295 to 2,279 | 26.5 to 26.6 | 10.6 to 10.6 |
+
+What remains is text. Other parameters, in another run:
+
+| Level 1 with | `inbound`: bytes; compress µs | `corpus` |
+|---|---|---|
+| Defaults (chosen) | 20,480; 58.2 | 2,279; 21.1 |
+| `minMatch` 6 | 20,497; 56.2 | 2,305; 21.1 |
+| `minMatch` 7 | 20,618; 53.7 | 2,350; 19.7 |
+| `minMatch` 7, `hashLog` 12 | 20,720; 51.3 | 2,359; 19.2 |
+
+The last row saves about 0.5% of a node's CPU once, and takes 3.5% more space for real mail for as long as it is kept.
+
+A profile may show zstd inside RocksDB's library. Both libraries export its symbols, and zstd-jni binds to whichever the class
+loader finds first, which varies between starts. The two gave the same sizes and were within 4% in speed.

@@ -34,6 +34,39 @@ The first roofline for `corpus` was 368. It parsed once per recipient and invert
 System calls and copies were not measured. [Performance](../docs/performance.md) has the measured CPU and bytes, which
 also include the index, its merges, Raft and mailbox records.
 
+## Legitimate mail
+
+Under overload the nodes should take legitimate mail, which averages 38 KB: 19 KB of text and 20 KB of base64. The node
+columns are shares of one 30 s profile each of `peak --nodes 3 --spam-share 0`, on two machines. Both runs cost 1,630 µs per
+message without postponed writes. The bounds come from single-purpose benchmarks on the same busy hosts, so they are higher than above.
+
+| Step | Bound, µs | On a node before | After [decoded base64](body-compression.md#base64) and [block scans](mime-extraction.md#scanning-in-blocks) |
+|---|---|---|---|
+| zstd, and one decompression | 118 | 10.1% | 8.5% |
+| Parsing, scoring and the signature scan | 78 | 7.9% | 6.9% |
+| Index: analysis and both copies, for one recipient | 139 | 10.2% | 8.9% |
+| Writing and syncing two copies of 20 KB | 47 | 9.1% | 7.7% |
+| Reading bodies | 5 | 1.8% | 1.9% |
+| SMTP, TLS and all socket reads (estimate) | 70 | 10.9% | 12.5% |
+| JIT compiler and garbage collection | 0 | 14.6% | 10.7% |
+| Raft, mailbox state, readers, transport and scheduling | 55, without readers | 35.4% | 42.9% |
+
+The guess that per-byte work sets the cost of large mail was half right: the first five steps were 39%. All array copies
+together were under 2%, and the largest one 0.2%, so the buffers stayed as they are. Decompressing chunks again for scoring was 0.9%,
+and fell below 0.35% with the new codec, so no cache of chunks was built.
+
+In isolation the changes save 88 µs, or 5% of a message. Whole runs could not resolve that. One machine had peaks of 880/s per
+core with them and then 545 without; the other had 548 without and then 420 with them. Both became slower between the runs, for an unknown reason.
+What resolved 3% was one JVM that loads each build in its own class loader and alternates between them every 100 messages.
+
+| Thread CPU µs, three interleaved rounds | Page cache | With `fallocate` | `O_DIRECT` |
+|---|---|---|---|
+| Append 128 KiB and sync | 180; 147; 594 | 155; 129; 544 | 152; 104; 143 |
+| Read 8 KiB of it | 4; 5; 5 | 4; 4; 4 | 27; 32; 38 |
+
+Except in the third round, which probably met [hypervisor faults](#the-page-cache-of-a-virtual-machine), direct writes would save about 11 µs per message.
+Every read of recent mail would cost 27 µs more and a disk access. Preallocation would save 7 µs, but a segment's size is how a truncation is detected. Neither was built.
+
 ## First profiles
 
 5 nodes of one core each on a shared virtual machine. Equal runs on different hosts differed by up to 1.5x, so the
@@ -114,7 +147,8 @@ Universal compaction can need free space as large as the store, which the disk r
 Our hosts take free memory back, so each new page of the page cache costs a fault in the hypervisor, even on a machine that has
 used all its memory before. A server's page cache is always full, and reuses its pages. Reading sparse files as large as the
 memory before a run reproduces that. The log's write thread fell from 14% to 7% of the CPU for `inbound`. This is a
-change of method, not a gain, so the baseline and Postfix get it too.
+change of method, not a gain, so the baseline and Postfix get it too. Deleting a run's data frees memory again: page allocation
+took 2.1% of the CPU in a machine's first run (`surge`), and 3.8% and 5.6% in the next two (`peak`, larger mail).
 
 ## Largest remaining gaps
 

@@ -111,3 +111,13 @@ largest part. A quarter of a flush and 40% of a merge was the kernel allocating 
 searches and an object per range. Removing those gave 82-96 ms, but the same commit (0a4eed9) cut the response buffer from
 256 to 64 KiB, and 1 million hits rose from 68 to 83-115 ms: each buffer waited for the event loop. With one buffer in
 flight while the next is formatted (da6dc68), the two take 50-56 and 38-45 ms.
+
+## Range length for large mail
+
+4 MiB of tables hold about 250 legitimate `inbound` messages. Longer ranges were expected to save 25 µs per message. They save
+too little for their memory, so the limit stays. CPU µs per message, alternating in one JVM:
+
+| Messages; tables in MiB | 100; 2.2 | 200; 3.5 | 300; 4.7 | 500; 7.0 |
+|---|---|---|---|---|
+| Analysis | 109 | 105 | 103 | 105 |
+| One copy | 26 | 22 | 18 | 17 |

@@ -60,3 +60,26 @@ The JDK lacks UTF-7 and many labels of the WHATWG Encoding Standard.
 
 Word hashing is 22% of the stage. A base64 attachment costs 2-3 ns per byte with its scan. The JDK's vectorized decoder
 rejects damaged input, so it would need a second path; not tried.
+
+## Scanning in blocks
+
+Thread CPU µs per message, with 10,000 signatures and the builds [alternating in one JVM](cpu-per-message.md#legitimate-mail).
+Verdict headers and index ranges were identical for 6,000 messages of each mix. The changes in a row were measured together.
+
+| Changes | Legitimate `inbound`: score; index | `corpus`: score; index |
+|---|---|---|
+| Base64 through the JDK's intrinsic. Words hashed eight bytes at a time. HTML searched with `String.indexOf`. A link's host checked once. ASCII text searched for ASCII signatures only, at their own stride | 138 to 84; 119 to 117 | 31.4 to 26.3; 48.6 to 48.7 |
+| A signature probe without a call in its loop, with a rotated bit pattern. No tag for short terms | 84 to 78; 121 to 118 | 31.5 to 29.6; 58.9 to 56.9 |
+| Line starts searched in 2 KiB blocks. Texts between links joined | 100 to 95; 156 to 152 | 32.0 to 32.0; 56.8 to 58.9 |
+
+The second row's builds also differ in the index's header columns, so only their verdicts were compared.
+`String.indexOf` gained the index nothing, because these tags are short. The third row included a case-folding loop that was split for the
+compiler's vectorizer; it showed no gain in the profile and was removed.
+
+| Nanoseconds per KB, AVX-512 | Eight bytes per step | Blocks without an early exit | Vector API |
+|---|---|---|---|
+| Search for LF and a dot | 83 | 17 | 17 |
+| Signature probe at a stride of 8 | 221 | Not tried | 131, with a gather |
+
+The compiler vectorizes the first search by itself. The gather would save about 2 µs per message, and needs an incubator module, which prints a
+warning at every start. The Vector API is not used.

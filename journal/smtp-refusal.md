@@ -108,3 +108,17 @@ A C server refused 24,000 connections at 12,000/s, polling every 5 ms. Thread CP
 
 The cost is the socket and its last segment, not the entry into the kernel. Both variants used `accept4`, because the decision needs the
 peer's address. `io_uring` was not built into the server.
+
+## The handshake by itself
+
+Server µs per TLS 1.3 handshake in memory, with ECDSA P-256 and Netty's client. The variants alternated; two runs of 2,000.
+
+| Variant | µs |
+|---|---|
+| Default, which negotiates X25519MLKEM768 | 346; 350 |
+| Without delegated tasks | 349; 360 |
+| Without the session cache | 347; 348 |
+| X25519 only | 224; 227 |
+
+OpenSSL needs 29 µs for the signature and 46 for one X25519 operation on that machine. The only large saving is to drop the post-quantum
+key exchange, which would weaken the encryption. It is 3 µs per legitimate message, so the default stays.
