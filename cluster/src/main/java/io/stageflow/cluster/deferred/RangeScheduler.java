@@ -2,7 +2,6 @@ package io.stageflow.cluster.deferred;
 
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.Mechanism;
-import io.stageflow.cluster.keyed.proto.PushedRecord;
 import io.stageflow.cluster.proto.HolderOutcome;
 import io.stageflow.cluster.proto.ProcessRangeRequest;
 import io.stageflow.cluster.proto.ProcessRangeRequest.Urgency;
@@ -20,7 +19,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -273,11 +271,11 @@ final class RangeScheduler {
                 .setEndSequence(assignment.range.end())
                 .setUrgency(assignment.urgency);
         holders.forEach(holder -> request.addHolderNodeIds(holder.nodeId));
-        CompletableFuture<List<PushedRecord>> pushedRecords = assignment.urgency != Urgency.REPAIR
-                        && assignment.outstandingCount == 0
-                        && processor.nodeId != context.environment().getNodeId()
-                ? context.recordPush().takeReceivedRecords(listBodies(assignment.range))
-                : CompletableFuture.completedFuture(List.of());
+        if (assignment.urgency != Urgency.REPAIR
+                && assignment.outstandingCount == 0
+                && processor.nodeId != context.environment().getNodeId()) {
+            request.addAllPushedRecords(context.recordPush().takeReceivedRecords(listBodies(assignment.range)));
+        }
         long startNanos = context.getNanoTime();
         assignment.processors.add(processor);
         assignment.lastStartNanos = startNanos;
@@ -285,14 +283,12 @@ final class RangeScheduler {
         processor.outstandingCount++;
         Futures.handleResult(
                 context.environment(),
-                pushedRecords
-                        .thenCompose(records -> context.rpc()
-                                .call(
-                                        processor.nodeId,
-                                        DeferredMethods.PROCESS_RANGE,
-                                        Packet.of(request.addAllPushedRecords(records)
-                                                .build()),
-                                        PROCESS_TIMEOUT))
+                context.rpc()
+                        .call(
+                                processor.nodeId,
+                                DeferredMethods.PROCESS_RANGE,
+                                Packet.of(request.build()),
+                                PROCESS_TIMEOUT)
                         .whenComplete((_, _) -> {
                             assignment.outstandingCount--;
                             processor.outstandingCount--;

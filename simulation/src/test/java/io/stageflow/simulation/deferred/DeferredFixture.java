@@ -117,7 +117,7 @@ final class DeferredFixture {
                 replica,
                 replica,
                 replica,
-                new RecordPush(environment, membership, environment.getWorkers(), () -> false),
+                new RecordPush(environment, membership),
                 () -> environment.getNodeId() == fullDiskNodeId,
                 () -> isOverloaded ? 1 : 0,
                 new AttemptJournal(environment),

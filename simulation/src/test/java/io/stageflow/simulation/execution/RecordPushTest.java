@@ -4,14 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.stageflow.cluster.ClusterNode;
 import io.stageflow.cluster.keyed.proto.PushedRecord;
+import io.stageflow.cluster.log.MessageId;
+import io.stageflow.cluster.log.RecordLocation;
+import io.stageflow.cluster.log.StreamId;
 import io.stageflow.cluster.log.read.RecordPush;
 import io.stageflow.core.graph.BodyReference;
-import io.stageflow.simulation.SimulatedMachine;
 import java.time.Duration;
 import java.util.List;
-import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RecordPushTest {
@@ -19,53 +20,45 @@ class RecordPushTest {
     private static final int OVERFLOWING_RECORD_COUNT = 2048;
 
     private final LoadFixture fixture = new LoadFixture(3, false, (_, _) -> {});
-    private final SimulatedMachine<ClusterNode<Integer>> machine = fixture.cluster.getMachine(0);
-    private final RecordPush recordPush = machine.getNode().getLog().getRecordPush();
+    private final RecordPush recordPush = fixture.cluster.getNode(0).getLog().getRecordPush();
 
     @Test
-    void backlogBeyondTheMemoryIsSpooledUntilItIsProcessed() {
-        addRecords(Duration.ofSeconds(10));
-        for (int index : new int[] {0, 501, OVERFLOWING_RECORD_COUNT - 1}) {
+    void fullMemoryKeepsTheOldestRecordsUntilTheyExpire() {
+        recordPush.addReceivedRecords(IntStream.rangeClosed(0, OVERFLOWING_RECORD_COUNT)
+                .mapToObj(RecordPushTest::createRecord)
+                .toList());
+        assertThat(takeRecord(OVERFLOWING_RECORD_COUNT)).isEmpty();
+
+        fixture.simulation.advanceTime(Duration.ofSeconds(16));
+        recordPush.addReceivedRecords(List.of(createRecord(OVERFLOWING_RECORD_COUNT)));
+        assertThat(takeRecord(0)).isEmpty();
+        for (int index : new int[] {1, OVERFLOWING_RECORD_COUNT}) {
             assertThat(takeRecord(index)).containsExactly(createRecord(index));
             assertThat(takeRecord(index)).isEmpty();
         }
-        assertThat(machine.getDisk().listFiles("spool")).isNotEmpty();
-
-        fixture.simulation.advanceTime(Duration.ofSeconds(20));
-        assertThat(machine.getDisk().listFiles("spool")).isEmpty();
-        assertThat(takeRecord(1)).isEmpty();
     }
 
     @Test
-    void nothingIsSpooledWithoutBacklog() {
-        addRecords(Duration.ZERO);
-        assertThat(machine.getDisk().listFiles("spool")).isEmpty();
+    void pushesOnlyToANodeWithoutACopyAndOnlyWhileTheBacklogIsShort() {
+        List<Integer> nodeIds = fixture.map.copysets().getFirst().nodeIds();
+        assertThat(pushRecord(nodeIds.get(0))).hasSize(1);
+        assertThat(pushRecord(nodeIds.get(1))).isEmpty();
+        recordPush.setBacklogAgeNanos(Duration.ofMinutes(1).toNanos());
+        assertThat(pushRecord(nodeIds.get(0))).isEmpty();
     }
 
-    @Test
-    void restartDeletesTheSpool() {
-        addRecords(Duration.ofSeconds(10));
-        machine.kill();
-        machine.start();
-        assertThat(machine.getDisk().listFiles("spool")).isEmpty();
-    }
-
-    private void addRecords(Duration backlogAge) {
-        for (int index = 0; index < OVERFLOWING_RECORD_COUNT; index++) {
-            recordPush.setBacklogAgeNanos(backlogAge.toNanos());
-            recordPush.addReceivedRecords(List.of(createRecord(index)));
-            fixture.simulation.advanceTime(Duration.ofMillis(1));
-        }
+    private List<PushedRecord> pushRecord(int leaderId) {
+        RecordLocation location =
+                new RecordLocation(0, /* excludedSlot= */ 0, false, new MessageId(new StreamId(0, 1), 1));
+        recordPush.addAppendedRecords(location, List.of(new byte[100]));
+        return recordPush.takeAppendedRecords(List.of(location.toByteString()), leaderId, 100);
     }
 
     private static PushedRecord createRecord(int index) {
-        byte[] record = new byte[RECORD_SIZE_BYTES - index];
-        new SplittableRandom(index).nextBytes(record);
-        return RecordPush.wrapRecord(ByteString.copyFromUtf8("record" + index), record);
+        return RecordPush.wrapRecord(ByteString.copyFromUtf8("record" + index), new byte[RECORD_SIZE_BYTES]);
     }
 
     private List<PushedRecord> takeRecord(int index) {
-        return fixture.simulation.awaitResult(
-                recordPush.takeReceivedRecords(List.of(new BodyReference(("record" + index).getBytes(UTF_8)))));
+        return recordPush.takeReceivedRecords(List.of(new BodyReference(("record" + index).getBytes(UTF_8))));
     }
 }

@@ -75,7 +75,7 @@ public final class ReplicatedLog implements MessageLog {
         context = new LogContext(environment, rpc, membership, store, new StreamTable(store), new PeerTable());
         self = context.peers().getPeer(environment.getNodeId());
         self.incarnation = membership.getIncarnation();
-        recordPush = new RecordPush(environment, membership, store.readExecutor, store::isFull);
+        recordPush = new RecordPush(environment, membership);
         ReplicaSelector selector = new ReplicaSelector(context, recordPush);
         copyFinder = new CopyFinder(context, selector);
         releases = new ReleaseSender(context);
