@@ -7,12 +7,16 @@ import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.DeferredBatch;
 import io.stageflow.core.graph.DeferredStore;
 import io.stageflow.core.util.SequenceSet;
+import io.stageflow.core.util.SequenceSets;
 import io.stageflow.mail.proto.IndexAnswer;
 import io.stageflow.mail.proto.IndexCondition;
 import io.stageflow.mail.proto.IndexQuery;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -21,6 +25,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.lucene.index.SegmentInfos;
 import org.apache.lucene.store.Directory;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -92,6 +97,48 @@ class SegmentMergeTest {
             store.awaitMerges();
             assertThat(directory.toFile().list()).singleElement().asString().startsWith("segments_");
         }
+    }
+
+    @Test
+    void erasesTheWordsOfOneRetractedDocumentWithoutAnotherUpdate() throws IOException {
+        try (IndexStore store = new IndexStore(directory, 8 << 20)) {
+            addRange(new IndexStage(directory, 8 << 20), store, 100);
+            store.commit();
+            String word = wordsBySequence.values().stream()
+                    .flatMap(List::stream)
+                    .max(Comparator.comparingInt(String::length))
+                    .orElseThrow();
+            retractSequences(
+                    store,
+                    wordsBySequence.keySet().stream()
+                            .filter(sequence -> wordsBySequence.get(sequence).contains(word))
+                            .toList());
+            store.commit();
+            store.awaitMerges();
+            store.commit();
+            assertThat(readIndexFiles()).contains(word);
+
+            store.startErasure(Duration.ofSeconds(1));
+
+            Awaitility.await()
+                    .atMost(Duration.ofMinutes(1))
+                    .ignoreException(NoSuchFileException.class)
+                    .until(() -> !readIndexFiles().contains(word));
+        }
+        try (IndexStore store = new IndexStore(directory, 8 << 20)) {
+            assertThat(store.getCoverage()).containsEntry(0, SequenceSets.createRange(1, 101));
+            assertSameResults(store);
+        }
+    }
+
+    private String readIndexFiles() throws IOException {
+        StringBuilder content = new StringBuilder();
+        try (Stream<Path> files = Files.list(directory)) {
+            for (Path file : files.toList()) {
+                content.append(new String(Files.readAllBytes(file), UTF_8));
+            }
+        }
+        return content.toString();
     }
 
     private long measureDirectoryBytes() throws IOException {

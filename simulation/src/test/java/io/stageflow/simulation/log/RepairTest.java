@@ -56,6 +56,25 @@ class RepairTest {
     }
 
     @Test
+    void reportsTheBytesThatAreLeftToCopy() {
+        cluster.sendRequests(2, List.of("a"), 100, 200_000);
+        machine.kill();
+        machine.wipeStorage();
+        machine.getDisk().setSlowdown(50);
+        machine.start();
+
+        cluster.simulation.runUntil(() -> cluster.machines.sumMetric("log_repaired_bytes") > 10e6, LogCluster.TIMEOUT);
+        double expectedBytes = cluster.machines.sumMetric("log_repaired_bytes")
+                + cluster.machines.sumMetric("log_repair_remaining_bytes");
+        assertThat(cluster.machines.sumMetric("log_repair_bytes_per_second")).isPositive();
+
+        cluster.awaitReady();
+        assertThat(cluster.machines.sumMetric("log_repaired_bytes"))
+                .isBetween(0.9 * expectedBytes, 1.1 * expectedBytes);
+        assertThat(cluster.machines.sumMetric("log_repair_remaining_bytes")).isZero();
+    }
+
+    @Test
     void copiesNothingAfterARestartWithACurrentDisk() {
         storeBodies();
         machine.cutPower();

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -64,6 +65,20 @@ class SlowUploadTest {
         cluster.machines.getMachine(0).start();
         cluster.awaitReady();
         assertThat(disk.listPaths()).doesNotContain(SPOOL_PATH);
+    }
+
+    @Test
+    void erasesAnEndedUploadFromASpoolThatOthersStillUse() throws IOException {
+        startStalledUploads(200);
+        ByteBuffer firstSlot = ByteBuffer.allocate(PREFIX_BYTES);
+        disk.openFile(SPOOL_PATH).read(0, firstSlot);
+        assertThat(firstSlot.array()).isEqualTo(Arrays.copyOf(content, PREFIX_BYTES));
+
+        uploads.getFirst().abort();
+        cluster.simulation.advanceTime(Duration.ofSeconds(1));
+
+        disk.openFile(SPOOL_PATH).read(0, firstSlot.clear());
+        assertThat(firstSlot.array()).isEqualTo(new byte[PREFIX_BYTES]);
     }
 
     private void startStalledUploads(int uploadCount) {

@@ -108,7 +108,7 @@ final class RangeCopy {
     /** At the first missing batch, a second cursor runs ahead to count the rest. */
     private void addMissingBatches(List<BatchHeader> batches) {
         missingBatches.addAll(batches);
-        if (isRepair && !isCounting && !batches.isEmpty()) {
+        if (!isCounting && !batches.isEmpty()) {
             isCounting = true;
             remainingBytes = sumLiveBytes(batches);
             if (!cursor.isAtEnd) {
