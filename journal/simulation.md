@@ -104,3 +104,12 @@ segments which exist with other content, so it now counts as latent damage; a st
 
 Seven mixes of the existing faults found the fencing bug in 1 of 448 seeds. The directed fault `ReplacedWriter` found it in 4 of 100,
 because most fault phases ended before the stream was sealed, and in 12 of 100 with the longest phase.
+
+The next run was stopped after three more failures:
+
+- A learner received entries during a recovery probe, and compared them with reports from before. It concluded that every voter
+  had lost committed entries and made itself the only voter, while the group went on without it. A probe now discards its reports
+  when its own replica advances.
+- An isolated node accepted `declare-lost`, as a sole survivor must, and was removed before it could tell anybody. The simulated
+  operator now repeats such a declaration.
+- A slow disk of 4 s stretched one start to 263 s, because a task is atomic. The slowdown now also ends within a task.

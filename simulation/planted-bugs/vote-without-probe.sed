@@ -1,4 +1,4 @@
 # source: cluster/src/main/java/io/stageflow/cluster/raft/group/VoteRestriction.java
 # faults: WIPE,STALLED_DISK,KILL
-# seed: 0
+# seed: 80
 s/return GroupLog\.RECENCY_ORDER.*;/return true;/
