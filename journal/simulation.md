@@ -113,3 +113,5 @@ The next run was stopped after three more failures:
 - An isolated node accepted `declare-lost`, as a sole survivor must, and was removed before it could tell anybody. The simulated
   operator now repeats such a declaration.
 - A slow disk of 4 s stretched one start to 263 s, because a task is atomic. The slowdown now also ends within a task.
+
+With these changes, 85,500 seeds passed on `0cbe640`.
