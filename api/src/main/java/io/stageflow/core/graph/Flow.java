@@ -105,8 +105,9 @@ public sealed class Flow<T> permits GraphBuilder.SourceFlow, KeyedFlow {
         return addKeyedVertex(name, stage, stateOwner.vertex.stateName(), stage.getOutputCodec());
     }
 
+    @SuppressWarnings("ReferenceEquality") // A builder has no value equality.
     void checkBuilder(GraphBuilder expected) {
-        if (!builder.equals(expected)) {
+        if (builder != expected) {
             throw new IllegalArgumentException(
                     "vertex=" + origins.getFirst().vertexName() + " belongs to another GraphBuilder");
         }
