@@ -17,6 +17,12 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "Accepted mail has been undelivered for more than 30 s."}
+      - alert: StageflowDeliveryPromiseBroken
+        expr: >-
+          sum(rate(stageflow_source_delivery_seconds_bucket{le="30.0"}[5m]))
+          < 0.99 * sum(rate(stageflow_source_delivery_seconds_count[5m]))
+        labels: {severity: critical}
+        annotations: {summary: "More than 1% of accepted mail took over 30 s to reach its mailboxes."}
       - alert: StageflowRefusingMail
         expr: >-
           sum(rate(stageflow_smtp_refusals_total{code=~"4.."}[5m]))

@@ -1,22 +1,23 @@
 // @ts-check
-// Polls GET /cluster and renders it. Text from the cluster enters the page only as text nodes.
+// Polls GET /cluster and renders it.
+import { createElement, createRow, fetchJson, getElement, updateChildren } from "./dom.js";
 import { renderGraph } from "./graph.js";
+import { renderHistory } from "./history.js";
+import { addLookupHandlers } from "./lookup.js";
+import { renderStaleSummary, renderSummary } from "./summary.js";
 import { CONDITIONS, SIGNALS, NodeView, createNodeViews, formatCount, formatSeconds } from "./model.js";
 
-const HISTORY_MILLIS = 120_000;
-const REQUEST_TIMEOUT_MILLIS = 10_000;
+const HISTORY_INTERVAL_MILLIS = 10_000;
+const LIVENESS_INTERVAL_MILLIS = 500;
+const LIVENESS_TIMEOUT_MILLIS = 2000;
 const MAX_TABLE_ROW_COUNT = 25;
 const REPLICA_COUNT = 3;
 
 /** @type {NodeView[]} */
 let nodes = [];
-/** @type {Record<string, number>[]} */
-let loadHistory = [];
 /** @type {number | undefined} */
 let selectedNodeId;
 
-/** @type {(id: string) => HTMLElement} */
-const getElement = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
 /** @type {(selector: string) => number} */
 const sumValues = (selector) => nodes.reduce((sum, node) => sum + node.getValue(selector), 0);
 /** @type {(selector: string) => number} */
@@ -26,17 +27,8 @@ const formatSum = (selector) => formatCount(sumValues(selector));
 /** @type {(selector: string) => string} */
 const formatMaxSeconds = (selector) => formatSeconds(Math.max(...nodes.map((node) => node.getValue(selector))));
 
-/**
- * @param {string} tagName
- * @param {(Node | string)[]} children
- * @param {object} properties
- * @returns {HTMLElement}
- */
-function createElement(tagName, children, properties = {}) {
-  const element = Object.assign(document.createElement(tagName), properties);
-  element.append(...children);
-  return element;
-}
+/** @type {(selector: string) => string} */
+const formatLowerBound = (selector) => (nodes.every((node) => node.hasAnswered()) ? "" : "at least ") + formatSum(selector);
 
 /** @param {Record<string, string>} values @returns {HTMLElement[]} */
 function createDefinitions(values) {
@@ -92,41 +84,32 @@ function renderStages(stages) {
 
 /** @returns {void} */
 function renderLoad() {
-  const nowMillis = Date.now();
   const accepted = sumRates("source_accepted_requests");
   const refused = nodes.reduce((sum, node) => sum + node.getRefusalRate(), 0);
-  const rates = { offered: accepted + refused, accepted, refused };
-  loadHistory = [...loadHistory.filter((sample) => nowMillis - sample.millis < HISTORY_MILLIS), { millis: nowMillis, ...rates }];
-  const maxRate = Math.max(1, ...loadHistory.map((sample) => sample.offered));
-  for (const series of Object.keys(rates)) {
-    const points = loadHistory.map((sample) => [
-      100 - (100 * (nowMillis - sample.millis)) / HISTORY_MILLIS,
-      100 - (100 * sample[series]) / maxRate,
-    ]);
-    getElement(series).setAttribute("points", points.join(" "));
-  }
-  getElement("load-maximum").textContent = `${formatCount(maxRate)}/s`;
-  renderLegend("load-legend", Object.entries(rates));
+  renderLegend("load-legend", Object.entries({ offered: accepted + refused, accepted, refused }));
+  const names = [...new Set(nodes.flatMap((node) => Object.keys(node.status.metrics)))];
+  const isMail = names.some((name) => name.startsWith("smtp_"));
+  const reasons = names.filter((name) => name.startsWith(isMail ? "smtp_refusals{" : "source_refusals{") && sumRates(name) > 0);
+  updateChildren(getElement("refusals"), createDefinitions(Object.fromEntries(
+    reasons.map((name) => [name.replace(/^.*{|\w+=|}/g, "").replace(/[_,]/g, " "), `${formatCount(sumRates(name))} replies/s`]))));
+  document.querySelectorAll("form.mail").forEach((form) => form.toggleAttribute("hidden", !isMail));
 }
 
 /** @param {string} id @param {[string, number][]} entries @returns {void} */
 function renderLegend(id, entries) {
-  getElement(id).replaceChildren(
-    ...entries.map(([className, count]) => createElement("span", [`${formatCount(count)} ${className}`], { className })));
+  updateChildren(getElement(id),
+    entries.map(([className, count]) => createElement("span", [`${formatCount(count)} ${className}`], { className })));
 }
 
-/** @param {number} groupCount @returns {void} */
-function renderHealth(groupCount) {
-  getElement("health").replaceChildren(...createDefinitions({
-    "Accepted, not delivered": formatSum("source_undelivered_requests"),
+/** @param {import("./model.js").ClusterStatus} cluster @returns {void} */
+function renderHealth({ partition_count: partitionCount, unavailable_partition_count: unavailableCount }) {
+  updateChildren(getElement("health"), createDefinitions({
+    "Accepted, not delivered": formatLowerBound("source_undelivered_requests"),
     "Oldest undelivered": formatMaxSeconds("source_oldest_undelivered_seconds"),
-    "Oldest deferred": formatMaxSeconds("deferred_backlog_age_seconds"),
-    "Raft groups with a leader": `${formatSum("raft_replicas{phase=leader}")} of ${formatCount(groupCount)}`,
-    "Followers in service": `${formatSum("raft_replicas{phase=follower}")} of ${formatCount((REPLICA_COUNT - 1) * groupCount)}`,
-    "Copyset members under repair": formatSum("log_unrepaired_copysets"),
-    "Streams awaiting a seal": formatSum("takeover_unsealed_streams"),
-    "Deferred results without two copies": formatSum("deferred_under_replicated_items"),
-    "Checksum failures": formatSum("log_corrupt_batches"),
+    "Oldest deferred work": formatMaxSeconds("deferred_backlog_age_seconds"),
+    "Partitions with two running nodes": `${formatCount(partitionCount - unavailableCount)} of ${formatCount(partitionCount)}`,
+    "Bytes left to repair": formatLowerBound("log_repair_remaining_bytes"),
+    "Damaged batches found": formatLowerBound("log_corrupt_batches"),
   }));
 }
 
@@ -140,7 +123,7 @@ function createNodeRow(node) {
     `${formatCount(node.getValue("disk_free_bytes") / 2 ** 30)} GiB`,
   ].map((text) => (node.hasAnswered() ? text : ""));
   const cells = [`${node.status.node_id}`, node.status.address, ...measurements, node.describeCondition()];
-  return createElement("tr", cells.map((text) => createElement("td", [text])), { className: node.getCondition() });
+  return createRow("td", cells, { className: node.getCondition() });
 }
 
 /** @param {NodeView} node @returns {HTMLElement} */
@@ -151,56 +134,60 @@ function createHeatMapCell(node) {
     className: node.getCondition(),
     title: `Node ${nodeId} in ${node.status.failure_domain} is ${node.describeCondition()}`,
     ariaPressed: `${nodeId === selectedNodeId}`,
-    onclick: () => {
-      selectedNodeId = nodeId === selectedNodeId ? undefined : nodeId;
-      renderNodes();
-    },
+    value: nodeId,
   });
 }
 
 /** The table lists the selected node first, then the most urgent ones. @returns {void} */
 function renderNodes() {
   renderLegend("node-legend", CONDITIONS.map((name) => [name, nodes.filter((node) => node.getCondition() === name).length]));
-  const focusedId = document.activeElement?.id ?? "";
   getElement("heat-map").classList.toggle("dense", nodes.length > 100);
-  getElement("heat-map").replaceChildren(...nodes.map(createHeatMapCell));
-  document.getElementById(focusedId)?.focus({ preventScroll: true });
+  updateChildren(getElement("heat-map"), nodes.map(createHeatMapCell));
   /** @type {(node: NodeView) => number} */
   const getRank = (node) => (node.status.node_id === selectedNodeId ? -1 : CONDITIONS.indexOf(node.getCondition()));
   const headings = ["node", "address", "accepted/s", "cores used", ...SIGNALS.map(({ name }) => name), "leads", "free disk", "condition"];
-  getElement("nodes").replaceChildren(
-    createElement("tr", headings.map((text) => createElement("th", [text]))),
-    ...nodes.toSorted((left, right) => getRank(left) - getRank(right)).slice(0, MAX_TABLE_ROW_COUNT).map(createNodeRow));
+  updateChildren(getElement("nodes"), [
+    createRow("th", headings),
+    ...nodes.toSorted((left, right) => getRank(left) - getRank(right)).slice(0, MAX_TABLE_ROW_COUNT).map(createNodeRow),
+  ]);
 }
 
-/** @returns {Promise<import("./model.js").ClusterStatus>} */
-async function fetchCluster() {
-  const response = await fetch("cluster", {
-    headers: { Authorization: `Bearer ${sessionStorage.getItem("token")}` },
-    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS),
-  });
-  getElement("login").hidden = response.status !== 401;
-  const body = await response.json();
-  if (!response.ok) throw new Error(body.error);
-  return body;
+/** @param {string} reason @returns {void} */
+function markStale(reason) {
+  getElement("panels").className = "stale";
+  renderStaleSummary(reason, nodes);
+}
+
+/** A poll waits for silent nodes, so only a separate request shows quickly that this node has stopped. @returns {Promise<void>} */
+async function checkLiveness() {
+  await fetch("dashboard.css", { method: "HEAD", cache: "no-store", signal: AbortSignal.timeout(LIVENESS_TIMEOUT_MILLIS) })
+    .catch(() => markStale("this node does not answer"));
+  setTimeout(() => requestAnimationFrame(checkLiveness), LIVENESS_INTERVAL_MILLIS);
+}
+
+/** pollCluster reports the failures. @returns {Promise<void>} */
+async function pollHistory() {
+  await fetchJson("history").then(renderHistory, () => {});
+  setTimeout(() => requestAnimationFrame(pollHistory), HISTORY_INTERVAL_MILLIS + 100 * nodes.length);
 }
 
 /** @returns {Promise<void>} */
 async function pollCluster() {
   try {
-    const cluster = await fetchCluster();
+    const cluster = await fetchJson("cluster");
     const hasRates = nodes.length > 0;
     nodes = createNodeViews(cluster, nodes);
     Object.assign(getElement("panels"), { hidden: !hasRates, className: "" });
-    renderStages(cluster.stages);
-    if (hasRates) renderLoad();
-    renderHealth(cluster.partition_count + 1);
-    renderNodes();
-    getElement("summary").textContent =
-      `${formatCount(nodes.length)} nodes, ${formatCount(cluster.partition_count)} partitions, map epoch ${cluster.map_epoch}`;
+    renderSummary(cluster, nodes);
+    // Changing figures would otherwise end a selection that covers them.
+    if (!getSelection()?.toString() || !getElement("panels").contains(getSelection()?.anchorNode ?? null)) {
+      renderStages(cluster.stages);
+      renderLoad();
+      renderHealth(cluster);
+      renderNodes();
+    }
   } catch (error) {
-    getElement("panels").className = "stale";
-    getElement("summary").textContent = `No current data. ${error}`;
+    markStale(/** @type {Error} */ (error).message);
   }
   // Each poll queries every node, so large clusters poll less often. A hidden tab gets no animation frames.
   setTimeout(() => requestAnimationFrame(pollCluster), 1000 + 5 * nodes.length);
@@ -210,4 +197,13 @@ getElement("login").onsubmit = (event) => {
   event.preventDefault();
   sessionStorage.setItem("token", /** @type {HTMLInputElement} */ (getElement("token")).value.trim());
 };
+getElement("heat-map").onclick = ({ target }) => {
+  if (target instanceof HTMLButtonElement) {
+    selectedNodeId = Number(target.value) === selectedNodeId ? undefined : Number(target.value);
+    renderNodes();
+  }
+};
+addLookupHandlers();
 pollCluster();
+pollHistory();
+checkLiveness();

@@ -1,6 +1,8 @@
 // @ts-check
 // Places the vertices of a graph in a grid, and draws its edges.
 
+import { updateChildren } from "./dom.js";
+
 /** @typedef {import("./model.js").Stage} Stage */
 
 /**
@@ -36,13 +38,14 @@ function createEdgePath(from, to) {
  * @param {HTMLElement} grid
  * @param {Element} edgePath
  * @param {Stage[]} stages
- * @param {HTMLElement[]} cards one per stage
+ * @param {HTMLElement[]} newCards one per stage
  * @returns {void}
  */
-export function renderGraph(grid, edgePath, stages, cards) {
+export function renderGraph(grid, edgePath, stages, newCards) {
+  updateChildren(grid, newCards);
+  const cards = /** @type {HTMLElement[]} */ ([...grid.children]);
   const columns = assignColumns(stages);
   stages.forEach(({ name }, index) => (cards[index].style.gridColumn = `${columns.get(name)}`));
-  grid.replaceChildren(...cards);
   const paths = stages.flatMap(({ predecessors }, index) =>
     predecessors.map((name) => createEdgePath(cards[stages.findIndex((stage) => stage.name === name)], cards[index])));
   edgePath.setAttribute("d", paths.join(""));

@@ -5,15 +5,16 @@
  * @typedef {{node_id: number, address: string, failure_domain: string, state: string, ready: boolean,
  *   problems: string[], response_seconds: number, metrics: Record<string, number>}} NodeStatus
  * @typedef {{name: string, kind: string}} Stage
- * @typedef {{map_epoch: number, partition_count: number, stages: Stage[], nodes: NodeStatus[]}} ClusterStatus
+ * @typedef {{map_epoch: number, partition_count: number, unavailable_partition_count: number,
+ *   stages: Stage[], nodes: NodeStatus[]}} ClusterStatus
  * @typedef {{name: string, getSeconds: (node: NodeView) => number}} Signal
  */
 
 /** In order of urgency. */
 export const CONDITIONS = ["down", "slow", "recovering", "leaving", "healthy"];
 
-/** Each node reports whether it is slow. The signals above this multiple of the cluster's median are shown as the cause. */
-const SLOW_RATIO = 3;
+/** Each node reports whether it is slow. The first signal above this is the cause: a lack of CPU also lengthens the others. */
+const SLOW_SECONDS = 0.02;
 
 /** @type {Signal[]} */
 export const SIGNALS = [
@@ -34,9 +35,6 @@ function sumMetric(status, selector) {
 }
 
 export class NodeView {
-  /** @type {string[]} */
-  slownessReasons = [];
-
   /**
    * @param {NodeStatus} status
    * @param {NodeStatus} previous
@@ -62,22 +60,29 @@ export class NodeView {
     return seconds > 0 ? Math.max(0, this.getValue(selector) - sumMetric(this.previous, selector)) / seconds : 0;
   }
 
-  /** SMTP counts the source's refusals and its own; other front ends have only the former. @returns {number} */
+  /** A front end that refuses on its own counts all refusals itself. @returns {number} */
   getRefusalRate() {
-    return Math.max(this.getRate("smtp_refusals{code=4"), this.getRate("source_refusals"));
+    return this.getRate("front_end_refusals" in this.status.metrics ? "front_end_refusals" : "source_refusals");
+  }
+
+  /** Whether a gauge is set in both samples. @param {string} selector @returns {boolean} */
+  hasLastingFlag(selector) {
+    return this.getValue(selector) > 0 && sumMetric(this.previous, selector) > 0;
   }
 
   /** @returns {string} */
   getCondition() {
     if (!this.hasAnswered()) return "down";
-    if (this.getValue("raft_node_slow") > 0) return "slow";
+    if (this.hasLastingFlag("raft_node_slow") || this.hasLastingFlag("node_cpu_starved")) return "slow";
     if (this.status.problems.length > 0) return "recovering";
     return this.status.state === "ACTIVE" ? "healthy" : "leaving";
   }
 
   /** @returns {string} */
   describeCondition() {
-    const details = [...this.slownessReasons, ...this.status.problems].join("; ");
+    const causes = SIGNALS.filter(({ getSeconds }) => this.getCondition() === "slow" && getSeconds(this) > SLOW_SECONDS)
+      .map(({ name, getSeconds }) => `${name} ${formatSeconds(getSeconds(this))}`);
+    const details = [...causes.slice(0, 1), ...this.status.problems].join("; ");
     return this.getCondition() + (details && `: ${details}`);
   }
 }
@@ -89,17 +94,7 @@ export class NodeView {
  */
 export function createNodeViews(cluster, previousNodes) {
   const previousStatuses = new Map(previousNodes.map((node) => [node.status.node_id, node.status]));
-  const nodes = cluster.nodes.map((status) => new NodeView(status, previousStatuses.get(status.node_id) ?? status));
-  const liveNodes = nodes.filter((node) => node.hasAnswered());
-  for (const { name, getSeconds } of SIGNALS) {
-    const median = liveNodes.map(getSeconds).sort((left, right) => left - right)[(liveNodes.length - 1) >> 1];
-    for (const node of liveNodes) {
-      if (node.getCondition() === "slow" && getSeconds(node) > SLOW_RATIO * median) {
-        node.slownessReasons.push(`${name} ${formatSeconds(getSeconds(node))} (median ${formatSeconds(median)})`);
-      }
-    }
-  }
-  return nodes;
+  return cluster.nodes.map((status) => new NodeView(status, previousStatuses.get(status.node_id) ?? status));
 }
 
 /** @param {number} seconds @returns {string} */

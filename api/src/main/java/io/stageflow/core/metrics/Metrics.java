@@ -14,6 +14,10 @@ public final class Metrics {
     /** One time series. */
     public record Metric(String name, String help, boolean isCounter, List<String> labels, DoubleSupplier supplier) {}
 
+    /** One distribution of durations. */
+    public record Histogram(String name, String help, LatencyHistogram values) {}
+
+    private final List<Histogram> histograms = new CopyOnWriteArrayList<>();
     private final List<Metric> metrics = new CopyOnWriteArrayList<>();
 
     public void registerCounter(String name, String help, DoubleSupplier supplier, String... labels) {
@@ -22,6 +26,22 @@ public final class Metrics {
 
     public void registerGauge(String name, String help, DoubleSupplier supplier, String... labels) {
         metrics.add(new Metric(name, help, false, List.of(labels), supplier));
+    }
+
+    /** Callers that pass the same {@code name} share one histogram. */
+    public synchronized LatencyHistogram registerHistogram(String name, String help) {
+        return histograms.stream()
+                .filter(histogram -> histogram.name().equals(name))
+                .findFirst()
+                .orElseGet(() -> {
+                    histograms.add(new Histogram(name, help, new LatencyHistogram()));
+                    return histograms.getLast();
+                })
+                .values();
+    }
+
+    public List<Histogram> listHistograms() {
+        return List.copyOf(histograms);
     }
 
     public List<Metric> listMetrics() {

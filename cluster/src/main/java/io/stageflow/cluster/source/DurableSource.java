@@ -19,6 +19,7 @@ import io.stageflow.core.graph.RequestOutcome;
 import io.stageflow.core.graph.SourceSession;
 import io.stageflow.core.graph.TrackingOptions;
 import io.stageflow.core.graph.Upload;
+import io.stageflow.core.metrics.LatencyHistogram;
 import io.stageflow.core.scheduler.EventLoop;
 import java.nio.ByteBuffer;
 import java.util.EnumMap;
@@ -43,6 +44,7 @@ public final class DurableSource {
     private final ExecutionContext context;
     private final AdmissionWindow window;
     private final BodyMemory memory;
+    private final LatencyHistogram queueDelay;
     private final BodyBuffers buffers;
     private final RequestWriter writer;
     private final OutcomeReader outcomes;
@@ -78,6 +80,17 @@ public final class DurableSource {
                                 vertex.name());
             }
         }
+        queueDelay = environment
+                .getMetrics()
+                .registerHistogram(
+                        "node_queue_delay_seconds",
+                        "The wait for the event loop and the stateless stages, sampled once per tick");
+        environment
+                .getMetrics()
+                .registerGauge(
+                        "admission_overloaded",
+                        "1 while this node lacks the capacity for some requests",
+                        () -> isOverloaded() ? 1 : 0);
         for (OverloadReason reason : OverloadReason.values()) {
             LongAdder count = new LongAdder();
             refusalCounts.put(reason, count);
@@ -106,6 +119,7 @@ public final class DurableSource {
 
     private void endTick(long timerDelayNanos, double deferredPressure) {
         buffers.reclaimMemory();
+        queueDelay.recordNanos(timerDelayNanos + context.pipeline().getQueueDelayNanos());
         window.endTick(
                 timerDelayNanos,
                 context.pipeline().getQueueDelayNanos(),

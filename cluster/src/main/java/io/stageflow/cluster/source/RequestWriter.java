@@ -15,6 +15,7 @@ import io.stageflow.cluster.source.BodyBuffer.CompleteBody;
 import io.stageflow.core.graph.BodyReference;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.graph.Upload;
+import io.stageflow.core.metrics.LatencyHistogram;
 import io.stageflow.core.metrics.Metrics;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -57,6 +58,8 @@ final class RequestWriter {
     private final Set<OwnRequest> undeliveredRequests = new LinkedHashSet<>();
 
     private long acknowledgedCount;
+    private final LatencyHistogram acknowledgmentLatency;
+    private final LatencyHistogram deliveryLatency;
 
     RequestWriter(ExecutionContext context, AdmissionWindow window, BodyMemory memory) {
         this.context = context;
@@ -65,6 +68,10 @@ final class RequestWriter {
         this.window = window;
         this.memory = memory;
         Metrics metrics = environment.getMetrics();
+        acknowledgmentLatency = metrics.registerHistogram(
+                "source_acknowledgment_seconds", "From the append of a request until two machines have synced it");
+        deliveryLatency = metrics.registerHistogram(
+                "source_delivery_seconds", "From the acknowledgment of a request until all its keys have applied it");
         metrics.registerCounter(
                 "source_accepted_requests", "Requests that this node acknowledged", () -> (double) acknowledgedCount);
         metrics.registerCounter(
@@ -203,6 +210,7 @@ final class RequestWriter {
         private final Runnable appliedCallback;
         private boolean isProcessed;
         private long heldBytes;
+        private final long appendedNanos = environment.getEventLoop().getNanoTime();
         private long acknowledgedNanos;
 
         OwnRequest(MessageId messageId, List<String> keys, int tailSizeBytes, Runnable appliedCallback) {
@@ -228,6 +236,7 @@ final class RequestWriter {
 
         void markAcknowledged() {
             acknowledgedNanos = environment.getEventLoop().getNanoTime();
+            acknowledgmentLatency.recordNanos(acknowledgedNanos - appendedNanos);
             acknowledgedCount++;
             slot.markAcknowledged();
             undeliveredRequests.add(this);
@@ -249,6 +258,7 @@ final class RequestWriter {
         public void onApplied() {
             slot.complete();
             undeliveredRequests.remove(this);
+            deliveryLatency.recordNanos(environment.getEventLoop().getNanoTime() - acknowledgedNanos);
             setHeldBytes(REQUEST_OVERHEAD_BYTES);
             appliedCallback.run();
         }

@@ -3,6 +3,7 @@ package io.stageflow.mail.application;
 import io.stageflow.core.graph.Graph;
 import io.stageflow.mail.MailGraph;
 import io.stageflow.mail.directory.UserDirectory;
+import io.stageflow.mail.events.MailEventLog;
 import io.stageflow.mail.imap.ImapResources;
 import io.stageflow.mail.imap.ImapServer;
 import io.stageflow.mail.imap.ImapSettings;
@@ -22,6 +23,7 @@ import io.stageflow.mail.smtp.SmtpSettings;
 import io.stageflow.server.admin.AdminServer;
 import io.stageflow.server.config.Settings;
 import io.stageflow.server.node.Application;
+import io.stageflow.server.node.Application.Services;
 import io.stageflow.server.node.ControlRoutes;
 import io.stageflow.server.node.NodeSettings;
 import java.io.IOException;
@@ -104,7 +106,9 @@ public final class MailApplication implements Application<Envelope> {
         AccountRegistry registry = new AccountRegistry(services.runtime().getKeyedClient());
         UserDirectory directory = directoryConfiguration.startDirectory(services, registry);
         new TraceRoutes(services, directory).addRoutes();
-        smtpServer = receiver.startServer(services, directory, certificate::getContext);
+        MailEventLog events = new MailEventLog(getEventDirectory());
+        EventRoutes.addRoutes(events, services.adminServer(), services.operations());
+        smtpServer = receiver.startServer(services, directory, events, certificate::getContext);
         new MigrationRoutes(migrationDirectory, services.runtime(), directory).addRoutes(services.adminServer());
         MailboxInventory inventory = new MailboxInventory(
                 services.keys(),
@@ -130,6 +134,7 @@ public final class MailApplication implements Application<Envelope> {
                             imapSettings,
                             imapResources,
                             loginThrottle,
+                            events,
                             services.eventLoopGroup(),
                             services.runtime(),
                             directory,
@@ -168,7 +173,11 @@ public final class MailApplication implements Application<Envelope> {
 
     @Override
     public List<Path> listDataPaths() {
-        return List.of(getIndexDirectory());
+        return List.of(getIndexDirectory(), getEventDirectory());
+    }
+
+    private Path getEventDirectory() {
+        return nodeSettings.dataDirectory().resolve("events");
     }
 
     private Path getIndexDirectory() {

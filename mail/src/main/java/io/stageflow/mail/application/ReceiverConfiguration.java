@@ -3,6 +3,7 @@ package io.stageflow.mail.application;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.handler.ssl.SslContext;
 import io.stageflow.mail.directory.UserDirectory;
+import io.stageflow.mail.events.MailEventLog;
 import io.stageflow.mail.net.IpRange;
 import io.stageflow.mail.proto.Envelope;
 import io.stageflow.mail.smtp.SmtpServer;
@@ -58,10 +59,19 @@ record ReceiverConfiguration(SmtpSettings smtpSettings, Path rulesFile) {
     }
 
     SmtpServer startServer(
-            Application.Services<Envelope> services, UserDirectory directory, Supplier<@Nullable SslContext> tlsContext)
+            Application.Services<Envelope> services,
+            UserDirectory directory,
+            MailEventLog events,
+            Supplier<@Nullable SslContext> tlsContext)
             throws IOException {
         SmtpServer server = new SmtpServer(
-                smtpSettings, services.eventLoopGroup(), services.runtime(), directory, tlsContext, services.metrics());
+                smtpSettings,
+                services.eventLoopGroup(),
+                services.runtime(),
+                directory,
+                events,
+                tlsContext,
+                services.metrics());
         new SenderRoutes(server.getSenders(), rulesFile).addRoutes(services.adminServer(), services.operations());
         new SenderHistoryFile(server.getSenders(), rulesFile.resolveSibling("")).startSaving();
         server.start();

@@ -3,6 +3,7 @@ package io.stageflow.mail.imap;
 import io.netty.handler.ssl.SslContext;
 import io.stageflow.core.graph.GraphRuntime;
 import io.stageflow.mail.directory.UserDirectory;
+import io.stageflow.mail.events.MailEventLog;
 import io.stageflow.mail.proto.Envelope;
 import io.stageflow.mail.search.MailSearch;
 import java.util.function.Supplier;
@@ -15,4 +16,5 @@ record ImapContext(
         UserDirectory directory,
         Supplier<@Nullable SslContext> tlsContext,
         MailSearch search,
-        LoginThrottle loginThrottle) {}
+        LoginThrottle loginThrottle,
+        MailEventLog events) {}

@@ -22,6 +22,7 @@ import io.stageflow.core.graph.GraphRuntime;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.mail.MailGraph;
 import io.stageflow.mail.directory.UserDirectory;
+import io.stageflow.mail.events.MailEventLog;
 import io.stageflow.mail.net.IpRange;
 import io.stageflow.mail.net.ProxyProtocol;
 import io.stageflow.mail.proto.Envelope;
@@ -60,6 +61,7 @@ public final class ImapServer implements AutoCloseable {
             ImapSettings settings,
             ImapResources resources,
             LoginThrottle loginThrottle,
+            MailEventLog events,
             EventLoopGroup eventLoops,
             GraphRuntime<Envelope> runtime,
             UserDirectory directory,
@@ -70,7 +72,7 @@ public final class ImapServer implements AutoCloseable {
                 // A CachingBody ends the time slice between chunks.
                 (reference, priority) ->
                         runtime.getBodyReader().openBody(reference, priority).thenApply(CachingBody::new));
-        this.context = new ImapContext(settings, runtime, directory, tlsContext, search, loginThrottle);
+        this.context = new ImapContext(settings, runtime, directory, tlsContext, search, loginThrottle, events);
         this.resources = resources;
         this.eventLoops = eventLoops;
         this.channels = new DefaultChannelGroup(eventLoops.next(), true);

@@ -3,6 +3,7 @@ package io.stageflow.mail.imap;
 import io.netty.handler.ssl.SslContext;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.mail.directory.UserDirectory;
+import io.stageflow.mail.events.MailEvent;
 import io.stageflow.mail.mailbox.Folders;
 import io.stageflow.mail.mailbox.Keywords;
 import io.stageflow.mail.mailbox.MailboxClient;
@@ -12,6 +13,7 @@ import io.stageflow.mail.proto.MailboxReply;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.RejectedExecutionException;
@@ -36,6 +38,7 @@ final class ImapSession implements Runnable {
     private final ImapConnection connection;
     private @Nullable ActiveLogin login;
     private @Nullable SelectedFolder selected;
+    private String selectedName = "";
     private @Nullable IOException selectionFailure;
     private boolean isLoggedOut;
 
@@ -169,12 +172,14 @@ final class ImapSession implements Runnable {
                         client,
                         client.findFolderId(folderName, MailboxReply.Status.NO_SUCH_FOLDER),
                         name.equals("EXAMINE"));
+                selectedName = folderName;
                 return selected.isReadOnly ? "READ-ONLY" : "READ-WRITE";
             }
             case "CLOSE", "UNSELECT" -> {
                 SelectedFolder folder = requireSelected();
                 reader.expectEnd();
                 if (name.equals("CLOSE") && !folder.isReadOnly) {
+                    recordExpunge(name);
                     folder.client.expungeDeleted(folder.folderId, folder.view.copyUids());
                 }
                 selected = null;
@@ -197,8 +202,21 @@ final class ImapSession implements Runnable {
         return "";
     }
 
+    private void recordExpunge(String commandName) {
+        context.events()
+                .recordEvent(
+                        MailEvent.Kind.EXPUNGE,
+                        connection.getClientAddress(),
+                        "",
+                        List.of(requireAccount().mailbox()),
+                        commandName + " in " + selectedName);
+    }
+
     private String runMessageCommand(String name, boolean usesUids, CommandReader reader) throws IOException {
         SelectedFolder folder = requireSelected();
+        if (name.equals("EXPUNGE") && !folder.isReadOnly) {
+            recordExpunge(name);
+        }
         switch (name) {
             case "SEARCH" -> {
                 // The result includes every message that was delivered before the command (I8).

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.mail.directory.UserDirectory;
+import io.stageflow.mail.events.MailEvent;
 import java.io.IOException;
 import java.util.Base64;
 import java.util.List;
@@ -32,7 +33,11 @@ record LoginCommand(ImapContext context, ImapConnection connection) {
                                     throw new UnavailableException("the user directory is unavailable");
                                 })
                                 .join())
-                .orElseThrow(() -> ImapException.createNo("[AUTHENTICATIONFAILED] Wrong user name or password"));
+                .orElseThrow(() -> {
+                    recordLogin(userName, "Wrong user name or password");
+                    return ImapException.createNo("[AUTHENTICATIONFAILED] Wrong user name or password");
+                });
+        recordLogin(userName, "Logged in");
         connection.assignOwner(account.mailbox());
         return new ActiveLogin(
                 account,
@@ -40,6 +45,16 @@ record LoginCommand(ImapContext context, ImapConnection connection) {
                 connection.getScheduler(),
                 previous -> directory.confirmLogin(userName, password, previous),
                 connection::terminateSession);
+    }
+
+    private void recordLogin(String userName, String result) {
+        context.events()
+                .recordEvent(
+                        MailEvent.Kind.LOGIN,
+                        connection.getClientAddress(),
+                        "",
+                        List.of(MailEvent.truncateField(userName)),
+                        result);
     }
 
     private List<String> readPlainCredentials(CommandReader reader) throws IOException {

@@ -48,11 +48,11 @@ final class ConnectionGroup implements Acceptor.SocketHandler {
     @Override
     public boolean handleSocket(int descriptor, long addressHigh, long addressLow) {
         if (IpRange.isInAnyRange(context.settings().loadBalancers(), addressHigh, addressLow)) {
-            return handleProxiedSocket(descriptor);
+            return handleProxiedSocket(descriptor, addressHigh, addressLow);
         }
         SenderAdmission.Decision decision = admission.admitConnection(addressHigh, addressLow);
         if (!(decision instanceof SenderAdmission.Permit permit)) {
-            countRefusal(decision).refuseSocket(descriptor);
+            countRefusal(decision, addressHigh, addressLow).refuseSocket(descriptor);
             return false;
         }
         EpollSocketChannel channel = registerChannel(descriptor);
@@ -76,9 +76,9 @@ final class ConnectionGroup implements Acceptor.SocketHandler {
     }
 
     /** The decision follows the header, so the refusal budget is charged according to the previous decision. */
-    private boolean handleProxiedSocket(int descriptor) {
+    private boolean handleProxiedSocket(int descriptor, long addressHigh, long addressLow) {
         if (unidentifiedChannels.size() >= MAX_UNIDENTIFIED_CHANNEL_COUNT) {
-            countRefusal(SenderAdmission.Refusal.BUSY).refuseSocket(descriptor);
+            countRefusal(SenderAdmission.Refusal.BUSY, addressHigh, addressLow).refuseSocket(descriptor);
             return false;
         }
         Channel channel = registerChannel(descriptor);
@@ -99,15 +99,22 @@ final class ConnectionGroup implements Acceptor.SocketHandler {
             openConnection(channel, clientAddress, permit);
         } else {
             channel.writeAndFlush(ByteBufUtil.writeAscii(
-                    channel.alloc(), countRefusal(decision).getReply().getLine()));
+                    channel.alloc(),
+                    countRefusal(decision, address.high(), address.low())
+                            .getReply()
+                            .getLine()));
             channel.close();
         }
     }
 
-    private SocketRefuser countRefusal(SenderAdmission.Decision decision) {
+    private SocketRefuser countRefusal(SenderAdmission.Decision decision, long addressHigh, long addressLow) {
         SocketRefuser refuser =
                 decision == SenderAdmission.Refusal.BLOCKED ? SocketRefuser.BLOCKED : SocketRefuser.BUSY;
         context.metrics().countReply(refuser.getReply());
+        context.metrics().refusedAttempts.increment();
+        context.events()
+                .recordRefusedConnection(
+                        addressHigh, addressLow, refuser.getReply().getLine());
         return refuser;
     }
 

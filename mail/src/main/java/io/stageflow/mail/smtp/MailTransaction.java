@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.stageflow.core.graph.Upload;
 import io.stageflow.mail.directory.UserDirectory;
+import io.stageflow.mail.events.MailEvent;
 import io.stageflow.mail.proto.Envelope;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -49,6 +50,10 @@ final class MailTransaction {
 
     boolean hasRecipients() {
         return !mailboxes.isEmpty();
+    }
+
+    List<String> listRecipients() {
+        return List.copyOf(envelope.getRecipientsList());
     }
 
     boolean hasContent() {
@@ -116,7 +121,8 @@ final class MailTransaction {
     CompletableFuture<String> commit() {
         releasePermits();
         context.recipientResolver().recordMessage(mailboxes.values(), bodySizeBytes);
-        return upload.commit(
+        List<String> recipients = listRecipients();
+        CompletableFuture<String> queueId = upload.commit(
                 List.copyOf(mailboxes.keySet()),
                 envelope.setReversePath(mail.reversePath())
                         .setClientAddress(
@@ -124,6 +130,14 @@ final class MailTransaction {
                         .setHeloName(client.heloName())
                         .setBodySizeBytes(bodySizeBytes)
                         .build());
+        queueId.whenComplete((id, _) -> context.events()
+                .recordEvent(
+                        MailEvent.Kind.ACCEPTED,
+                        client.address(),
+                        mail.reversePath(),
+                        recipients,
+                        id != null ? "Queued as " + id : "No reply; the message may be delivered"));
+        return queueId;
     }
 
     void abort() {

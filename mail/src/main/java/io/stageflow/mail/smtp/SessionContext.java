@@ -7,6 +7,7 @@ import io.stageflow.core.graph.GraphRuntime;
 import io.stageflow.core.graph.Source;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.mail.directory.UserDirectory;
+import io.stageflow.mail.events.MailEventLog;
 import io.stageflow.mail.proto.Envelope;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
@@ -20,6 +21,7 @@ record SessionContext(
         SmtpSettings settings,
         Source<Envelope> source,
         RecipientResolver recipientResolver,
+        MailEventLog events,
         Supplier<@Nullable SslContext> tlsContext,
         Semaphore recipientPermits,
         SmtpMetrics metrics,
@@ -31,12 +33,14 @@ record SessionContext(
             SmtpSettings settings,
             GraphRuntime<Envelope> runtime,
             UserDirectory directory,
+            MailEventLog events,
             Supplier<@Nullable SslContext> tlsContext,
             Metrics metrics) {
         return new SessionContext(
                 settings,
                 runtime.getSource(),
                 new RecipientResolver(directory, runtime),
+                events,
                 tlsContext,
                 new Semaphore(MailTransaction.MAX_RECIPIENT_COUNT
                         + RECIPIENT_PERMITS_PER_CONNECTION * settings.maxConnectionCount()),
@@ -51,6 +55,7 @@ record SessionContext(
                 settings,
                 source,
                 recipientResolver,
+                events,
                 tlsContext,
                 recipientPermits,
                 metrics,

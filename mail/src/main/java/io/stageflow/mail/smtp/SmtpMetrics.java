@@ -11,6 +11,7 @@ final class SmtpMetrics {
     final LongAdder acceptedConnections = new LongAdder();
     final LongAdder acceptedMessages = new LongAdder();
     final LongAdder unansweredMessages = new LongAdder();
+    final LongAdder refusedAttempts = new LongAdder();
     final LongAdder receivedBytes = new LongAdder();
     final LongAdder tlsHandshakes = new LongAdder();
     final LongAdder refusalNanos = new LongAdder();
@@ -25,6 +26,10 @@ final class SmtpMetrics {
                 "smtp_unanswered_messages",
                 "Messages whose commit failed, which closes the connection",
                 unansweredMessages::doubleValue);
+        metrics.registerCounter(
+                "front_end_refusals",
+                "Refused connections, and messages that were refused for all their recipients",
+                refusedAttempts::doubleValue);
         metrics.registerCounter("smtp_received_bytes", "Message content received", receivedBytes::doubleValue);
         metrics.registerCounter("smtp_tls_handshakes", "TLS handshakes started", tlsHandshakes::doubleValue);
         metrics.registerCounter(

@@ -10,6 +10,7 @@ import io.stageflow.core.graph.GraphRuntime;
 import io.stageflow.core.graph.Source;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.mail.directory.UserDirectory;
+import io.stageflow.mail.events.MailEventLog;
 import io.stageflow.mail.proto.Envelope;
 import io.stageflow.mail.sender.SenderAdmission;
 import io.stageflow.mail.sender.SenderRegistry;
@@ -48,11 +49,12 @@ public final class SmtpServer implements AutoCloseable {
             EventLoopGroup eventLoops,
             GraphRuntime<Envelope> runtime,
             UserDirectory directory,
+            MailEventLog events,
             Supplier<@Nullable SslContext> tlsContext,
             Metrics metrics) {
         this.eventLoops = eventLoops;
         this.source = runtime.getSource();
-        this.context = SessionContext.createContext(settings, runtime, directory, tlsContext, metrics);
+        this.context = SessionContext.createContext(settings, runtime, directory, events, tlsContext, metrics);
         this.senders = new SenderRegistry(settings.trustedRelays(), InstantSource.system());
         this.admission = new SenderAdmission(senders, source, settings.maxConnectionCount(), System::nanoTime);
         this.localAddress = settings.listenAddress();

@@ -8,9 +8,11 @@ import io.stageflow.core.graph.Admission;
 import io.stageflow.core.graph.OverloadReason;
 import io.stageflow.core.graph.SourceSession;
 import io.stageflow.core.graph.Upload;
+import io.stageflow.mail.events.MailEvent;
 import io.stageflow.mail.proto.Envelope;
 import io.stageflow.mail.sender.SenderAdmission;
 import java.net.InetAddress;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +42,10 @@ final class SmtpSession {
      * it too, instead of a permanent 503.
      */
     private @Nullable Reply temporaryRefusal;
+
+    private String reversePath = "";
+    /** Whether the last MAIL has had a refusal and no commit. */
+    private boolean hasUncountedRefusal;
 
     private boolean isTlsActive;
     private boolean isSkippingLine;
@@ -71,7 +77,20 @@ final class SmtpSession {
         abortTransaction();
     }
 
+    private void recordRefusal(Reply reply, List<String> recipients) {
+        hasUncountedRefusal = true;
+        context.events().recordEvent(MailEvent.Kind.REFUSED, clientAddress, reversePath, recipients, reply.getLine());
+    }
+
+    private void countRefusedMessage() {
+        if (hasUncountedRefusal) {
+            hasUncountedRefusal = false;
+            context.metrics().refusedAttempts.increment();
+        }
+    }
+
     private void abortTransaction() {
+        countRefusedMessage();
         temporaryRefusal = null;
         if (transaction != null) {
             transaction.abort();
@@ -104,7 +123,14 @@ final class SmtpSession {
     private void executeCommand(Command command) {
         switch (command) {
             case Command.Mail mail -> {
+                if (transaction == null) {
+                    countRefusedMessage();
+                    reversePath = mail.reversePath();
+                }
                 Reply reply = openTransaction(mail);
+                if (transaction == null) {
+                    recordRefusal(reply, List.of());
+                }
                 replyOrShedConnection(reply, reply == Reply.OVERLOADED && permit.countOverloadRefusal());
             }
             case Command.Recipient(String address) -> addRecipient(address);
@@ -187,6 +213,7 @@ final class SmtpSession {
     private void addRecipient(String address) {
         MailTransaction message = transaction;
         if (message == null || message.hasContent()) {
+            recordRefusal(getSequenceError(), List.of(address));
             connection.sendReply(getSequenceError());
             return;
         }
@@ -194,10 +221,17 @@ final class SmtpSession {
                 context.recipientResolver().resolveRecipient(address, message.getDeclaredSizeBytes()),
                 resolution -> {
                     Reply refusal = resolution.refusal();
-                    sendTransactionReply(
-                            refusal != null ? refusal : message.addRecipient(address, resolution.accounts()));
+                    sendRecipientReply(
+                            address, refusal != null ? refusal : message.addRecipient(address, resolution.accounts()));
                 },
-                () -> sendTransactionReply(Reply.MAILBOX_UNAVAILABLE));
+                () -> sendRecipientReply(address, Reply.MAILBOX_UNAVAILABLE));
+    }
+
+    private void sendRecipientReply(String address, Reply reply) {
+        if (reply != Reply.RECIPIENT_OK) {
+            recordRefusal(reply, List.of(address));
+        }
+        sendTransactionReply(reply);
     }
 
     private void sendTransactionReply(Reply reply) {
@@ -286,8 +320,10 @@ final class SmtpSession {
         Reply refusal = message.getRefusal();
         temporaryRefusal = null;
         if (refusal != null) {
+            recordRefusal(refusal, message.listRecipients());
             sendTransactionReply(refusal);
         } else {
+            hasUncountedRefusal = false;
             commandCount = 0;
             permit.recordCommit();
             connection.awaitCommit(message.commit());

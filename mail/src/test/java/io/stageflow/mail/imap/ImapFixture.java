@@ -16,6 +16,7 @@ import io.stageflow.core.testing.InMemoryRuntime;
 import io.stageflow.mail.MailGraph;
 import io.stageflow.mail.TestCertificate;
 import io.stageflow.mail.directory.UserDirectory;
+import io.stageflow.mail.events.MailEventLog;
 import io.stageflow.mail.mailbox.MailboxStage;
 import io.stageflow.mail.mime.MimeExtractor;
 import io.stageflow.mail.net.IpRange;
@@ -109,6 +110,7 @@ final class ImapFixture implements AutoCloseable {
                         delimiter),
                 resources,
                 new LoginThrottle(runtime, System::nanoTime),
+                new MailEventLog(Path.of("target", "events")),
                 eventLoops,
                 runtime,
                 directory,

@@ -9,11 +9,13 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.testing.InMemoryRuntime;
 import io.stageflow.mail.directory.UserDirectory;
+import io.stageflow.mail.events.MailEventLog;
 import io.stageflow.mail.proto.Envelope;
 import io.stageflow.mail.sender.SenderAdmission;
 import io.stageflow.mail.sender.SenderRegistry;
 import java.net.InetAddress;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,6 +38,7 @@ final class EmbeddedSession implements AutoCloseable {
                 SmtpFixture.createSettings(SmtpFixture.SETTINGS.listenAddress(), MAX_MESSAGE_SIZE_BYTES),
                 runtime,
                 directory,
+                new MailEventLog(Path.of("target", "events")),
                 () -> null,
                 new Metrics());
         connection = new SmtpConnection(context, channel, InetAddress.ofLiteral("192.0.2.7"), permit);

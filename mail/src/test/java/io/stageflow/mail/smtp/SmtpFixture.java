@@ -15,11 +15,13 @@ import io.stageflow.core.testing.InMemorySource;
 import io.stageflow.mail.TestCertificate;
 import io.stageflow.mail.directory.SyntheticDirectory;
 import io.stageflow.mail.directory.UserDirectory;
+import io.stageflow.mail.events.MailEventLog;
 import io.stageflow.mail.proto.Envelope;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -36,7 +38,13 @@ public final class SmtpFixture implements AutoCloseable {
 
     SmtpFixture(SmtpSettings settings, UserDirectory directory) throws IOException {
         server = new SmtpServer(
-                settings, eventLoops, runtime, directory, TestCertificate::getServerContext, new Metrics());
+                settings,
+                eventLoops,
+                runtime,
+                directory,
+                new MailEventLog(Path.of("target", "events")),
+                TestCertificate::getServerContext,
+                new Metrics());
         try {
             server.start();
         } catch (IOException failure) {

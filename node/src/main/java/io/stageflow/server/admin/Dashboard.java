@@ -1,6 +1,7 @@
 package io.stageflow.server.admin;
 
 import java.io.InputStream;
+import java.util.List;
 import java.util.Objects;
 
 /** The static files of the dashboard, which reads its data from {@code GET /cluster}. */
@@ -10,9 +11,9 @@ public final class Dashboard {
     public static void addRoutes(AdminServer server) {
         addFile(server, "/", "index.html", "text/html");
         addFile(server, "/dashboard.css", "dashboard.css", "text/css");
-        addFile(server, "/dashboard.js", "dashboard.js", "text/javascript");
-        addFile(server, "/graph.js", "graph.js", "text/javascript");
-        addFile(server, "/model.js", "model.js", "text/javascript");
+        for (String name : List.of("dashboard", "dom", "graph", "history", "lookup", "model", "summary")) {
+            addFile(server, "/" + name + ".js", name + ".js", "text/javascript");
+        }
     }
 
     private static void addFile(AdminServer server, String path, String fileName, String mediaType) {

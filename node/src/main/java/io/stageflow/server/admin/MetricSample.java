@@ -1,17 +1,21 @@
 package io.stageflow.server.admin;
 
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import io.stageflow.core.metrics.LatencyHistogram;
 import io.stageflow.core.metrics.Metrics;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The value of one time series at one time. */
 public record MetricSample(Metrics.Metric metric, double value) {
@@ -31,14 +35,32 @@ public record MetricSample(Metrics.Metric metric, double value) {
         return metric.name() + labels;
     }
 
-    public static AdminServer.Response createPrometheusResponse(List<MetricSample> samples) throws IOException {
-        List<MetricSnapshot> snapshots =
-                samples.stream().collect(Collectors.groupingBy(sample -> sample.metric.name())).values().stream()
-                        .map(MetricSample::createSnapshot)
-                        .toList();
+    public static AdminServer.Response createPrometheusResponse(
+            List<MetricSample> samples, List<Metrics.Histogram> histograms) throws IOException {
+        List<MetricSnapshot> snapshots = Stream.concat(
+                        samples.stream()
+                                .collect(Collectors.groupingBy(sample -> sample.metric.name()))
+                                .values()
+                                .stream()
+                                .map(MetricSample::createSnapshot),
+                        histograms.stream().map(MetricSample::createHistogramSnapshot))
+                .toList();
         ByteArrayOutputStream text = new ByteArrayOutputStream();
         PrometheusTextFormatWriter.create().write(text, new MetricSnapshots(snapshots));
         return new AdminServer.Response(200, PrometheusTextFormatWriter.CONTENT_TYPE, text.toByteArray());
+    }
+
+    private static MetricSnapshot createHistogramSnapshot(Metrics.Histogram histogram) {
+        return HistogramSnapshot.builder()
+                .name("stageflow_" + histogram.name())
+                .help(histogram.help())
+                .dataPoint(HistogramSnapshot.HistogramDataPointSnapshot.builder()
+                        .classicHistogramBuckets(ClassicHistogramBuckets.of(
+                                LatencyHistogram.UPPER_BOUNDS_SECONDS,
+                                histogram.values().listCounts()))
+                        .sum(histogram.values().getSumSeconds())
+                        .build())
+                .build();
     }
 
     private static MetricSnapshot createSnapshot(List<MetricSample> family) {

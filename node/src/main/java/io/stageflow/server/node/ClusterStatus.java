@@ -5,8 +5,9 @@ import io.stageflow.core.graph.Graph;
 import java.util.List;
 import java.util.Map;
 
-/** The response of {@code GET /cluster}. */
-public record ClusterStatus(long mapEpoch, int partitionCount, List<Stage> stages, List<Node> nodes) {
+/** The response of {@code GET /cluster}. A partition is unavailable if fewer than two members answered. */
+public record ClusterStatus(
+        long mapEpoch, int partitionCount, int unavailablePartitionCount, List<Stage> stages, List<Node> nodes) {
     /**
      * A vertex of the graph; {@code kind} is source, stateless, keyed or deferred. Its {@code predecessors} are earlier
      * in the list.

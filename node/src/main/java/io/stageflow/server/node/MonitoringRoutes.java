@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The routes of the admin API that change nothing. */
@@ -29,7 +30,7 @@ public final class MonitoringRoutes {
     public record QueueListing(List<UndeliveredRequest> requests, List<Integer> silentNodeIds) {}
 
     public static final int MAX_LISTED_REQUEST_COUNT = 100;
-    private static final Duration NODE_TIMEOUT = Duration.ofSeconds(3);
+    static final Duration NODE_TIMEOUT = Duration.ofSeconds(3);
 
     private final ProductionEnvironment environment;
     private final ClusterNode<?> node;
@@ -91,7 +92,11 @@ public final class MonitoringRoutes {
                 _ -> AdminServer.Response.createJson(
                         200, LostIdRange.listRanges(node.listStreamGaps().join(), null)));
         server.addRoute("GET", "/queue", _ -> AdminServer.Response.createJson(200, collectQueue()));
-        server.addRoute("GET", "/metrics", _ -> MetricSample.createPrometheusResponse(readSamples()));
+        server.addRoute(
+                "GET",
+                "/metrics",
+                _ -> MetricSample.createPrometheusResponse(
+                        readSamples(), environment.getMetrics().listHistograms()));
         server.addPublicRoute("/ready", _ -> {
             boolean isAccepting = environment.callOnEventLoop(node::isAccepting);
             return AdminServer.Response.createJson(isAccepting ? 200 : 503, Map.of("accepting", isAccepting));
@@ -142,7 +147,18 @@ public final class MonitoringRoutes {
                     result.responseSeconds(),
                     status == null ? Map.of() : status.metrics()));
         }
-        return new ClusterStatus(map.epoch(), map.getPartitionCount(), stages, nodes);
+        return new ClusterStatus(
+                map.epoch(),
+                map.getPartitionCount(),
+                (int) IntStream.range(0, map.getPartitionCount())
+                        .filter(partitionId -> map.getGroupCopyset(partitionId).nodeIds().stream()
+                                        .map(results::get)
+                                        .filter(result -> result != null && result.value() != null)
+                                        .count()
+                                < 2)
+                        .count(),
+                stages,
+                nodes);
     }
 
     private QueueListing collectQueue() {

@@ -96,7 +96,11 @@ public final class NodeProcess {
             throw new UserError(
                     "the application was built against another release; build its jar again: " + failure, failure);
         }
-        services.adminServer().start();
+        new HistoryRoutes(environment, startedNode).addRoutes(services.adminServer(), operations);
+        int adminPort = services.adminServer().start();
+        environment
+                .getMetrics()
+                .registerGauge("admin_port", "The port of this node's admin API and dashboard", () -> adminPort);
         if (nodeSettings.agentCheckAddress() != null) {
             AgentCheckServer.start(
                     nodeSettings.agentCheckAddress(),

@@ -152,6 +152,7 @@ class AdminServerTest {
                         new ClusterStatus(
                                 1,
                                 4000,
+                                0,
                                 List.of(
                                         new ClusterStatus.Stage("receive", "source", List.of()),
                                         new ClusterStatus.Stage("score", "stateless", List.of("receive"))),
@@ -186,7 +187,9 @@ class AdminServerTest {
         assertThat(Files.readString(page))
                 .contains(
                         "998 healthy",
-                        "Node 700 in rack is slow: CPU wait 200 ms (median 1 ms)",
+                        "Node 700 in rack is slow: CPU wait 200 ms",
+                        "Node 9 is down",
+                        "Nothing accepted is lost",
                         "<td>down: &lt;b&gt;no answer</td>",
                         "<h3>score ",
                         "<path id=\"edges\" d=\"M");

@@ -26,6 +26,7 @@ import picocli.CommandLine.Command;
             SenderCommand.class,
             MailboxCommand.class,
             NodeCommand.class,
+            EventsCommand.class,
             QueueCommand.class,
             RestoreCommand.class,
             TraceCommand.class,

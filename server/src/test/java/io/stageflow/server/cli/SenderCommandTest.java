@@ -23,6 +23,9 @@ class SenderCommandTest {
             cluster.waitUntil(
                     "sender show 127.5.0.1",
                     result -> result.toString().matches("(?s).*BLOCKED +0 +0 +0 +[1-9][0-9]* +127.5.0.1.*"));
+            cluster.waitUntil(
+                    "events --client 127.5.0.1",
+                    result -> result.toString().matches("(?s).*REFUSED_CONNECTION +127.5.0.1 .*554 5.7.1.*"));
             List.of(0, 1, 2).forEach(cluster::stopNode);
             cluster.startNode(0);
             cluster.waitUntil("sender list", result -> result.toString().contains("BLOCK 127.5.0.0/16"));
