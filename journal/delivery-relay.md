@@ -243,3 +243,38 @@ part of that.
 The spool was first enabled from 6 nodes, without measuring its cost there. On 16 nodes, goodput with a deferred index then fell by
 10% to 25% in a range of commits that includes it. Since f437882 only clusters with relays use it. They too pay for the push while
 the index is deferred; that cost alone was not measured.
+
+## One path for every size
+
+The code had four regimes, with changes at 6, 12 and 40 nodes, so small benchmarks ran other code than a large cluster. Now every
+cluster has a grid, [rounds](linger.md) and pushed records, and a grid with one row is direct delivery.
+
+A square grid at every size would save few requests in a small cluster, and would send each pushed record twice. The grid gains a
+row per 25 nodes instead. That number comes from an estimate, 0.25 ms per request against 20 µs per relayed record, not from a comparison.
+A response names the partition's leader, so a moved leadership costs an extra hop only once.
+
+| Simulated, per request at 500/s per node | 10 nodes | 40 | 300 |
+|---|---|---|---|
+| Socket writes before | 2.74 | 2.35 | 2.42 |
+| Socket writes now | 0.36 | 0.43 | 0.52 |
+| Fsyncs before | 1.71 | 1.67 | 1.67 |
+| Fsyncs now | 0.10 | 0.11 | 0.11 |
+
+Most of that is the append interval. In a profile of one of 40 machines at their peak, the delivery package took 1.4% of the CPU, pushed records
+0.8%, body reads 3.6% and all sends to other nodes 2.1%.
+
+The peak still falls. Forty machines reached 345 messages/s per core as one cluster, and 406 to 471 as four clusters of 10: 79% of
+their mean. At equal load the cost differs less, by about 5% at 173 messages/s, interpolated between a tenth and half of peak.
+
+### The spool, measured and deleted
+
+Forty machines got `inbound` mail with 10% spam: 32,000/s for 70 s, then 4,000/s for 80 s. One run each, the spool first. Its limit was 16 KiB per record.
+
+| | With the spool | Pushes stop at a backlog of 15 s |
+|---|---|---|
+| Goodput under overload | 16,800/s | 19,200/s |
+| Index backlog after it | 1,570,000 | 1,670,000 |
+| Index backlog 80 s later | 97,000 | 90,000 |
+
+The spool spent the CPU of an overload, and did not shorten the drain. The guess had been that it pays from about 40 nodes. b05992b
+deletes it, although that commit's subject names only a fixture. At 300 machines a read shares its request even less often; that was not measured.

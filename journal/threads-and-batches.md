@@ -16,6 +16,8 @@ message log, so there are few switches to save. Workers stay: they let a hung it
 
 ## When to linger
 
+This section and the next describe what [`LingerPolicy`](linger.md) has replaced.
+
 Batches lingered in proportion to the load of the admission window. At the steady peak that window is nearly empty,
 because the index yields the CPU to accepted work. Batches stayed at their smallest, and the log's and Raft's writes,
 their fsyncs and the sends between nodes took 18% of a saturated CPU. The age of the deferred backlog is the earlier sign

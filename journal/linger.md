@@ -1,0 +1,69 @@
+# When a hop flushes
+
+## Problem
+
+Seven timers grew with the admission load, and linger itself counted as load. Below saturation, batches were as small as
+possible: three one-core nodes used a third of their CPU at a tenth of peak, and three quarters at half.
+
+## Decision
+
+`LingerPolicy` never reads the load. An idle hop flushes at once, for its first eight batches. A hop that flushes in every second
+interval or more often is busy, and waits for fixed times of the wall clock.
+
+| Hop | Interval | Why |
+|---|---|---|
+| Append | 40 ms | An fsync costs about 0.5 ms of CPU here, so even this is 2% of a core. The 100 ms for an acknowledgment set the bound |
+| Delivery round | 400 ms, or 600 ms from 6 nodes | About 50 delivery and Raft requests a second, until the budget of 2 s binds |
+| Raft fsync, socket poll | None | IMAP commands share them. The entries of a round arrive together anyway |
+
+Three cases end a linger, because it could gain nothing or a person waits: a full batch, a request whose client waits for its
+application, and an append batch to which all sessions of the previous one have returned. Without the last, one connection could
+send only 25 messages a second.
+
+## Against the old timers
+
+`bench peak --warm-up 60s`, `inbound` with readers, one one-core node per machine. Each column is one run, and runs of one size
+used the same machines. The new build (4b3bffd) also has two commits that made IMAP commands cheaper.
+
+| | 3 nodes, old | Old again | New | 5 nodes, old | New |
+|---|---|---|---|---|---|
+| Peak per core | 564 | 523 | 572 | 431 | 446 |
+| CPU at half of peak | 78% | 74% | 53% | 73% | 57% |
+| CPU at a tenth | 33% | 31% | 22% | 34% | 27% |
+| Acknowledgment p50 at a tenth, ms | 5 | 5 | 24 | 5 | 24 |
+| Acknowledgment p99 at half, ms | 69 | 49 | 56 | 65 | 59 |
+| Delivery p99 at half, ms | 348 | 287 | 700 | 418 | 709 |
+| IMAP p99 at half, ms | 102 | 70 | 30 | 96 | 43 |
+| IMAP p99 at peak, ms | 297 | 311 | 218 | 334 | 279 |
+
+Four clusters of 10 nodes used 59-64% at half and 25-31% at a tenth, with an IMAP p99 of 45-63 ms at half. Forty nodes used 55%
+and 26%, with 61 ms. The targets of 25% and 50 ms are therefore missed narrowly beyond three and five nodes.
+
+## Each part by itself
+
+A temporary patch changed one rule every 6 s, on five machines at 240 messages/s each. The figures are means of eight periods on
+each machine, without the JIT compiler, compactions and merges. Take 4% as noise.
+
+| Variant | CPU, ms per second | Verdict |
+|---|---|---|
+| As chosen | 479 | |
+| Appends every 2 ms, as before | 641 | The append interval saves 25% |
+| Deliveries every 15 ms, as before | 597 | Rounds save 20% |
+| Sockets polled every 1 ms | 507 | No gain; the poll interval is deleted |
+| Sockets polled every 3 ms | 490 | The same |
+| A replica waits up to 8 ms for the appends of other writers | 494 | No gain; not adopted |
+| Appends every 40 ms, but not on the wall clock | 484 | The expected gain of shared fsyncs is not measurable. Alignment stays because rounds need the same code |
+| Returning sessions do not end a linger | 479 | That rule costs nothing |
+
+## What remains at low load
+
+At 55 messages/s a node makes 213 socket writes to other nodes and 74 fsyncs a second, with readers. Of its 0.31 cores, the JIT
+compiler takes 12%, fsyncs 11%, waking the event loop 8% and sending to other nodes 5%. Heartbeats and all periodic tasks take 4%,
+and a commit already has no message of its own, so neither was changed. Preallocated files would save the inode's write, which is a
+third of an fsync or 1% of a core. That was not built, because the log detects truncation by file size.
+
+## Repair
+
+Repair and moves had borrowed the linger's load through four setters. They now read the CPU delay that heartbeats carry anyway.
+In one `bench repair` each at 2,000 messages/s on five nodes, the old signal gave 45 MB/s and an acknowledgment p99 of 95 ms,
+and the new one 46 MB/s and 114 ms. Neither cost goodput. Repair under overload was not compared.
