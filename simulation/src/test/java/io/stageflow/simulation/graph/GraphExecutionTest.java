@@ -19,6 +19,7 @@ import io.stageflow.core.graph.TrackingOptions;
 import io.stageflow.core.graph.Upload;
 import io.stageflow.simulation.GraphSimulation;
 import io.stageflow.simulation.SimulatedCluster;
+import io.stageflow.simulation.SimulatedMachine;
 import io.stageflow.simulation.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -176,6 +177,54 @@ class GraphExecutionTest {
 
         assertThat(listItems("end", "a")).containsExactly("old end@a", "new end@a");
         assertThat(listItems("added", "a")).containsExactly("new added@a");
+    }
+
+    @Test
+    void retriesAFailedItemOfALaterStageAfterItsUpgradeAndRefusesTheOldCode() {
+        var cluster = startCluster((_, flow) -> {
+            int version = hasOldCode.get() ? 1 : 2;
+            flow.addKeyedStage("first", new RecordingStage.Emitting("first", _ -> "b"))
+                    .addKeyedStage("end", new RecordingStage("end") {
+                        @Override
+                        public int getVersion() {
+                            return version;
+                        }
+
+                        @Override
+                        public int getOldestVersion() {
+                            return 1;
+                        }
+
+                        @Override
+                        public void applyItem(KeyedState state, String item, BodyReference body) {
+                            super.applyItem(state, item, body);
+                            if (state.getStageVersion() == 1) {
+                                throw new ArithmeticException();
+                            }
+                        }
+                    });
+        });
+        sendRequests("one");
+        hasOldCode.set(false);
+        var machines = cluster.getMachines();
+        machines.listMachines().forEach(SimulatedMachine::kill);
+        machines.startNodes();
+        cluster.waitUntilIdle();
+        assertThat(listItems("end", "b")).isEmpty();
+
+        int partitionId = SimulatedCluster.createMap(3).findPartitionId("b");
+        cluster.runCall(node -> node.getFailedItemClient()
+                .readPage(partitionId, FailedItemClient.LOWEST_ID, 0)
+                .thenCompose(page -> node.getFailedItemClient().retryItems(partitionId, page.items())));
+        assertThat(listItems("end", "b")).containsExactly("one first@a to b end@b");
+
+        List<Throwable> haltCauses = new ArrayList<>();
+        hasOldCode.set(true);
+        machines.getMachine(2).setHaltHandler(haltCauses::add);
+        machines.getMachine(2).kill();
+        machines.startNodes();
+        cluster.getSimulation().advanceTime(Duration.ofSeconds(5));
+        assertThat(haltCauses).singleElement().asString().contains("version=2 of stage=end");
     }
 
     @Test
