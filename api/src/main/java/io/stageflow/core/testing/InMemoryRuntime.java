@@ -103,7 +103,7 @@ public final class InMemoryRuntime<I> implements GraphRuntime<I> {
     @Override
     public BodyReader getBodyReader() {
         return new BodyReader() {
-            /** Returns no more than it must, so that a test finds code that reads further. */
+            // Returns no more than it must, so that a test finds code that reads further.
             @Override
             public CompletableFuture<Body> openPrefix(BodyReference reference, int prefixBytes, Priority priority) {
                 return openBody(reference, priority)

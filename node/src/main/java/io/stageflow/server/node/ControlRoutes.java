@@ -38,7 +38,6 @@ public final class ControlRoutes {
         this.nodeSettings = nodeSettings;
     }
 
-    /** Returns the node that the parameter {@code id} names. */
     /** Returns the parameter {@code id}, which must name a node of the cluster. */
     public static int getNodeIdParameter(HttpExchange exchange, NodeOperations operations) {
         return getNodeParameter(exchange, operations).nodeId();
