@@ -165,3 +165,17 @@ CPU µs per message by thread on saturated one-core nodes, one run each.
 
 No function has more than 4% of a profile. zstd is the largest single part, at about a tenth for `inbound`, and
 [its alternatives cost disk space](body-compression.md). Small nodes and large clusters pay more, because their batches are smaller.
+
+## One client for Postfix and Stageflow
+
+A closed-loop Python client replayed the corpus to 10,000 mailboxes, without TLS or readers. Each system ran on the same three cores,
+alternately: 4,000 messages for Postfix + Dovecot, and 30,000 or 90,000 for three nodes after a warm-up of up to 300,000. CPU ms per
+accepted message include the index and the JIT compiler, but not mailbox writes that were still postponed.
+
+| Connections | Postfix + Dovecot | 0.1.0 | Now | Postfix + Dovecot divided by now |
+|---|---|---|---|---|
+| 33 | 5.04; 4.61; 7.46 | 0.70; 0.66; 0.86 | 0.51; 0.44; 0.60 | 9.9; 10.4; 12.4 |
+| 600 | 5.79; 6.54; 7.29 | 0.39; 0.42; 0.41 | 0.39; 0.36; 0.42 | 14.8; 18.2; 17.5 |
+
+The target of 20 is missed. These messages have 5.5 KB, so the work on large mail saves only about 7 µs of each. With 600 connections
+the nodes deferred 0.7-5.9% of the messages, and 0.1.0 at most 0.2%.

@@ -85,3 +85,18 @@ Decoding and scanning the message in memory takes 24 ms, so the cost is 9 times 
 
 Receiving the bytes, sending one copy and writing two cost about 80 ms, so no design with two copies through the kernel's
 buffers reaches 48 ms. Storing base64 uncompressed would save about 45 ms and cost a third more disk space.
+
+## Prefix reads
+
+The index skipped the middle chunks of an attachment, but still fetched the first chunk and the tail, and each range waited for them
+on a blocking thread. By estimate that was 7 KB per legitimate message, as much as all compressed text. Scoring now records where the text ends, and the replica truncates the record there.
+Keeping the start of a body in its main record would also save the second round trip, but changes how offsets map to chunks; it was not built.
+
+Eight cold nodes on one host took 300 messages with one attachment each, 193 MB in all. Three alternating runs:
+
+| The index reads | Bytes between nodes per message byte |
+|---|---|
+| Whole records | 1.24; 1.15; 1.18 |
+| Prefixes | 0.82; 1.01; 0.95 |
+
+One copy is 0.73. The rest is probably appends and scoring reads that did not use the local disk.
