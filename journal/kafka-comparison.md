@@ -1,8 +1,8 @@
 # Comparing the example with Kafka
 
 The target was twice the goodput of Kafka with fsync with a slow node and at 10x load, and no less without faults. Results
-and method are in `docs/kafka-comparison.md`. The overload target was missed: 1.33x in the final measurement, which the last
-section describes. The sections before it describe the first measurement, which gave 1.66x.
+and method are in `docs/kafka-comparison.md`. The overload target was missed: 1.66x, 1.33x and 1.2x in three measurements.
+The last two sections describe the second and the third.
 
 ## Why overload shows no extra gain
 
@@ -38,7 +38,7 @@ There are two final runs per cell instead of three, because the machines were av
   the window partly empty; a sampled node was 14% idle.
 - With a slow node, Stageflow kept 75% and 85% of its fault-free goodput; the remaining capacity is 82%.
 
-## The final measurement
+## The second measurement
 
 The guess was that refusals kept the overload ratio below 2. A profile at 110,000 offered events a second disproved it.
 
@@ -57,3 +57,18 @@ All three ratios fell from the first measurement (1.7, 5 and 1.66) to 1.5, 2.4 a
 fault-free goodput was 1.5 times the earlier one, and that of Kafka with fsync 1.8 times. Turning fsync off gained Kafka
 only 20%, against over 80% before, so these hosts probably sync faster; that was not measured. Goodput fell from run to
 run for both systems, which the alternation cancels: the three overload pairs give 1.33, 1.33 and 1.38.
+
+## After the control layer and general graphs
+
+Three more pairs of runs, now in `docs/kafka-comparison.md`, gave 1.8 without faults, 4.4 with a slow node and 1.2 under
+overload. The overload pairs were 1.34, 1.36 and 1.20, so that target is missed again. The second measurement had these medians:
+
+| Case | Stageflow | Kafka with fsync | Kafka without fsync |
+|---|---|---|---|
+| Fault-free | 13,315 | 9,142 | 11,006 |
+| Slow node | 10,596 | 4,386 | 6,174 |
+| Overload | 11,131 | 8,367 | 9,847 |
+
+Both systems were slower on the new machines. The earlier build did not run on them, so its share of the difference is unknown.
+In a 12 s profile of one overloaded node, the hash took 69% of the process, Raft entries 7%, HTTP 4% and the graph's edges 0.3%.
+A runtime that cost nothing would gain a factor of 1.45, and reach 1.97 at best. Nothing further was tried.
