@@ -160,9 +160,9 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
                         status.phase() != ReplicaStatus.Phase.LEADER && status.phase() != ReplicaStatus.Phase.FOLLOWER)
                 .toList();
         if (!replicas.isEmpty()) {
-            problems.add("groups %s are out of service here, awaiting nodes %s"
+            problems.add("%d replicas are out of service here, awaiting nodes %s"
                     .formatted(
-                            replicas.stream().map(ReplicaStatus::groupId).toList(),
+                            replicas.size(),
                             replicas.stream()
                                     .flatMap(status -> status.awaitedNodeIds().stream())
                                     .distinct()
