@@ -45,7 +45,9 @@ benchmark leaves most of those writes undone, because most of its mailboxes get 
 
 Every operation reads and rewrites the applied index, the last output sequence and its stream's sequences. In a large
 cluster nearly every delivery comes from another stream. `WriteBackStore` keeps those entries, absent ones too, on the
-heap. It landed with the blind write and was not measured by itself.
+heap. It was later measured by removing it, with its [scan cache](reader-sessions.md), on two machines at the `inbound` peak.
+Applying operations took 8.9% and 10.6% of the CPU without it, and 7.2% and 6.5% with it. Peaks were 677 and 768 messages/s
+per core against 675 and 944, which is within the machines' drift. It stays.
 
 At first a scan of dirty keys wrote all dirty entries back, which was less code. That made the message log's seek per body
 read dearer (6.0% of the CPU instead of 3.4%). Worse, the history check filled all disks and three of seven nodes stopped,

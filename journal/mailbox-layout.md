@@ -42,3 +42,15 @@ entries for the Deleted flag and the bounded scan for the first unseen message.
 
 Dates and sizes got a minimum and a maximum in each block of 256 sequences. That suits arrival dates, which follow the
 UIDs (15 ms), and not a size limit near the median (1.7 s).
+
+## SequenceBitmap against RoaringBitmap
+
+A search builds the set of hits, encodes and decodes it, and tests each message of the folder. Medians of 41 repetitions, in ms,
+with RoaringBitmap 1.6.30. `SequenceBitmap` stays: it remembers the word of the last test, where the library searches anew.
+
+| Messages; their share of the partition; hits | `SequenceBitmap` | `Roaring64NavigableMap` | `Roaring64Bitmap` |
+|---|---|---|---|
+| 1 million; all; 90% | 5.3 | 29 | 92 |
+| 1 million; all; 25% | 6.2 | 25 | 59 |
+| 1 million; 1 in 50; 25% | 26 | 81 | 95 |
+| 20,000; 1 in 30,000; 25% | 0.6 | 2.3 | 3.0 |
