@@ -20,9 +20,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * While the node lacks CPU, lowers the priority of the threads that no other node and no accepted message waits for.
- * The kernel would otherwise give each of them as much time as the event loop, which sends heartbeats, votes and
- * commits. Owned by the event loop.
+ * While the node lacks CPU, lowers the priority of the threads that no client and no other node waits for. The kernel
+ * would otherwise give each of them as much time as the event loop, which sends heartbeats, votes and commits. Owned by
+ * the event loop.
  *
  * <p>A process that may not raise a priority again lowers only the optimizing JIT compiler, for good. Starvation takes
  * new branches, whose compilation lasts minutes.
@@ -37,9 +37,8 @@ public final class ThreadPriorities {
     private static final int NICE_FIELD_INDEX = 16;
 
     private static final Pattern COMPILER_THREADS = Pattern.compile("C2 Compiler");
-    /** The fork-join pools run the virtual threads of this node's own clients. */
-    private static final Pattern NONESSENTIAL_THREADS =
-            Pattern.compile("C2 Compiler|ForkJoinPool|worker-low|index|rocksdb");
+    /** Client sessions and their queries keep their priority, or they would time out. */
+    private static final Pattern NONESSENTIAL_THREADS = Pattern.compile("C2 Compiler|worker-low|-commit|rocksdb");
 
     /** {@code setpriority(2)}, which on Linux applies to one thread. */
     public interface PrioritySetter {

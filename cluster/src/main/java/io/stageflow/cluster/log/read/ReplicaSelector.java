@@ -40,6 +40,8 @@ public final class ReplicaSelector {
 
     /** The lowest estimate of one read, so that an unmeasured replica does not get every read at once. */
     private static final double MIN_READ_NANOS = 20e3;
+    /** Unlike other remote work, a remote read saves this node no CPU, so it must save more time. */
+    private static final double REMOTE_READ_COST_NANOS = 4 * ControlSettings.SIGNIFICANT_DELAY_NANOS;
 
     private static final class Read {
         final RecordLocation location;
@@ -167,7 +169,8 @@ public final class ReplicaSelector {
                 % MAX_BATCH_SIZE;
         PeerTable.Peer peer = context.peers().getPeer(nodeId);
         double completionNanos = (peer.outstandingReadCount - partialBatchSize + 1) * estimateReadNanos(nodeId);
-        return context.membership().getPeerSelector().getCostNanos(nodeId, Resource.READ, completionNanos);
+        return context.membership().getPeerSelector().getCostNanos(nodeId, Resource.READ, completionNanos)
+                + (nodeId == context.getNodeId() ? 0 : REMOTE_READ_COST_NANOS);
     }
 
     private double estimateReadNanos(int nodeId) {
