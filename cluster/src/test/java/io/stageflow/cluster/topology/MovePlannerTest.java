@@ -110,6 +110,19 @@ class MovePlannerTest {
         assertThat(plannedMap.listCopysets(1)).hasSize(4);
     }
 
+    @Test
+    void threeNodesPlannedFor51GrowTo300ThatAllHoldPartitions() {
+        map = Placement.createInitialMap(PlacementTest.createNodes(3, 5), 51);
+        for (int nodeCount : List.of(10, 30, 100, 300)) {
+            PlacementTest.createNodes(nodeCount, 5).forEach(node -> map = map.withNode(node));
+            countMovesUntilStable();
+            assertThat(map.partitionCopysetIds().stream()
+                            .flatMap(copysetId -> map.copysets().get(copysetId).nodeIds().stream())
+                            .distinct())
+                    .hasSize(nodeCount);
+        }
+    }
+
     private long countMovesUntilStable() {
         long moveCount = 0;
         for (int round = 0; round < 1000; round++) {

@@ -1,0 +1,49 @@
+# Erasure, and work that grows with stored mail
+
+## Erasure
+
+Compaction waited for half-dead segments, and Lucene for a fifth of deleted documents, without a deadline. Per-message
+encryption keys would move the problem to the keys and cost CPU on the critical path. A mark on each segment in which a record dies
+would miss older data, superseded batches and torn tails. A pass therefore compares a segment's own headers with the index, and
+records the size at which it was clean; any release deletes that record. Compaction now uses the same scan, and reads the whole index
+only if a corrupt header hides batches.
+
+The first end-to-end test passed without the index part: with three documents, Lucene merges by itself.
+`SegmentMergeTest` deletes one of 100. With the period set to 15 s, 2,000 simulation seeds passed.
+
+Outputs are not deleted: an index rebuild and `list-lost` read them. They are part of the 57 bytes of state per delivery.
+
+## One and ten million deliveries
+
+Three nodes on one 8-core virtual machine; messages of 1.6 kB to 20 of 100,000 mailboxes. Command times include a JVM start.
+
+| | 1 million | 10 million |
+|---|---|---|
+| Log; state; index of one node (MiB) | 62; 54; 127 | 637; 546; 1,354 |
+| `restart-node` after a kill (s) | 7.1, 7.1 | 7.8, 8.1 |
+| Then until the comparison has ended (s) | 0.6, 0.5 | 1.2, 2.0 |
+| `check-stop` (s) | 2.3, 2.4 | 2.2, 2.3 |
+| Median prefix search, in a mailbox of 10 and 100 messages (ms) | 6.3 | 17.7 |
+
+The comparison still costs about 3.5 microseconds per stored message. Digests of index ranges would remove that; they are not built.
+A hundred million deliveries would need 75 GB on that machine.
+
+## Repair
+
+A node with an emptied disk, on three idle nodes of one machine whose `dd` with `dsync` wrote 880 to 1,000 MB/s. Alternating runs,
+timed from the return of `restart-node`. The builds also differ by other changes of that quarter of an hour.
+
+| | MB/s |
+|---|---|
+| A pause as long as each step | 187, 176, 201 |
+| No pause | 220, 228, 246 |
+
+That is a quarter of the disk's rate, not the half that was the target. The pause was not the main limit; the rest was not profiled.
+`bench repair --nodes 5` copied 33 MB/s at 80% of peak, for 0.4% of goodput, in one run. The target was 50.
+
+## Rolling upgrade
+
+The handshake accepts overlapping ranges of versions. Five nodes under the history check were restarted one by one into a build that
+differed only in announcing versions 5 to 6, with backups running and an erasure period of 20 s. The first three restarts fell within the load.
+The check passed with 87,522 accepted messages. Only the keyed stage's version waits for all members; nothing gates a new
+segment or WAL format yet.
