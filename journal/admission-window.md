@@ -1,5 +1,7 @@
 # Admission window
 
+Most of these rules were replaced by [one priority cutoff](admission-cutoff.md).
+
 ## Problem
 
 A node must refuse excess load within a round trip, with no configured rate, on any hardware, and one slow partition

@@ -1,5 +1,7 @@
 # Whose mail is refused
 
+Most of these rules were replaced by [one priority cutoff](admission-cutoff.md).
+
 ## Problem
 
 Refusing 90% at random defers 90% of legitimate mail. Slow clients must also not take the connections or the memory that

@@ -33,6 +33,9 @@ public final class ControlSettings {
     /** How often a request waits for an event loop until it is stored, at most. journal/admission-cutoff.md. */
     public static final int QUEUE_VISIT_COUNT = 10;
 
+    /** A longer round trip is a queue in the network or at a disk, so it is load. journal/admission-cutoff.md. */
+    public static final double MAX_NETWORK_DELAY_NANOS = 400e6;
+
     /** Admission closes when most accepted requests wait longer for their partitions. journal/admission-cutoff.md. */
     public static final long MAX_BACKLOG_AGE_NANOS = 4_000_000_000L;
 

@@ -96,7 +96,10 @@ final class ConsumerSelector {
             if (partner.outstandingCount < partner.report.getCredits()) {
                 best = partner;
                 bestNanos = costNanos;
-            } else if (partner.outstandingCount > 0 && localQueue.equals(best)) {
+            } else if (partner.outstandingCount > 0
+                    && localQueue.equals(best)
+                    && (membership.getPeerHealth().isSlow(localQueue.nodeId)
+                            || getCompletionNanos(partner) < getCompletionNanos(localQueue))) {
                 best = null; // The partner returns a credit before the local queue would reach this item.
             }
         }

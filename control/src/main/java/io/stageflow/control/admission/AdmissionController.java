@@ -6,6 +6,7 @@ import static io.stageflow.control.ControlSettings.INITIAL_WINDOW_SIZE;
 import static io.stageflow.control.ControlSettings.LOAD_SMOOTHING;
 import static io.stageflow.control.ControlSettings.LOAD_TICK_NANOS;
 import static io.stageflow.control.ControlSettings.MAX_BACKLOG_AGE_NANOS;
+import static io.stageflow.control.ControlSettings.MAX_NETWORK_DELAY_NANOS;
 import static io.stageflow.control.ControlSettings.MIN_WINDOW_SIZE;
 import static io.stageflow.control.ControlSettings.QUEUE_VISIT_COUNT;
 import static io.stageflow.control.ControlSettings.STARVATION_DELAY_NANOS;
@@ -53,6 +54,7 @@ public final class AdmissionController {
     private double meanInFlightCount;
     private double recentInFlightCount;
     private double recentRefusedPriority;
+    private double unexplainedNanos;
     private double storeSumNanos;
     private double latencySumNanos;
     private double completionCount;
@@ -132,8 +134,10 @@ public final class AdmissionController {
     private double computeTargetNanos(NodeLoad load, long blockingNanos, double deferredPressure) {
         long queueDelayNanos =
                 QUEUE_VISIT_COUNT * load.eventLoopDelayNanos() + load.logDelayNanos() + APPEND_INTERVAL.toNanos();
-        double networkNanos = Math.clamp(
-                storeSumNanos / (completionCount + 1) - (double) queueDelayNanos, 0, MAX_BACKLOG_AGE_NANOS / 2.0);
+        unexplainedNanos += LOAD_SMOOTHING
+                / 4
+                * (storeSumNanos / (completionCount + 1) - (double) queueDelayNanos - unexplainedNanos);
+        double networkNanos = Math.clamp(unexplainedNanos, 0, MAX_NETWORK_DELAY_NANOS);
         double queueNanos = TARGET_LATENCY_NANOS * (1 + Math.min(1, baseCutoff) / 2)
                 + Math.min(networkNanos, 2.0 * TARGET_LATENCY_NANOS);
         // Halving the queue leaves a deferred stage all the CPU that it can use. A shorter one would leave it idle.

@@ -52,7 +52,7 @@ public final class SenderAdmission {
     private static final double MAX_WAIT_SECONDS = 900;
 
     private static final int MAX_CONSECUTIVE_REFUSAL_COUNT = 20;
-    private static final int REFUSALS_PER_CLOSE = 10;
+    private static final int REFUSALS_PER_CLOSE = 6;
     private static final int MIN_FAIR_SHARE = 8;
 
     /** From this share of the connection limit, slow connections close and senders are held to their fair share. */
@@ -229,7 +229,9 @@ public final class SenderAdmission {
         public boolean countOverloadRefusal() {
             synchronized (SenderAdmission.this) {
                 // A stalled node admits nothing, and will need its connections afterwards.
-                boolean isExcess = ++refusalCountSinceClose >= REFUSALS_PER_CLOSE && hasAdmittedSinceClose;
+                boolean isExcess = ++refusalCountSinceClose >= REFUSALS_PER_CLOSE
+                        && hasAdmittedSinceClose
+                        && connectionCount > source.getWindowSize();
                 if (isExcess) {
                     refusalCountSinceClose = 0;
                     hasAdmittedSinceClose = false;

@@ -9,7 +9,7 @@ public enum SenderClass {
     UNKNOWN(1),
     /** Has too few ham verdicts to be good, or has returned after a refusal as a mail queue does. */
     PROBATIONARY(1.25),
-    /** Far above the others, so that a stall of a second in a storm refuses no good sender. */
+    /** Far above the others, so that a short stall in a storm refuses no good sender. */
     GOOD(2),
     /** A configured relay or an allowed range; exempt from reputation and fair shares. */
     TRUSTED(2.5);

@@ -25,7 +25,7 @@ import java.util.List;
 final class MailCluster {
     static final int MACHINE_COUNT = 3;
 
-    /** The shares of a message's cost. */
+    /** The event loop's share of a message's cost. Scoring has what the index leaves. */
     static final double RECEIVE_SHARE = 0.25;
 
     private static final double INDEX_SHARE = 0.3;
@@ -36,7 +36,11 @@ final class MailCluster {
     final SimulatedCluster<Node> machines;
     final Simulation simulation;
 
-    MailCluster() {
+    /** Multiplies all CPU costs. Slower nodes shorten a test, but their few connections vary more. */
+    final int costFactor;
+
+    MailCluster(int costFactor) {
+        this.costFactor = costFactor;
         ClusterMap map = SimulatedCluster.createMap(MACHINE_COUNT);
         machines = new SimulatedCluster<>(1, MACHINE_COUNT, environment -> startNode(environment, map));
         simulation = machines.getSimulation();

@@ -14,21 +14,19 @@ import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Open-loop senders of a {@link MailCluster}, with the connections of the benchmark's mixes. Each mix multiplies the
- * measured CPU costs by a factor, which shortens the tests.
+ * Open-loop senders of a {@link MailCluster}, with the connections of the benchmark's mixes. The CPU costs are measured
+ * ones.
  */
 final class SimulatedSenders {
     enum Mix {
-        INBOUND(0.974, 6),
-        LEGITIMATE(0, 6),
-        SPAM(1, 6),
-        CORPUS(0, 2);
+        INBOUND(0.974),
+        LEGITIMATE(0),
+        SPAM(1),
+        CORPUS(0);
 
         private final double spamConnectionShare;
-        private final int costFactor;
 
-        Mix(double spamConnectionShare, int costFactor) {
-            this.costFactor = costFactor;
+        Mix(double spamConnectionShare) {
             this.spamConnectionShare = spamConnectionShare;
         }
     }
@@ -41,15 +39,6 @@ final class SimulatedSenders {
     private static final double MESSAGE_GAP_SECONDS = 0.1;
     private static final double MISSED_SPAM_SHARE = 0.13;
     private static final Duration ROUND_TRIP = Duration.ofMillis(2);
-
-    /** The messages per second that the cluster's CPUs allow, with indexing. */
-    static final double CORPUS_PEAK =
-            MailCluster.MACHINE_COUNT * 1e6 / Mix.CORPUS.costFactor / (LEGITIMATE_MICROS + COMMAND_MICROS);
-
-    static final double INBOUND_PEAK = MailCluster.MACHINE_COUNT
-            * 2e6
-            / Mix.INBOUND.costFactor
-            / (LEGITIMATE_MICROS + SPAM_MICROS + ACCEPT_MICROS + 4 * COMMAND_MICROS + 0.22 * HANDSHAKE_MICROS);
 
     private final MailCluster cluster;
     private final Mix mix;
@@ -70,6 +59,14 @@ final class SimulatedSenders {
         this.random = cluster.simulation.getRandom().split();
         setRate(messagesPerSecond);
         scheduleArrival();
+    }
+
+    /** Returns the messages per second that the CPUs of {@code cluster} allow, with indexing. */
+    static double computePeak(MailCluster cluster, Mix mix) {
+        double legitimateMicros = LEGITIMATE_MICROS + COMMAND_MICROS;
+        double spamMicros = SPAM_MICROS + ACCEPT_MICROS + 3 * COMMAND_MICROS + 0.22 * HANDSHAKE_MICROS;
+        double meanMicros = mix == Mix.CORPUS ? legitimateMicros : (legitimateMicros + spamMicros) / 2;
+        return MailCluster.MACHINE_COUNT * 1e6 / cluster.costFactor / meanMicros;
     }
 
     void setRate(double newMessagesPerSecond) {
@@ -167,18 +164,19 @@ final class SimulatedSenders {
             waitingCount--;
             sendCommand((int) (MailCluster.RECEIVE_SHARE * costMicros), () -> {
                 granted.recordCommit();
-                var _ = upload.commit(List.of(key), mix.costFactor * costMicros).thenRun(() -> {
-                    acceptedCount++;
-                    acceptedSpamCount += isSpam ? 1 : 0;
-                    node.registry().recordVerdict(address, isSpam && random.nextDouble() > MISSED_SPAM_SHARE);
-                    resume();
-                });
+                var _ = upload.commit(List.of(key), cluster.costFactor * costMicros)
+                        .thenRun(() -> {
+                            acceptedCount++;
+                            acceptedSpamCount += isSpam ? 1 : 0;
+                            node.registry().recordVerdict(address, isSpam && random.nextDouble() > MISSED_SPAM_SHARE);
+                            resume();
+                        });
             });
         }
 
         private void sendCommand(int costMicros, Runnable action) {
             node.environment().getEventLoop().schedule(ROUND_TRIP.toNanos(), () -> {
-                SimulatedProcess.consumeCpu(node.environment(), 1000L * mix.costFactor * costMicros);
+                SimulatedProcess.consumeCpu(node.environment(), 1000L * cluster.costFactor * costMicros);
                 action.run();
             });
         }

@@ -1,0 +1,95 @@
+package io.stageflow.mail.sender;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stageflow.mail.sender.SimulatedSenders.Mix;
+import java.time.Duration;
+import java.util.DoubleSummaryStatistics;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Admission, sender priority, linger and deferral together, on a {@link MailCluster}. */
+class ClosedLoopTest {
+    private static final String SCORED = "stage_processed_items";
+    private static final String DELIVERED = "source_delivered_requests";
+
+    /** The delays apply to each frame between nodes, so a round trip takes twice as long. */
+    @ParameterizedTest
+    @CsvSource({"0, 200", "0, 400", "70, 0", "200, 0"})
+    void servesOneAddressThroughACongestedNetwork(int delayMillis, int maxJitterMillis) {
+        MailCluster cluster = new MailCluster(6);
+        double peak = SimulatedSenders.computePeak(cluster, Mix.INBOUND);
+        cluster.machines
+                .listMachines()
+                .forEach(machine -> cluster.machines
+                        .getNetwork()
+                        .setNodeDelay(machine.getNodeId(), Duration.ofMillis(delayMillis / 2)));
+        if (maxJitterMillis > 0) {
+            cluster.machines.getNetwork().setReordering(1, Duration.ofMillis(maxJitterMillis));
+        }
+        new SimulatedSenders(cluster, Mix.INBOUND, 10 * peak).hasOneAddress = true;
+        cluster.measureRate(DELIVERED, 10);
+        assertThat(cluster.measureRate(DELIVERED, 10)).isGreaterThan(0.8 * peak);
+    }
+
+    @Test
+    void acceptsOtherMailDuringAFlood() {
+        MailCluster cluster = new MailCluster(6);
+        double peak = SimulatedSenders.computePeak(cluster, Mix.INBOUND);
+        SimulatedSenders ordinary = new SimulatedSenders(cluster, Mix.LEGITIMATE, peak / 4);
+        ordinary.measureAcceptedShare(30);
+        new SimulatedSenders(cluster, Mix.INBOUND, 9.5 * peak).isFlood = true;
+        assertThat(ordinary.measureAcceptedShare(30)).isGreaterThan(0.99);
+    }
+
+    @Test
+    void acceptsLegitimateMailDuringAStorm() {
+        MailCluster cluster = new MailCluster(2);
+        double peak = SimulatedSenders.computePeak(cluster, Mix.INBOUND);
+        SimulatedSenders legitimate = new SimulatedSenders(cluster, Mix.LEGITIMATE, peak / 2);
+        assertThat(legitimate.measureAcceptedShare(20)).isEqualTo(1);
+        var _ = new SimulatedSenders(cluster, Mix.SPAM, 9.5 * peak);
+        assertThat(legitimate.measureAcceptedShare(10)).isGreaterThan(0.99);
+        assertThat(cluster.measureRate(DELIVERED, 5)).isGreaterThan(0.8 * peak);
+    }
+
+    @Test
+    void prefersLegitimateMailInASurgeAndIndexesItAfterwards() {
+        MailCluster cluster = new MailCluster(6);
+        double peak = SimulatedSenders.computePeak(cluster, Mix.INBOUND);
+        SimulatedSenders senders = new SimulatedSenders(cluster, Mix.INBOUND, peak / 2);
+        senders.measureAcceptedShare(15);
+        senders.setRate(10 * peak);
+        senders.measureAcceptedShare(15);
+        assertThat(senders.acceptedCount / 15.0).isGreaterThan(0.8 * peak);
+        assertThat(senders.acceptedSpamCount).isLessThan(senders.acceptedCount / 10);
+        senders.setRate(peak / 2);
+        senders.measureAcceptedShare(4);
+        assertThat(senders.measureAcceptedShare(15)).isGreaterThan(0.99);
+        assertThat(cluster.machines.readMetric("deferred_backlog_age_seconds")).allMatch(seconds -> seconds < 5);
+    }
+
+    @Test
+    void settlesWithinASecondOfEachStepOfASquareWave() {
+        MailCluster cluster = new MailCluster(2);
+        double peak = SimulatedSenders.computePeak(cluster, Mix.CORPUS);
+        SimulatedSenders senders = new SimulatedSenders(cluster, Mix.CORPUS, peak);
+        senders.measureAcceptedShare(5);
+        for (int cycle = 0; cycle < 3; cycle++) {
+            senders.setRate(peak / 2);
+            senders.measureAcceptedShare(15);
+            senders.setRate(10 * peak);
+            senders.measureAcceptedShare(1);
+            DoubleSummaryStatistics goodput = IntStream.range(0, 14)
+                    .mapToDouble(_ -> cluster.measureRate(SCORED, 1))
+                    .summaryStatistics();
+            assertThat(goodput.getMin())
+                    .isGreaterThan(0.9 * goodput.getAverage())
+                    .isGreaterThan(1.25 * peak);
+            assertThat(cluster.machines.readMetric("source_oldest_undelivered_seconds"))
+                    .allMatch(seconds -> seconds < 3);
+        }
+    }
+}
