@@ -265,6 +265,8 @@ Most of that is the append interval. In a profile of one of 40 machines at their
 
 The peak still falls. Forty machines reached 345 messages/s per core as one cluster, and 406 to 471 as four clusters of 10: 79% of
 their mean. At equal load the cost differs less, by about 5% at 173 messages/s, interpolated between a tenth and half of peak.
+A later build (b05992b) reached 380 against 418 to 522, or 80%. At that peak one of the 40 machines refused half of its mail while
+most refused none, so the slowest machine seems to set the limit. That phase also lost 2% of its IMAP sessions, for an unknown reason.
 
 ### The spool, measured and deleted
 

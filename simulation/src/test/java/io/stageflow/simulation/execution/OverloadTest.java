@@ -45,6 +45,16 @@ class OverloadTest {
         }
     }
 
+    /** Deliveries complete in rounds, of which 2 s hold a whole number. */
+    @Test
+    void holdsGoodputAtTenfoldLoadWithDefaultRound() {
+        LoadFixture fixture = createFixture(3);
+        fixture.runLoad(30 * NODE_CAPACITY, 2);
+        LoadFixture.Period period = fixture.runLoad(30 * NODE_CAPACITY, 2);
+        assertThat(period.goodput).isGreaterThan(0.9 * 3 * NODE_CAPACITY);
+        assertThat(computePercentile(period.deliveryMillis, 0.99)).isLessThan(2000);
+    }
+
     @Test
     void slowNodeCostsItsOwnShare() {
         LoadFixture fixture = createFixture(6);
@@ -105,11 +115,11 @@ class OverloadTest {
     void stageThatWaitsGetsEnoughConcurrency() {
         LoadFixture fixture =
                 new LoadFixture(3, true, (environment, _) -> SimulatedProcess.blockTask(environment, 200_000_000));
+        fixture.shortenRounds();
         fixture.runLoad(1500, 5);
         LoadFixture.Period period = fixture.runLoad(1500, 4);
         assertThat(period.getAdmittedShare(_ -> true)).isGreaterThan(0.99);
-        // The stage takes 200 ms, and the delivery lingers for up to 450 ms.
-        assertThat(computePercentile(period.deliveryMillis, 0.99)).isLessThan(800);
+        assertThat(computePercentile(period.deliveryMillis, 0.99)).isLessThan(500);
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.stageflow.simulation.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stageflow.control.ControlSettings;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -82,6 +83,49 @@ class RelayTest {
 
         assertThat(fixture.cluster.sumMetric("takeover_passes")).isPositive();
         assertThat(fixture.undeliveredAcknowledgmentNanos).isEmpty();
+    }
+
+    @Test
+    void defaultRoundKeepsTheFailoverLimitWithAPausedRelayAndWriter() {
+        useDefaultRound();
+        fixture.entryNodeCount = CLUSTER_SIZE;
+        fixture.runLoad(RATE, 2);
+        List<Integer> requestIds = List.copyOf(fixture.undeliveredAcknowledgmentNanos.keySet());
+        fixture.entryNodeCount = FAULTY_NODE_ID;
+        fixture.cluster.getMachine(FAULTY_NODE_ID).pause();
+        assertThat(Collections.max(fixture.runLoad(RATE, 3).deliveryMillis)).isLessThan(3000);
+        assertThat(fixture.undeliveredAcknowledgmentNanos.keySet()).doesNotContainAnyElementsOf(requestIds);
+    }
+
+    @Test
+    void defaultRoundKeepsTheDeliveryBudgetWithClockSkew() {
+        useDefaultRound();
+        fixture.cluster
+                .listMachines()
+                .forEach(machine -> machine.shiftWallClock(Duration.ofMillis(1037L * machine.getNodeId())));
+        assertThat(Collections.max(fixture.runLoad(RATE, 4).deliveryMillis)).isLessThan(2000);
+        assertThat(fixture.sumMetric("delivery_hop_retries", _ -> true)).isZero();
+    }
+
+    @Test
+    void defaultRoundKeepsTheDeliveryBudgetBesideAnUnavailablePartition() {
+        useDefaultRound();
+        fixture.keys = () -> "key" + fixture.simulation.getRandom().nextInt(10_000);
+        fixture.map
+                .listCopysets(FAULTY_NODE_ID)
+                .getFirst()
+                .nodeIds()
+                .subList(0, 2)
+                .forEach(nodeId -> fixture.cluster.getMachine(nodeId).cutPower());
+        fixture.runLoad(RATE, 2);
+        assertThat(LoadFixture.computePercentile(fixture.runLoad(RATE, 3).deliveryMillis, 0.99))
+                .isLessThan(2000);
+    }
+
+    private void useDefaultRound() {
+        fixture.cluster
+                .listRunningNodes()
+                .forEach(node -> node.getDeliveryForwarder().setMaxRound(ControlSettings.MAX_ROUND));
     }
 
     @Test

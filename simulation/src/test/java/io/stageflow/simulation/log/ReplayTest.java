@@ -220,8 +220,6 @@ class ReplayTest {
                 .isGreaterThanOrEqualTo(expectedIds.size());
 
         lostIds.forEach(nodeId -> cluster.machines.getMachine(nodeId).kill());
-        // A relay holds the writer's last batch until its request to the partition times out.
-        cluster.simulation.advanceTime(Duration.ofSeconds(30));
         memberIds.forEach(nodeId -> cluster.machines.getMachine(nodeId).start());
         cluster.clientNodeId = memberIds.getFirst();
         lostIds.forEach(cluster::declareLost);
