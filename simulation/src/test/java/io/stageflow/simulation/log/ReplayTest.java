@@ -315,11 +315,19 @@ class ReplayTest {
                         .toList());
 
         List<StreamGaps> gaps = LostItemFinder.decodeGaps(cluster.runCall(node -> node.listLostItems(partitionId, 1)));
+        cluster.waitUntil(() -> cluster.findFailure(ClusterNode::listStreamGaps).isEmpty());
+        List<StreamGaps> streamGaps = cluster.runCall(ClusterNode::listStreamGaps);
         for (Element element : applied) {
             MessageId messageId = MessageId.fromReference(element.reference());
-            assertThat(gaps.stream()
-                            .anyMatch(stream -> stream.streamId().equals(messageId.streamId())
-                                    && stream.sequences().contains(messageId.sequence())))
+            // list-lost also prints the open range after the last sequence that a surviving node knows.
+            boolean isInOpenRange = streamGaps.stream()
+                    .anyMatch(stream -> stream.streamId().equals(messageId.streamId())
+                            && messageId.sequence()
+                                    >= stream.sequences().listRanges().getLast().start());
+            assertThat(isInOpenRange
+                            || gaps.stream()
+                                    .anyMatch(stream -> stream.streamId().equals(messageId.streamId())
+                                            && stream.sequences().contains(messageId.sequence())))
                     .as("messageId=%s is in a gap", messageId)
                     .isEqualTo(!actualIds.contains(element.requestId()));
         }
