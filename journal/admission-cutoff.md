@@ -84,10 +84,15 @@ and peer selection, so this is not the gain of admission alone.
 At peak, the release refused 2-4% of the mail with 93% of the CPU busy. The cutoff refused none at 97%, and up to 6% on
 half-core nodes and separate machines.
 
+On eight separate machines, an 8-minute `bad-day` had 85-128% of the first peak in each minute, and reached the index cap after
+about four. With a 400 ms round trip between three machines, a surge kept 1,440-1,570 messages/s against an assumed peak of 1,800.
+
 ## Open
 
 - Tail latency under overload is worse than the release's. IMAP commands share the event loop with SMTP, without a priority.
 - Only about a third of the seconds of an `inbound` surge are within 10% of the mean. While good senders just fill a node, the base moves
   between two classes about every 14 s.
 - In a simulated storm, one second at 55% speed followed by 80% speed refuses a fifth of good mail for some seconds.
+- At the cap, the index of those eight machines still fell behind slowly. At 1.5 times the cap a node admits nothing until it has
+  caught up; no run with the final rules was that long.
 - A simulated delay of 400 ms each way gave 64% of peak.

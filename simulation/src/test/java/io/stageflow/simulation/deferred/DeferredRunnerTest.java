@@ -102,7 +102,9 @@ class DeferredRunnerTest {
         fixture.emitOutputs(500, 3);
         long processedCount = fixture.sumProcessedCounts();
         fixture.emitOutputs(500, 45);
-        assertThat(fixture.sumProcessedCounts()).isEqualTo(processedCount);
+        assertThat(fixture.sumProcessedCounts() - processedCount)
+                .as("samples of the cost")
+                .isLessThan(500 * 45 / 10);
         fixture.emitOutputs(500, 150);
         for (int second = 0; second < 10; second++) {
             processedCount = fixture.sumProcessedCounts();

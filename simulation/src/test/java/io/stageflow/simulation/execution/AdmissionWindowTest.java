@@ -47,6 +47,16 @@ class AdmissionWindowTest {
         assertThat(source.getLoad()).isZero();
     }
 
+    @Test
+    void doesNotTakeTheCompletionsOfOneRoundForItsRate() {
+        LoadFixture fixture = new LoadFixture(20, false, (_, _) -> {});
+        fixture.entryNodeCount = 1;
+        fixture.runLoad(2000, 3);
+        assertThat(fixture.cluster.getNode(0).getSource().getWindowSize())
+                .as("about 100 ms of 2,000 requests/s")
+                .isBetween(125, 250);
+    }
+
     private static LoadFixture createFixture(int nodeCount) {
         LoadFixture fixture = new LoadFixture(
                 nodeCount,
