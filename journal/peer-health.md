@@ -43,6 +43,10 @@ machines' network tunnel runs on the same core. Its idle time was 0-7% per machi
 With half-speed nodes, the nodes used 5.07 of their 6 cores in the control and 5.29 with the table, refusing 0.07% of the attempts.
 The half-speed nodes sent 13-88% of their scoring away, against none, and three of the four led no partition.
 
+With admission by one cutoff, group C with half-speed nodes reached 3,141 and 2,852/s on 5.2 cores, but refused 7% of the attempts,
+nearly all spam. That misses the target of 90% before any refusal. In the second run, two such nodes led nothing, sent 90% of their
+scoring away and indexed little. What remains, such as SMTP, TLS, compression, IMAP and applying entries, does not move.
+
 ## Two slow members of a copyset
 
 `bad-day` for 50 s on 16 machines at 70,000 messages/s, with two nodes at 10% of a core. One run each; the first ran on other machines.
@@ -52,7 +56,11 @@ The half-speed nodes sent 13-88% of their scoring away, against none, and three 
 | None | 19.0 s | Up to 11 s | 2.1 s | 15.1 s |
 | The table, and one delivery path | 15.4 s | Up to 6 s | 1.3 s | 13.6 s |
 | Nice 19 for nonessential threads, and admission by one cutoff | 11.6 s | Up to 3 s | 1.5 s | 9.4 s |
-ROWS
+| A slow node ignores gossip | 8.9 s | Up to 3 s | 1.2 s | 8.8 s |
+| It abandons its index ranges; other changes of that time | 9.5 s | Not recorded | 1.1 s | 11.5 s |
+
+The generator lagged by 0.8-2.4 s at p99, so these runs are invalid as benchmarks. IMAP p99 misses its 250 ms: a query on a
+partition with two slow members needs one of them.
 
 - In the second row, each slow node still accepted 600-800 messages in its first 10 s, which was all of its CPU.
 - The event loop had 37-44% of a slow node, and that node's own IMAP sessions 25%. With the nice values it had 66%, and they 6%.
@@ -69,3 +77,8 @@ loop's next iteration, which lasted up to 1.5 s.
 - Under uniform overload on three nodes, one node ended up leading every partition. Admission regulates the delay, which then varies
   from 5 to 30 ms without meaning. An overloaded node reports at least 20 ms.
 - One pause of 400 ms moved a leader, because the mean delay takes 1.2 s to decay. Ticks in which it falls quickly no longer count.
+- **Nice 19 for a slow node's IMAP sessions**, which the last three rows above include, failed `stragglers`: 52 sampled deliveries
+  that were read through that node timed out. A cold `carabao-day` failed too, on timeouts there even after its recovery. Sessions now keep
+  their priority. Two runs then had no timeout from the CPU fault, against eight in a control. The timeouts after the recovery were not
+  traced. Threads that inherited nice 19 were not restored, which is a possible cause and is fixed.
+- With a margin of 10 ms, about half of the reads of freshly written chunks were remote. Reads have 50 ms again; the effect was not measured.

@@ -10,10 +10,13 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -58,8 +61,10 @@ public final class ThreadPriorities {
                                     ValueLayout.JAVA_INT)));
 
     final boolean canRestorePriorities;
-    /** The original nice values of the threads that were seen during the current shortage. */
-    private final Map<Integer, Integer> niceValuesByThreadId = new HashMap<>();
+    /** The original nice values by thread name, because a new thread can inherit a lowered one from its creator. */
+    private final Map<String, Integer> niceValuesByName = new HashMap<>();
+    /** The threads that were seen during the current shortage. */
+    private final Set<Integer> seenThreadIds = new HashSet<>();
 
     ThreadPriorities() {
         canRestorePriorities = CompletableFuture.supplyAsync(
@@ -71,27 +76,22 @@ public final class ThreadPriorities {
 
     void updatePriorities(boolean lacksCpu) {
         if (lacksCpu) {
-            listThreadIds().stream()
-                    .filter(threadId -> !niceValuesByThreadId.containsKey(threadId))
-                    .forEach(this::lowerPriority);
-        } else if (!niceValuesByThreadId.isEmpty()) {
-            // The id of a thread that has ended may belong to another process by now.
-            niceValuesByThreadId.keySet().retainAll(listThreadIds());
-            niceValuesByThreadId.forEach((threadId, value) -> setter.setPriority(PRIO_PROCESS, threadId, value));
-            niceValuesByThreadId.clear();
+            listThreadIds().stream().filter(seenThreadIds::add).forEach(threadId -> updatePriority(threadId, true));
+        } else if (!seenThreadIds.isEmpty()) {
+            seenThreadIds.clear();
+            listThreadIds().forEach(threadId -> updatePriority(threadId, false));
         }
     }
 
-    private void lowerPriority(int threadId) {
+    private void updatePriority(int threadId, boolean lacksCpu) {
         try {
             String status =
                     Files.readString(Path.of("/proc/self/task/" + threadId + "/stat"), StandardCharsets.ISO_8859_1);
-            niceValuesByThreadId.put(threadId, parseNiceValue(status));
-            if ((canRestorePriorities ? NONESSENTIAL_THREADS : COMPILER_THREADS)
-                    .matcher(status)
-                    .find()) {
-                setter.setPriority(
-                        PRIO_PROCESS, threadId, canRestorePriorities ? MAX_NICE_VALUE : PERMANENT_NICE_VALUE);
+            Matcher name = (canRestorePriorities ? NONESSENTIAL_THREADS : COMPILER_THREADS).matcher(status);
+            if (name.find()) {
+                int originalValue = niceValuesByName.merge(name.group(), parseNiceValue(status), Math::min);
+                int loweredValue = canRestorePriorities ? MAX_NICE_VALUE : PERMANENT_NICE_VALUE;
+                setter.setPriority(PRIO_PROCESS, threadId, lacksCpu ? loweredValue : originalValue);
             }
         } catch (IOException exception) {
             LOGGER.debug("threadId={} ended while its status was read: {}", threadId, exception.toString());

@@ -18,14 +18,21 @@ class ThreadPrioritiesTest {
         Callable<Integer> readNiceValue =
                 () -> ThreadPriorities.parseNiceValue(Files.readString(Path.of("/proc/thread-self/stat")));
         try (ExecutorService executor = Executors.newSingleThreadExecutor(
-                Thread.ofPlatform().name("worker-low").factory())) {
+                        Thread.ofPlatform().name("worker-low").factory());
+                ExecutorService childExecutor = Executors.newSingleThreadExecutor(
+                        Thread.ofPlatform().name("worker-low").factory())) {
             int niceValue = executor.submit(readNiceValue).get();
 
             priorities.updatePriorities(true);
             assertThat(executor.submit(readNiceValue).get()).isEqualTo(19);
             assertThat(readNiceValue.call()).isEqualTo(niceValue);
 
+            assertThat(executor.submit(() -> childExecutor.submit(readNiceValue).get())
+                            .get())
+                    .isEqualTo(19);
+
             priorities.updatePriorities(false);
+            assertThat(childExecutor.submit(readNiceValue).get()).isEqualTo(niceValue);
             assertThat(executor.submit(readNiceValue).get()).isEqualTo(niceValue);
         }
     }
