@@ -6,7 +6,7 @@ worked with swaks, smtplib and imaplib.
 
 ## Against commit be82753
 
-[Alternating runs](../docs/performance.md#peak), one pair per machine. Each cell is messages/s and CPU µs per message. The
+Alternating runs (`docs/performance.md` at 1be3fb0), one pair per machine. Each cell is messages/s and CPU µs per message. The
 baseline never used all its CPU, so the ratio of CPU per message is the fairer one.
 
 | Machine | `corpus`, baseline | `corpus` | `inbound`, baseline | `inbound` | Postfix + Dovecot, µs |
@@ -60,5 +60,5 @@ Both commits left about one core in five idle, mostly while the index backlog dr
 ## Bad day
 
 One baseline run on an 8-core host, with 10 nodes of half a core and one of them slow: peak 387/s, and 328 to 797/s per
-minute until the disk filled in the tenth. The [later runs](../docs/performance.md#bad-day) were on other hosts, whose
+minute until the disk filled in the tenth. The later runs (`docs/performance.md` at 1be3fb0) were on other hosts, whose
 speed differs by up to 2x, so they give no ratio.

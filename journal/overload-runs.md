@@ -63,7 +63,7 @@ kernel's refusal cost. `corpus` lost to [refusals at MAIL](smtp-refusal.md), [sm
 
 ## Runs on the way to the current figures
 
-Three one-core nodes, one run each. [Performance](../docs/performance.md#overload) has the final runs.
+Three one-core nodes, one run each. Performance (`docs/performance.md` at 1be3fb0) has the final runs.
 
 | Scenario | Commit | Peak/s | Before the cap | At the cap | Acknowledgment p99, ms | Other |
 |---|---|---|---|---|---|---|

@@ -63,7 +63,7 @@ Cost follows bytes, and refusal takes 12% of the CPU, so no tuning reaches 80% o
 time at the cap was gone, a run had 60% in messages and 101% in bytes. The promise counts messages. Since `56c7de7`, the lower
 classes therefore keep up to 0.96 messages per good one while good senders alone exceed capacity. The accepted mean size stays
 just above the offered one. This is a trade-off and no gain in efficiency: the node defers more legitimate mail, so the old order
-remains as `smtp.strict_sender_priority`. [Performance](../docs/performance.md#overload) has both.
+remains as `smtp.strict_sender_priority`. Performance (`docs/performance.md` at 1be3fb0) has both.
 
 | Option | Outcome |
 |---|---|

@@ -114,4 +114,4 @@ The next run was stopped after three more failures:
   operator now repeats such a declaration.
 - A slow disk of 4 s stretched one start to 263 s, because a task is atomic. The slowdown now also ends within a task.
 
-With these changes, 85,500 seeds passed on `0cbe640`.
+With these changes, 100,000 seeds passed on `0cbe640`.
