@@ -58,6 +58,7 @@ scoring away and indexed little. What remains, such as SMTP, TLS, compression, I
 | Nice 19 for nonessential threads, and admission by one cutoff | 11.6 s | Up to 3 s | 1.5 s | 9.4 s |
 | A slow node ignores gossip | 8.9 s | Up to 3 s | 1.2 s | 8.8 s |
 | It abandons its index ranges; other changes of that time | 9.5 s | Not recorded | 1.1 s | 11.5 s |
+| IMAP sessions keep their priority; on the machines of the first row | 10.2 s | Not recorded | 1.3 s | 17.2 s |
 
 The generator lagged by 0.8-2.4 s at p99, so these runs are invalid as benchmarks. IMAP p99 misses its 250 ms: a query on a
 partition with two slow members needs one of them.
@@ -77,7 +78,7 @@ loop's next iteration, which lasted up to 1.5 s.
 - Under uniform overload on three nodes, one node ended up leading every partition. Admission regulates the delay, which then varies
   from 5 to 30 ms without meaning. An overloaded node reports at least 20 ms.
 - One pause of 400 ms moved a leader, because the mean delay takes 1.2 s to decay. Ticks in which it falls quickly no longer count.
-- **Nice 19 for a slow node's IMAP sessions**, which the last three rows above include, failed `stragglers`: 52 sampled deliveries
+- **Nice 19 for a slow node's IMAP sessions**, which rows three to five above include, failed `stragglers`: 52 sampled deliveries
   that were read through that node timed out. A cold `carabao-day` failed too, on timeouts there even after its recovery. Sessions now keep
   their priority. Two runs then had no timeout from the CPU fault, against eight in a control. The timeouts after the recovery were not
   traced. Threads that inherited nice 19 were not restored, which is a possible cause and is fixed.
