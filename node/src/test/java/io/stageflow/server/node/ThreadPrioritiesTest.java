@@ -5,18 +5,40 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
 
 class ThreadPrioritiesTest {
+    private final Callable<Integer> readNiceValue =
+            () -> ThreadPriorities.parseNiceValue(Files.readString(Path.of("/proc/thread-self/stat")));
+
+    @Test
+    void keepsThePriorityOfClientSessionsAndTheirQueries() throws Exception {
+        ThreadPriorities priorities = new ThreadPriorities();
+        assumeTrue(priorities.canRestorePriorities, "RLIMIT_NICE is below 20");
+        for (Thread.Builder builder : List.of(
+                Thread.ofVirtual(),
+                Thread.ofPlatform().name("index-query"),
+                Thread.ofPlatform().name("log-read"))) {
+            try (ExecutorService executor = Executors.newSingleThreadExecutor(builder.factory())) {
+                int niceValue = executor.submit(readNiceValue).get();
+
+                priorities.updatePriorities(true);
+
+                assertThat(executor.submit(readNiceValue).get()).isEqualTo(niceValue);
+            } finally {
+                priorities.updatePriorities(false);
+            }
+        }
+    }
+
     @Test
     void lowersOnlyNonessentialThreadsAndRestoresThem() throws Exception {
         ThreadPriorities priorities = new ThreadPriorities();
         assumeTrue(priorities.canRestorePriorities, "RLIMIT_NICE is below 20");
-        Callable<Integer> readNiceValue =
-                () -> ThreadPriorities.parseNiceValue(Files.readString(Path.of("/proc/thread-self/stat")));
         try (ExecutorService executor = Executors.newSingleThreadExecutor(
                         Thread.ofPlatform().name("worker-low").factory());
                 ExecutorService childExecutor = Executors.newSingleThreadExecutor(
