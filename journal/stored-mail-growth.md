@@ -41,6 +41,20 @@ timed from the return of `restart-node`. The builds also differ by other changes
 That is a quarter of the disk's rate, not the half that was the target. The pause was not the main limit; the rest was not profiled.
 `bench repair --nodes 5` copied 33 MB/s at 80% of peak, for 0.4% of goodput, in one run. The target was 50.
 
+## More partitions by default
+
+All of 300 nodes hold mailboxes if the cluster has 204 partitions (`planned_node_count = 51`). Peaks of three one-core
+nodes, in messages/s; the two values of a pair are from one machine:
+
+| Partitions | Against 12 partitions | Idle CPU of a node (12 partitions: 4.3%) |
+|---|---|---|
+| 108 | 1,709 : 2,578; 2,110 : 1,914; 1,899 : 1,896; 465 : 1,927 | 4.2% |
+| 204 | 2,141 : 2,454; 1,830 : 1,922; 1,925 : 2,641; 426 : 1,927 | 4.7% |
+
+The runs with 465 and 426 were the last two on one machine, and their cause is not known. Even without them 204 partitions lost
+every pair, so the default stays. Splitting a partition would avoid the choice, but must divide its output sequences, index
+coverage and applied sequences. It is not built.
+
 ## Rolling upgrade
 
 The handshake accepts overlapping ranges of versions. Five nodes under the history check were restarted one by one into a build that
