@@ -1,0 +1,100 @@
+# Journal
+
+One file per design decision, with the options tried, their figures and the failures. Figures are those of the code at the
+time; [the manual](../README.md#documentation) describes the present product.
+
+## Overload control
+
+- [One priority cutoff](admission-cutoff.md)
+- [Admission window](admission-window.md)
+- [Whose mail is refused](sender-admission.md)
+- [Refusing and accepting SMTP connections cheaply](smtp-refusal.md)
+- [Scheduling and deferring the index](deferred-scheduling.md)
+- [Controllers against fixed values](stage-controllers.md)
+- [When a hop flushes](linger.md)
+- [Timeouts, hedges and retries](retries.md)
+
+## Slow nodes
+
+- [One table of peer health](peer-health.md)
+- [Deciding that a leader is slow](leadership-transfer.md)
+- [Two slow members of one partition](cpu-starved-nodes.md)
+- [Reading from two copies in proportion to their speed](replica-selection.md)
+
+## Graphs
+
+- [From one chain to any acyclic graph](general-graphs.md)
+- [A second application, and tracing](application-api.md)
+- [Changing a keyed stage, and exceptions in one](stage-versions.md)
+- [Deduplication and order](deduplication.md)
+
+## Cluster
+
+- [Fitting MicroRaft into one event loop and one log](raft-integration.md)
+- [Node identity and cluster creation](node-identity.md)
+- [Changing the cluster map](map-changes.md)
+- [Replay after a partition has lost two members](partition-replay.md)
+- [The transport between nodes](transport.md)
+- [Deliveries in a large cluster](delivery-relay.md)
+- [The admin API](admin-api.md)
+
+## Storage
+
+- [The cost of the message log](log-performance.md)
+- [Repair and restart of the message log](log-repair.md)
+- [Reclaiming space in the message log](log-reclamation.md)
+- [Compression of bodies](body-compression.md)
+- [Large bodies](large-bodies.md)
+- [What "safe to stop" and "in service" prove](storage-verification.md)
+- [Backup and restore](backup.md)
+- [Erasure, and work that grows with stored mail](stored-mail-growth.md)
+
+## Mailboxes and IMAP
+
+- [Mailbox layout and IMAP sessions](mailbox-layout.md)
+- [Applying a delivery](delivery-writes.md)
+- [UIDVALIDITY, folder names and imports](uid-validity.md)
+- [APPEND and import](appended-messages.md)
+- [IMAP memory, connections and CPU](imap-resources.md)
+- [The cost of FETCH](fetch-cost.md)
+- [The cost of a reader's session](reader-sessions.md)
+
+## Accounts and scoring
+
+- [Mail belongs to an account](account-identity.md)
+- [A user file for 40 million users](user-directory.md)
+- [Quotas, TLS and scanners on a real cluster](provider-features.md)
+- [MIME extraction and the signature scan](mime-extraction.md)
+- [Spam classifier](spam-classifier.md)
+
+## Search
+
+- [The index on Lucene](index-on-lucene.md)
+- [Inverting documents](index-inversion.md)
+- [Index trade-offs](index-trade-offs.md)
+- [Index damage and shared content](index-pages.md)
+- [Removing expunged mail from the index](index-expunges.md)
+- [Word boundaries in search](search-word-boundaries.md)
+
+## Capacity
+
+- [CPU per message](cpu-per-message.md)
+- [Threads, batch intervals and JVM options](threads-and-batches.md)
+- [JIT compiler options](jit-options.md)
+- [Memory, threads and idle CPU of a small node](small-nodes.md)
+- [What breaks first](scale-limits.md)
+
+## Measurement
+
+- [A benchmark that can fail](benchmark-verdicts.md)
+- [The load generator and the definition of peak](load-generator.md)
+- [Baseline](baseline.md)
+- [Overload scenarios after the redesign](overload-runs.md)
+- [What each mechanism is worth](ablation.md)
+- [Slow nodes and cluster size on separate machines](separate-machines.md)
+- [Comparing the example with Kafka](kafka-comparison.md)
+
+## Testing
+
+- [The fault simulation](simulation.md)
+- [Independent fault check](fault-check.md)
