@@ -29,3 +29,25 @@ No metric counts them, and the first release has to be measured too. The benchma
 subscription change. The first control was a second change of the same mailbox, which gave 227 µs per message on the
 release. That was a wrong guess: the second change finds the mailbox cached, so the difference also charged the reads that
 any first command has. The control is now the same change in mailboxes without mail.
+
+## Four deliveries that the probe did not see
+
+In a storm on 300 machines with the first release, 4 of 21,770 sampled deliveries were unseen for 40 s or more, three of them
+until the timeout of 60 s. Twelve nodes were stopped for 90 ms of every 100, and one was killed. **The cause is not established.**
+The four were not read back, and that probe did not record whether a poll failed or found the message absent.
+
+| Attempt to reproduce it: that release on 10 machines, one run each | Result |
+|---|---|
+| `carabao-day`: one node at 10% of its CPU, one killed | No probe timed out. The run was stopped during its read-back |
+| The original generator and faults, with a shorter warm-up: two stopped nodes, one killed | 602 samples in the storm, 24 of them on the stopped nodes. The slowest took 2.3 s. The read-back of one mailbox in 997 passed |
+
+| Hypothesis | Evidence |
+|---|---|
+| The mailboxes were large, and the probe fetched every header (the first guess) | Ruled out by calculation. The probe skips the busiest eighth of the 40 million mailboxes. The next one expects 2.8 of the run's 80.7 million messages |
+| Each generator polled only through its own node, which was down | Possible for one or two. The killed node was away for 27 s here (15 s, and 12 s to start), but at one sample per second few are pending at a kill. Here none was |
+| Its own node was too slow to answer | Possible, and not reproduced. Every hedged poll went to that same node, and a starved node's [greeting took up to 13 s](cpu-starved-nodes.md#reads-through-a-slow-node) |
+| The mailbox's partition had two faulty members, and its queries timed out | Possible, and not tested |
+| Delivery itself was late | Unlikely: the four writers reported nothing undelivered for more than 8.2 s |
+| The messages were lost | Not excluded for the three. At that rate, about 14 of the 98,956 deliveries that were read back would have been missing, and none was |
+
+A probe that times out now prints the result of its last poll, and its mailbox is always read back, so a loss would fail the run.

@@ -63,6 +63,16 @@ Its cost is that the deferred mail stays unindexed for the whole overload, durin
 At the cap, the second that a range waits to fill counted as pressure (1.03-1.09) and narrowed the window by up to 17%.
 Two seconds of intake are now exempt.
 
+## Searches during a long overload
+
+Six nodes, three of them at 0.4 cores, were offered 24,000 messages/s for 5 minutes, which left 795,000 deliveries unindexed.
+The IMAP p99 was 1.1 s, but 2 of 18,000 sessions failed, and the slowest command reached the client's timeout of 30 s. A second run
+logged the slow commands: 13 searches took over 10 s, and no other command over 3.7 s. In thread dumps, scanning searches
+waited for a batch of bodies (13 times) or for the next chunk of a large one (5 times), and none for memory.
+
+By calculation, the busiest mailbox had about 5,000 unindexed messages, and a scan has at most 32 reads in flight.
+**This is not fixed.** Untried: a larger read-ahead that includes chunks, and indexing a searched mailbox first.
+
 ## Priority at the cap
 
 At the cap, new outputs ran at the priority of scoring, in 2 ms tasks. Each task waited for the saturated event loop, so the

@@ -82,4 +82,6 @@ loop's next iteration, which lasted up to 1.5 s.
   that were read through that node timed out. A cold `carabao-day` failed too, on timeouts there even after its recovery. Sessions now keep
   their priority. Two runs then had no timeout from the CPU fault, against eight in a control. The timeouts after the recovery were not
   traced. Threads that inherited nice 19 were not restored, which is a possible cause and is fixed.
+  It also stalled a node that was only saturated. With one of six nodes at 0.25 cores and 400 messages/s offered to each, the IMAP p99 and maximum
+  were 4.5 and 30.5 s, and most sessions were runnable without a carrier thread. A later build with the fix had 0.5 and 1.2 s (same machines, one run each).
 - With a margin of 10 ms, about half of the reads of freshly written chunks were remote. Reads have 50 ms again; the effect was not measured.
