@@ -4,7 +4,6 @@ import io.stageflow.server.config.Json;
 import io.stageflow.server.config.PrivateFiles;
 import io.stageflow.server.config.UserError;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -12,11 +11,7 @@ import java.util.List;
 /** The content of {@code cluster.json}, on which outside tools depend. */
 public record ClusterFile(String domain, long mailboxCount, String imapPassword, List<Node> nodes) {
     /** One node process; the addresses are {@code host:port}. */
-    public record Node(int id, long pid, String smtp, String imap, String http, String dataDir) {
-        public URI createAdminUrl() {
-            return URI.create("http://" + http);
-        }
-    }
+    public record Node(int id, long pid, String smtp, String imap, String http, String dataDir) {}
 
     static Path getPath(Path directory) {
         return directory.resolve("cluster.json");

@@ -9,9 +9,11 @@ import io.stageflow.server.config.UserError;
 import io.stageflow.server.node.ApplicationLoader;
 import io.stageflow.server.node.ClusterSize;
 import io.stageflow.server.node.NodeProcess;
+import io.stageflow.server.node.NodeSettings;
 import io.stageflow.server.tls.Certificates;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -103,8 +105,7 @@ public final class LocalCluster {
 
     private void createCluster(ClusterFile cluster) throws IOException, InterruptedException {
         awaitNodes(cluster.nodes(), _ -> true);
-        try (AdminClient client =
-                new AdminClient(List.of(cluster.nodes().getFirst().createAdminUrl()), null)) {
+        try (AdminClient client = createClient(cluster.nodes().subList(0, 1))) {
             client.repeatRequest(ClusterSize.CREATION_PATH, ClusterSize.class, START_TIMEOUT, _ -> {});
         }
     }
@@ -150,6 +151,19 @@ public final class LocalCluster {
 
     public boolean isMailCluster() {
         return !readLayout().settings().containsKey(ApplicationLoader.JAR_KEY);
+    }
+
+    public AdminClient createClient(List<ClusterFile.Node> nodes) throws IOException {
+        return new AdminClient(nodes.stream().map(this::getAdminUrl).toList(), findCredentialsDirectory());
+    }
+
+    public URI getAdminUrl(ClusterFile.Node node) {
+        return URI.create((findCredentialsDirectory() == null ? "http://" : "https://") + node.http());
+    }
+
+    private @Nullable Path findCredentialsDirectory() {
+        String path = readLayout().settings().get(NodeSettings.CREDENTIALS_KEY);
+        return path == null ? null : directory.resolve(path);
     }
 
     private Path getLayoutPath() {
@@ -308,12 +322,12 @@ public final class LocalCluster {
 
     private void awaitNodes(List<ClusterFile.Node> nodes, Predicate<NodeStatus> condition)
             throws IOException, InterruptedException {
-        AdminClient client = new AdminClient(List.of(), null);
+        AdminClient client = createClient(nodes);
         Instant deadline = Instant.now().plus(START_TIMEOUT).plusSeconds(nodes.size());
         for (ClusterFile.Node node : nodes) {
             Path logFile = getNodePath(node.id(), ".log");
             while (true) {
-                Optional<NodeStatus> status = client.fetchStatus(node.createAdminUrl());
+                Optional<NodeStatus> status = client.fetchStatus(getAdminUrl(node));
                 if (status.filter(condition).isPresent()) {
                     break;
                 }

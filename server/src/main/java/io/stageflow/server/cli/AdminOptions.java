@@ -6,6 +6,7 @@ import io.stageflow.server.config.Json;
 import io.stageflow.server.config.Settings;
 import io.stageflow.server.config.UserError;
 import io.stageflow.server.local.ClusterFile;
+import io.stageflow.server.local.LocalCluster;
 import io.stageflow.server.node.NodeSettings;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -46,11 +47,8 @@ final class AdminOptions {
 
     AdminClient createClient() throws IOException {
         if (target.clusterDirectory != null) {
-            return new AdminClient(
-                    ClusterFile.readFile(target.clusterDirectory).nodes().stream()
-                            .map(ClusterFile.Node::createAdminUrl)
-                            .toList(),
-                    null);
+            return new LocalCluster(target.clusterDirectory)
+                    .createClient(ClusterFile.readFile(target.clusterDirectory).nodes());
         }
         if (target.configurationFile != null) {
             return createNodeClient(Settings.readFile(target.configurationFile));

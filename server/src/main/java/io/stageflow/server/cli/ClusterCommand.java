@@ -102,12 +102,13 @@ final class ClusterCommand {
         ClusterFile.Node first = cluster.nodes().getFirst();
         if (!localCluster.isMailCluster()) {
             System.out.printf(
-                    "The cluster is ready. Node 0: application %s, dashboard http://%s/%n", first.smtp(), first.http());
+                    "The cluster is ready. Node 0: application %s, dashboard %s/%n",
+                    first.smtp(), localCluster.getAdminUrl(first));
             return;
         }
         System.out.printf(
-                "The cluster is ready. Node 0: SMTP %s, IMAP %s, http://%s/%nAll addresses and the IMAP password are in %s%n",
-                first.smtp(), first.imap(), first.http(), option.directory.resolve("cluster.json"));
+                "The cluster is ready. Node 0: SMTP %s, IMAP %s, %s/%nAll addresses and the IMAP password are in %s%n",
+                first.smtp(), first.imap(), localCluster.getAdminUrl(first), option.directory.resolve("cluster.json"));
     }
 
     @Command(name = "restart-node", description = "Start a node again with whatever its data directory holds.")
