@@ -111,11 +111,11 @@ def check_replies(history: History, intervals: list[Interval]) -> Iterator[Findi
 
 
 def check_history(
-    history: History, intervals: list[Interval], loss_report: str
+    history: History, intervals: list[Interval], loss_report: str, replay_time: float = math.inf
 ) -> tuple[list[Finding], list[IntervalStatistics]]:
     losses = LossChecker(history, loss_report)
     findings = [*history.check_safety(losses.listed_deliveries, bool(loss_report)), *losses.check_losses()]
-    findings += check_sequences(history.sequences)
+    findings += check_sequences(history.sequences, replay_time)
     if intervals:
         findings += check_replies(history, intervals)
     times = [transaction.start or transaction.end for transaction in history.transactions.values()]
@@ -151,10 +151,12 @@ def main() -> None:
     parser.add_argument("history", type=Path, help="the output directory of record.py")
     parser.add_argument("--faults", type=Path, help="a JSON list of objects with the fields of Interval")
     parser.add_argument("--lost", type=Path, help="the output of `cluster list-lost`, after two losses in a copyset")
+    parser.add_argument("--replay-time", type=float, default=math.inf, help="when all nodes restarted on copies")
     options = parser.parse_args()
     intervals = [Interval(**fields) for fields in json.loads(options.faults.read_text())] if options.faults else []
     history = History(read_events(options.history))
-    findings, rows = check_history(history, intervals, options.lost.read_text() if options.lost else "")
+    loss_report = options.lost.read_text() if options.lost else ""
+    findings, rows = check_history(history, intervals, loss_report, options.replay_time)
     print_counts(history)
     print(TABLE_HEADER, *(row.format_row() for row in rows), sep="\n")
     evidence_by_rule: dict[str, list[str]] = defaultdict(list)

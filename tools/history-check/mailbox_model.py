@@ -1,5 +1,6 @@
 """Compares each snapshot of a single-writer mailbox with the state that its last command must produce."""
 
+import math
 from collections import Counter
 from collections.abc import Iterable, Iterator
 
@@ -10,6 +11,8 @@ from safety import Finding
 
 # The server chooses the UIDVALIDITY of a new folder.
 ANY_UID_VALIDITY = 0
+# The UIDs that a folder skips after its partition has replayed the message log.
+REPLAY_UID_GAP = 1 << 20
 
 
 def get_body(received_seconds: int) -> bytes:
@@ -30,6 +33,7 @@ class MailboxModel:
         self.messages: set[Message] = set()
         self.uid_validities = dict.fromkeys(FOLDERS, ANY_UID_VALIDITY)
         self.last_uids: dict[str, int] = {}
+        self.skipped_uid_count = 0
         # A new folder of such a name needs a greater value.
         self.retired_uid_validities: dict[str, int] = {}
         self.quota_bytes = 0
@@ -41,6 +45,11 @@ class MailboxModel:
     def add_messages(self, messages: list[Message]) -> None:
         self.messages.update(messages)
         self.last_uids.update((message.folder, message.uid) for message in sorted(messages))
+
+    def skip_uids(self) -> None:
+        """Also applies to folders that are created later, unless an import assigns their UIDs."""
+        self.skipped_uid_count = REPLAY_UID_GAP
+        self.last_uids = {name: uid + REPLAY_UID_GAP for name, uid in self.last_uids.items()}
 
     def rename_folder(self, source: str, target: str) -> None:
         def get_new_name(name: str) -> str:
@@ -57,7 +66,7 @@ class MailboxModel:
             yield "wrong_quota", str(command)
         if is_refused:
             return
-        numbered_messages = enumerate(messages, self.last_uids.get(command.target, 0) + 1)
+        numbered_messages = enumerate(messages, self.last_uids.get(command.target, self.skipped_uid_count) + 1)
         copies = [message._replace(folder=command.target, uid=uid) for uid, message in numbered_messages]
         self.add_messages(copies)
         if command.kind == "move":
@@ -156,13 +165,15 @@ def check_derived_values(snapshot: Snapshot) -> Iterator[Finding]:
             yield "wrong_quota", f"{context}: used_bytes={used_bytes} and SIZE={size_bytes} got {reply}"
 
 
-def check_sequences(sequences: dict[str, list[Command | Snapshot]]) -> Iterator[Finding]:
+def check_sequences(sequences: dict[str, list[Command | Snapshot]], replay_time: float = math.inf) -> Iterator[Finding]:
     snapshots = [event for events in sequences.values() for event in events if isinstance(event, Snapshot)]
     last_snapshots = {snapshot.mailbox: snapshot for snapshot in snapshots}
     for mailbox, events in sequences.items():
         model = MailboxModel()
         for event in events:
             if isinstance(event, Command):
+                if event.start >= replay_time and not model.skipped_uid_count:
+                    model.skip_uids()
                 yield from model.apply_command(event, last_snapshots.get(event.source))
             else:
                 yield from model.check_snapshot(event)

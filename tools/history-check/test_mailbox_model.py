@@ -3,7 +3,7 @@
 import unittest
 
 from history import Command, Message, Snapshot
-from mailbox_model import check_sequences, sum_bytes
+from mailbox_model import REPLAY_UID_GAP, check_sequences, sum_bytes
 from maildir import SAMPLE_MESSAGES, SAMPLE_UID_VALIDITIES
 from messages import TOPICS
 
@@ -28,9 +28,10 @@ class MailboxModelTest(unittest.TestCase):
         self.events: list[Command | Snapshot] = [Command("import", "user", reply="OK"), self.imported]
         self.events += [Command("create", "user", target="A", reply="OK"), self.created, self.command, self.copied]
         self.sequences = {"user": self.events}
+        self.replay_time = 1.0
 
     def assert_rules(self, *expected_rules: str) -> None:
-        self.assertEqual({rule for rule, _ in check_sequences(self.sequences)}, set(expected_rules))
+        self.assertEqual({rule for rule, _ in check_sequences(self.sequences, self.replay_time)}, set(expected_rules))
 
     def assert_result(self, messages: list[Message], *expected_rules: str, **uid_validities: int) -> None:
         self.events[-1] = create_snapshot(messages, self.events[-1].mailbox, **uid_validities)
@@ -44,6 +45,15 @@ class MailboxModelTest(unittest.TestCase):
     def test_detects_wrong_copyuid(self) -> None:
         for self.command.copied_uids in "", "7 2,5,8 2:4", "8 2,5,8 1:3":
             self.assert_rules("missing_uid")
+
+    def test_requires_uid_gap_after_replay_and_rejects_it_before(self) -> None:
+        self.command.start = self.replay_time
+        self.assert_rules("missing_uid", "wrong_state")
+        self.command.copied_uids = f"7 2,5,8 {REPLAY_UID_GAP + 1}:{REPLAY_UID_GAP + 3}"
+        copies = [message._replace(uid=message.uid + REPLAY_UID_GAP) for message in COPIES]
+        self.assert_result(SAMPLE_MESSAGES + copies, A=7)
+        self.command.start = 0
+        self.assert_rules("missing_uid", "wrong_state")
 
     def test_requires_each_message_of_unconfirmed_move_in_one_folder(self) -> None:
         self.command.kind, self.command.reply = "move", ""
