@@ -298,3 +298,72 @@ chosen anew. Each history ran once. The seven hold 1,245,426 accepted messages a
   included. The repair copied 462 MB in at most 82 s.
 - In the single-writer history, a paused or isolated node's mail took over 5 s, against at most 1.8 s on 7d152ce with the
   same schedule on other machines. The 3 s limit is not applied to 1-core histories. Code and machines were not separated.
+
+## Seventh round: 7209145
+
+Three clusters of six 2-core nodes, with mutual TLS and a user file, each had a 4-core recorder with
+`--rate 1000 --processes 4`. That is about half the load of the earlier rounds, so latencies are not comparable. A supervisor
+restarted nodes as the systemd unit does. Each schedule ran once on an earlier commit, and once on 7209145.
+
+| Schedule, with times in seconds | Earlier commit | Accepted there | Accepted on 7209145 |
+|---|---|---|---|
+| With relays: pause (90), isolation (118), one-way partition (145), SIGKILL (170) and power loss (220), 15 s each; power loss of all (260) | 196bde8 | 208,676 | 204,909 |
+| A running node's log cut in half (25); after `check-stop` each: a partner wiped (39), `log/` deleted and the Raft log cut (92), a node wiped (140), bits flipped in small files, logs, index and store (260); EIO in a log (235) | 86a17b3 | 235,031 | 235,653 |
+| Release 0.1.0 killed and upgraded (30), three nodes killed again (34 to 38); clones (72); `mailbox delete` (78); two backups (85); two founders wiped, then `cluster create` (122); mailbox restore, drain and removal (188) | 86a17b3 | 207,643 | 204,787 |
+| `--rate 10000`; every 8 s, one or two nodes killed or paused for 1 to 6 s | 5efbac4 | 367,238 | 303,772 |
+| Two members of two copysets wiped (60) and declared lost (65) | 5efbac4 | 70,539 | **75,200** |
+| EIO in `state/` (20 to 140); one full disk (30); all disks full (175); all killed and restarted on copies (225) | 5efbac4 | **186,130** | **191,054** |
+
+The three histories in bold failed:
+
+- **An import that a replay interrupts does not keep its UIDs.** It began 0.3 s before all nodes were killed. Its last four
+  messages followed the replay's UID gap, so the folder took a new UIDVALIDITY. Nothing was lost. This is not fixed.
+- On 5efbac4 the same schedule failed because the model did not know the documented gap of 1,048,576 UIDs. With
+  `--replay-time` it requires exactly that gap, and the recorded history passes.
+- With two lost nodes, `missing_reply` named eight transactions of the killed nodes. By the recorder's clock they ended 3 to
+  7 ms before the scheduled kill. The recorded history passes with an interval that starts 10 ms earlier.
+
+| One node, on 196bde8; on 7209145 | Acknowledgment p99.9, other nodes (ms) | Its mail in the mailbox, max (s) |
+|---|---|---|
+| No fault | 158; 226 | |
+| Pause | 121; 138 | 1.41; 1.59 |
+| Isolation | 129; 153 | 1.23; 1.51 |
+| It cannot send | 115; 167 | 1.33; 1.32 |
+| SIGKILL | 157; 126 | 1.14; 1.21 |
+| Power loss | 96; 119 | 1.40; 1.32 |
+
+Only those faults had `is_failover`. Other results on 7209145:
+
+- Acknowledgment p99.9 was 274 ms around the first disk replacement, 262 ms during the clones and the first backup, and
+  375 ms with two wiped founders.
+- `check-stop` refused 8 s after the truncation, and allowed the stop 6 s later.
+- Both clones exited with 69 and accepted nothing.
+- With `erasure_period=2m`, a marker in the deleted mail was on all six disks before the command. Two minutes after it, it was
+  on none of the five that were searched then. The drained node was searched at the end, and had none.
+- The restored mailbox had all 4,786 messages that the source held throughout the backup, intact and once.
+- A second client sent 1,704 messages with regular and malformed base64 during four histories. Their bodies and 11,032 header and
+  range reads matched the sent bytes.
+- EIO came from a preloaded library. A first window of 35 s had no effect on the state store; in the long window the first write
+  failed after about 30 s. The node then exited with 75 nine times, and started 7 s after the errors ended.
+- Mail waited up to 18 s after the power loss of all, 19 s during the upgrade, and 33 s after the restart on copies.
+- Nodes were paused just before each power loss, so that all stopped at once. Most senders then waited for their 60 s timeout,
+  and the recovery from the power loss of all ran under little load.
+- The upgrade logs the index of release 0.1.0 as corrupt before it rebuilds it.
+
+This round had no tenfold overload, growth, clock jump, LDAP or restore of a whole cluster.
+
+### Review of changed fault tests
+
+| Change | Verdict |
+|---|---|
+| I7 and I9 skip a predecessor for which the keyed stage threw | Weaker only in seeds with such items, as documented. I10 still requires their retry |
+| Halts after store errors, in scenarios and `RaftCluster` | Weaker by design. A machine that once had a disk fault may restart at any later time, and `RaftCluster` accepts such a restart on any machine |
+| A state store of another disk counts as latent damage; `declare-lost` is repeated | Both exempt a real limit, which the guarantees now state |
+| No disk replacement beside a retired partner; a slowdown ends within a task; a clone keeps its address before the original joins; faults start after creation | As strict. `IdentityTest` interrupts a creation |
+| `SimulatedNetwork` refuses clones | As strict, but the simulation then tests a model of the handshake |
+| UIDVALIDITY must rise after a restore or a reused name | Stricter |
+| `OverloadTest` and `RelayTest` with short rounds; a limit of 800 instead of 500 ms; a wait of 30 s in `ReplayTest` | Were weaker. The limit and timing are restored. Added cases with the default round allow 2 or 3 s; it took 1.1 to 1.9 s where the earlier limits were 0.3 to 1 s |
+| `ReplayTest` accepts the open range of `list-lost` | As strict: no delivered message may be in it |
+| `DeferredRunnerTest` allows 10% of the outputs under overload instead of none | Weaker by design; 1,408 of 22,500 are processed |
+| `ClosedLoopTest` replaces `OverloadModelTest` | It runs the real cluster code with larger surges, but measures 10 to 30 s instead of up to 100, halves the ordinary load in the flood, and lacks the storm with varying CPU speed |
+| The benchmark's read-back check | As strict. Its latency probe polls every 100 ms or more instead of 2, which can only overstate latency |
