@@ -55,13 +55,18 @@ public final class ReportMerger {
         merged.requireValid(options.assumedPeak == null, PeakScenario.ASSUMED_PEAK_REASON);
         reports.forEach(report -> merged.invalidReasons().addAll(report.invalidReasons()));
         List<PhaseReport> phases = new ArrayList<>();
-        totalsByPhase.forEach((name, totals) -> {
+        for (Map.Entry<String, List<Interval>> entry : totalsByPhase.entrySet()) {
+            String name = entry.getKey();
+            List<Interval> totals = entry.getValue();
             Interval total = Interval.combine(totals, totals.getFirst().seconds());
             List<TimelinePoint> points = merged.timeline().stream()
                     .filter(point -> point.phase().equals(name))
                     .toList();
+            if (points.isEmpty()) {
+                throw new IOException("phase=" + name + " has no timeline; --merge takes the reports of `bench load`");
+            }
             phases.add(new PhaseReport(new Phase(name, points, List.of(total)), total, PhaseReport.GoodputRule.NONE));
-        });
+        }
         PhaseReport.reportPhases(phases, merged);
         merged.figures()
                 .put(

@@ -1,6 +1,7 @@
 package io.stageflow.bench.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stageflow.bench.cluster.ClusterMonitor;
 import io.stageflow.bench.load.LoadStatistics;
@@ -32,6 +33,17 @@ class ReportMergerTest {
         assertThat(point.indexBacklog()).isEqualTo(2 * 7);
         assertThat(point.nodeCores()).isEqualTo(2 * 0.5);
         assertThat(merged.figures()).containsEntry("load.delivery", new Percentiles(3, 0.1, 0.2, 0.2, 0.2));
+    }
+
+    @Test
+    void rejectsPhaseWithoutTimeline(@TempDir Path directory) throws IOException {
+        Report report = Report.createEmpty("surge", List.of(0));
+        report.totalsByPhase()
+                .put("first_peak", new LoadStatistics().takeInterval().encode());
+        Path file = Files.write(directory.resolve("a.json"), ClusterMonitor.JSON.writeValueAsBytes(report));
+
+        assertThatThrownBy(() -> ReportMerger.mergeFiles(List.of(file), new LoadOptions()))
+                .hasMessageStartingWith("phase=first_peak has no timeline");
     }
 
     /** Writes one second in which 50 messages were accepted and the node's undelivered count grew by 10. */
