@@ -83,12 +83,14 @@ time; [the manual](../README.md#documentation) describes the present product.
 - [JIT compiler options](jit-options.md)
 - [Memory, threads and idle CPU of a small node](small-nodes.md)
 - [What breaks first](scale-limits.md)
+- [Multi-core nodes](multi-core-nodes.md)
 
 ## Measurement
 
 - [A benchmark that can fail](benchmark-verdicts.md)
 - [The load generator and the definition of peak](load-generator.md)
 - [Baseline](baseline.md)
+- [The control layer against 0.1.0](control-layer-runs.md)
 - [Overload scenarios after the redesign](overload-runs.md)
 - [What each mechanism is worth](ablation.md)
 - [Slow nodes and cluster size on separate machines](separate-machines.md)
