@@ -6,22 +6,22 @@
 
 Each pair used the same 16 machines, 0.1.0 first. The order was not alternated, and the hosts' speed drifts.
 
-| | 0.1.0, pair 1 | 0.1.0, pair 2 | 0.1.0, pair 3 |
-|---|---|---|---|
-| Verdict | Invalid | Invalid | Passed |
-| **Legitimate messages/s per core** | 232 | 270 | 250 |
-| Peak before, messages/s | 3,617 | 3,550 | 4,083 |
-| Peak after | 4,278 | 4,312 | 4,092 |
-| Goodput, messages/s | 4,324 | 5,109 | 4,817 |
-| Goodput of the lowest minute | 3,803 | 4,152 | 3,820 |
-| Spam in accepted mail | 48% | 48% | 48% |
-| Good history: accepted at once | 14.1% | 16.8% | 14% |
-| Acknowledgment p99, ms | 514 | 340 | 348 |
-| Delivery p99, s | 5.8 | 4.9 | 6.8 |
-| IMAP p99, ms | 1,540 | 1,343 | 1,434 |
-| Oldest undelivered message, s | 27.5 | 26.3 | 50.4 |
-| Unanswered attempts on slow nodes | 100% | 100% | 100% |
-| Index complete after, s | 165 | 175 | 175 |
+| | 0.1.0, pair 1 | New | 0.1.0, pair 2 | New | 0.1.0, pair 3 | New |
+|---|---|---|---|---|---|---|
+| Verdict | Invalid | Failed | Invalid | Failed | Passed | Failed |
+| **Legitimate messages/s per core** | 232 | 365 | 270 | 337 | 250 | 378 |
+| Peak before, messages/s | 3,617 | 4,354 | 3,550 | 3,867 | 4,083 | 4,203 |
+| Peak after | 4,278 | 4,652 | 4,312 | 5,117 | 4,092 | 5,116 |
+| Goodput, messages/s | 4,324 | 4,448 | 5,109 | 4,238 | 4,817 | 4,596 |
+| Goodput of the lowest minute | 3,803 | 3,216 | 4,152 | 3,392 | 3,820 | 3,514 |
+| Spam in accepted mail | 48% | 1% | 48% | 1% | 48% | 1% |
+| Good history: accepted at once | 14.1% | 24.4% | 16.8% | 26.6% | 14% | 27.9% |
+| Acknowledgment p99, ms | 514 | 508 | 340 | 512 | 348 | 502 |
+| Delivery p99, s | 5.8 | 8.4 | 4.9 | 10.2 | 6.8 | 9.9 |
+| IMAP p99, ms | 1,540 | 1,458 | 1,343 | 1,720 | 1,434 | 1,638 |
+| Oldest undelivered message, s | 27.5 | 17.3 | 26.3 | 19.0 | 50.4 | 22.6 |
+| Unanswered attempts on slow nodes | 100% | 92% | 100% | 88% | 100% | 99% |
+| Index complete after, s | 165 | Over 300 | 175 | Over 300 | 175 | Over 300 |
 
 The gain is in what is accepted: 0.1.0 takes as much spam as legitimate mail. Legitimate messages are far larger, so the count of
 all messages falls, and with it the margin over 80% of a peak that was measured with half spam.
@@ -69,3 +69,6 @@ explained. It is a difference from a control command, and commands became cheape
 - Four minutes of warm-up do not make the two peaks agree. The second was 11-26% higher in four of six runs of 0.1.0, and either peak can be the
   higher one in the new build.
 - Disks with about 20 GB free do not last through 10 minutes of legitimate mail on the faster machines.
+- The index backlog was expected to drain in 5 minutes. After a bad day on 16 nodes it does not, and 0.1.0 needs under 3. The likely causes
+  are the higher cap and a backlog of larger messages; they were not separated. A lower cap would end the postponement sooner, so the
+  minutes at 71-76% would start earlier. Both limits need cheaper indexing.
