@@ -10,9 +10,13 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** Publishes one {@link NodeLoad} per tick. Owned by the event loop, except where noted. */
 public final class LoadMonitor {
+    /** The interval between samples of the CPU utilization. The kernel counts each thread's time in steps of 10 ms. */
+    public static final long CPU_SAMPLE_NANOS = 2_000_000_000L;
+
     private final AtomicLong frontEndDelayNanos = new AtomicLong();
     private volatile NodeLoad load = NodeLoad.IDLE;
     private long logDelayNanos;
+    private double cpuUtilization;
     private double sustainedDelayNanos;
     private long starvationNanosLeft;
 
@@ -29,6 +33,11 @@ public final class LoadMonitor {
     /** Sets the age of the oldest batch that did not fit into the message log's current write, or 0. */
     public void setLogDelay(long delayNanos) {
         logDelayNanos = delayNanos;
+    }
+
+    /** Sets {@link NodeLoad#cpuUtilization}, once per {@link #CPU_SAMPLE_NANOS}. */
+    public void setCpuUtilization(double cpuUtilization) {
+        this.cpuUtilization = cpuUtilization;
     }
 
     /**
@@ -52,6 +61,7 @@ public final class LoadMonitor {
                 addSample(previous.stageDelayNanos(), (double) stageDelayNanos),
                 backlogAgeNanos,
                 memoryShare,
+                cpuUtilization,
                 starvationNanosLeft > 0);
         return load;
     }

@@ -8,6 +8,8 @@ package io.stageflow.control.load;
  * @param stageDelayNanos how long an accepted request waits for the workers of the stateless stages
  * @param backlogAgeNanos how long most accepted requests have waited for their partitions; see {@link BacklogTracker}
  * @param memoryShare the bytes of accepted requests, divided by those at which admission stops
+ * @param cpuUtilization the CPU time of all work but the deferred, divided by the CPU time that the node's quota, its
+ *     affinity and other processes leave it
  * @param isStarved whether the node lacks the CPU even for the work that other nodes send it
  */
 public record NodeLoad(
@@ -16,6 +18,7 @@ public record NodeLoad(
         long stageDelayNanos,
         long backlogAgeNanos,
         double memoryShare,
+        double cpuUtilization,
         boolean isStarved) {
-    public static final NodeLoad IDLE = new NodeLoad(0, 0, 0, 0, 0, false);
+    public static final NodeLoad IDLE = new NodeLoad(0, 0, 0, 0, 0, 0, false);
 }

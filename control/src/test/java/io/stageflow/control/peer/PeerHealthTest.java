@@ -116,7 +116,8 @@ class PeerHealthTest {
         for (int tick = 0; tick < tickCount; tick++) {
             nowNanos += 200 * MILLISECOND;
             health.updateLocalReport(
-                    new NodeLoad(cpuDelayMillis * MILLISECOND, 0, 0, 0, 0, cpuDelayMillis > 80), /* stallNanos= */ 0);
+                    new NodeLoad(cpuDelayMillis * MILLISECOND, 0, 0, 0, 0, 0, cpuDelayMillis > 80),
+                    /* stallNanos= */ 0);
         }
         return health.getCondition(0);
     }

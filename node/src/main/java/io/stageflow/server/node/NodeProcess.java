@@ -67,6 +67,7 @@ public final class NodeProcess {
             node.start();
             eraser.deleteDamagedStoresAfterCatchUp();
             new ProcessMetrics(environment).registerMetrics(nodeSettings);
+            new CpuMeter(Path.of("/")).start(environment);
             ThreadPriorities priorities = new ThreadPriorities();
             environment
                     .getEventLoop()

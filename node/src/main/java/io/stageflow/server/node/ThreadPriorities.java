@@ -1,26 +1,17 @@
 package io.stageflow.server.node;
 
-import java.io.File;
-import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandleProxies;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * While the node lacks CPU, lowers the priority of the threads that no client and no other node waits for. The kernel
@@ -31,14 +22,11 @@ import org.slf4j.LoggerFactory;
  * new branches, whose compilation lasts minutes.
  */
 public final class ThreadPriorities {
-    private static final Logger LOGGER = LoggerFactory.getLogger(ThreadPriorities.class);
+    private static final Path PROCESS_DIRECTORY = Path.of("/proc/self");
     private static final int PRIO_PROCESS = 0;
     private static final int CALLING_THREAD_ID = 0;
     private static final int MAX_NICE_VALUE = 19;
     private static final int PERMANENT_NICE_VALUE = 10;
-    /** Among the fields of {@code /proc/PID/stat} that follow the name. */
-    private static final int NICE_FIELD_INDEX = 16;
-
     private static final Pattern COMPILER_THREADS = Pattern.compile("C2 Compiler");
     /** Client sessions and their queries keep their priority, or they would time out. */
     private static final Pattern NONESSENTIAL_THREADS = Pattern.compile("C2 Compiler|worker-low|-commit|rocksdb");
@@ -76,36 +64,23 @@ public final class ThreadPriorities {
 
     void updatePriorities(boolean lacksCpu) {
         if (lacksCpu) {
-            listThreadIds().stream().filter(seenThreadIds::add).forEach(threadId -> updatePriority(threadId, true));
+            ThreadStatus.listThreadIds(PROCESS_DIRECTORY).stream()
+                    .filter(seenThreadIds::add)
+                    .forEach(threadId -> updatePriority(threadId, true));
         } else if (!seenThreadIds.isEmpty()) {
             seenThreadIds.clear();
-            listThreadIds().forEach(threadId -> updatePriority(threadId, false));
+            ThreadStatus.listThreadIds(PROCESS_DIRECTORY).forEach(threadId -> updatePriority(threadId, false));
         }
     }
 
     private void updatePriority(int threadId, boolean lacksCpu) {
-        try {
-            String status =
-                    Files.readString(Path.of("/proc/self/task/" + threadId + "/stat"), StandardCharsets.ISO_8859_1);
-            Matcher name = (canRestorePriorities ? NONESSENTIAL_THREADS : COMPILER_THREADS).matcher(status);
+        ThreadStatus.findStatus(PROCESS_DIRECTORY, threadId).ifPresent(status -> {
+            Matcher name = (canRestorePriorities ? NONESSENTIAL_THREADS : COMPILER_THREADS).matcher(status.name());
             if (name.find()) {
-                int originalValue = niceValuesByName.merge(name.group(), parseNiceValue(status), Math::min);
+                int originalValue = niceValuesByName.merge(name.group(), status.niceValue(), Math::min);
                 int loweredValue = canRestorePriorities ? MAX_NICE_VALUE : PERMANENT_NICE_VALUE;
                 setter.setPriority(PRIO_PROCESS, threadId, lacksCpu ? loweredValue : originalValue);
             }
-        } catch (IOException exception) {
-            LOGGER.debug("threadId={} ended while its status was read: {}", threadId, exception.toString());
-        }
-    }
-
-    static int parseNiceValue(String status) {
-        return Integer.parseInt(status.substring(status.lastIndexOf(')') + 2).split(" ", -1)[NICE_FIELD_INDEX]);
-    }
-
-    /** Returns no thread if the process has no file descriptor left. */
-    private static List<Integer> listThreadIds() {
-        return Stream.of(Objects.requireNonNullElse(new File("/proc/self/task").list(), new String[0]))
-                .map(Integer::valueOf)
-                .toList();
+        });
     }
 }

@@ -3,7 +3,6 @@ package io.stageflow.server.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -13,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 class ThreadPrioritiesTest {
     private final Callable<Integer> readNiceValue =
-            () -> ThreadPriorities.parseNiceValue(Files.readString(Path.of("/proc/thread-self/stat")));
+            () -> ThreadStatus.readStatus(Path.of("/proc/thread-self")).niceValue();
 
     @Test
     void keepsThePriorityOfClientSessionsAndTheirQueries() throws Exception {

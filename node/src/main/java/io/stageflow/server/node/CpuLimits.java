@@ -1,0 +1,91 @@
+package io.stageflow.server.node;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Reads what bounds the CPU time of this process. The JVM's own figures describe the cgroup in which it started, and
+ * round a quota up to whole cores.
+ */
+final class CpuLimits {
+    private static final int IDLE_INDEX = 4;
+    private static final int IO_WAIT_INDEX = 5;
+
+    private final Path rootDirectory;
+
+    /** {@code rootDirectory} contains {@code proc} and {@code sys}. */
+    CpuLimits(Path rootDirectory) {
+        this.rootDirectory = rootDirectory;
+    }
+
+    /** Returns the lowest quota of the process's cgroup and its ancestors in cores, or infinity. */
+    double readQuotaCores() throws IOException {
+        double quotaCores = Double.POSITIVE_INFINITY;
+        for (String line : readLines("proc/self/cgroup")) {
+            String[] fields = line.split(":", 3);
+            boolean isVersion2 = fields[1].isEmpty();
+            if (isVersion2 || List.of(fields[1].split(",", -1)).contains("cpu")) {
+                Path mount = rootDirectory.resolve(isVersion2 ? "sys/fs/cgroup" : "sys/fs/cgroup/cpu");
+                for (Path group = Path.of(mount + fields[2]);
+                        group != null && group.startsWith(mount);
+                        group = group.getParent()) {
+                    quotaCores = Math.min(quotaCores, readGroupQuotaCores(group));
+                }
+            }
+        }
+        return quotaCores;
+    }
+
+    /** Returns the CPUs on which the process may run, by their names in {@code /proc/stat}. */
+    Set<String> readAllowedCpus() throws IOException {
+        Set<String> cpuNames = new HashSet<>();
+        for (String line : readLines("proc/self/status")) {
+            if (line.startsWith("Cpus_allowed_list:")) {
+                for (String range :
+                        line.substring(line.indexOf(':') + 1).strip().split(",", -1)) {
+                    String[] bounds = range.split("-", -1);
+                    for (int cpu = Integer.parseInt(bounds[0]);
+                            cpu <= Integer.parseInt(bounds[bounds.length - 1]);
+                            cpu++) {
+                        cpuNames.add("cpu" + cpu);
+                    }
+                }
+            }
+        }
+        return cpuNames;
+    }
+
+    /** Returns the time for which {@code cpuNames} have run nothing, in {@link ThreadStatus#TICKS_PER_SECOND}. */
+    long readIdleTicks(Set<String> cpuNames) throws IOException {
+        return readLines("proc/stat").stream()
+                .map(line -> line.split(" ", IO_WAIT_INDEX + 2))
+                .filter(fields -> cpuNames.contains(fields[0]))
+                .mapToLong(fields -> Long.parseLong(fields[IDLE_INDEX]) + Long.parseLong(fields[IO_WAIT_INDEX]))
+                .sum();
+    }
+
+    private static double readGroupQuotaCores(Path group) throws IOException {
+        String[] quotaAndPeriod = {"max"};
+        if (Files.exists(group.resolve("cpu.max"))) {
+            quotaAndPeriod = readValue(group, "cpu.max").split(" ", -1);
+        } else if (Files.exists(group.resolve("cpu.cfs_quota_us"))) {
+            quotaAndPeriod = new String[] {readValue(group, "cpu.cfs_quota_us"), readValue(group, "cpu.cfs_period_us")};
+        }
+        return quotaAndPeriod[0].equals("max") || quotaAndPeriod[0].equals("-1")
+                ? Double.POSITIVE_INFINITY
+                : Double.parseDouble(quotaAndPeriod[0]) / Double.parseDouble(quotaAndPeriod[1]);
+    }
+
+    private static String readValue(Path group, String fileName) throws IOException {
+        return Files.readString(group.resolve(fileName)).strip();
+    }
+
+    private List<String> readLines(String path) throws IOException {
+        return Files.readAllLines(rootDirectory.resolve(path), StandardCharsets.ISO_8859_1);
+    }
+}
