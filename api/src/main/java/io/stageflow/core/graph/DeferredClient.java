@@ -1,5 +1,6 @@
 package io.stageflow.core.graph;
 
+import io.stageflow.core.util.SequenceSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -11,6 +12,15 @@ public interface DeferredClient {
      * fails: the caller computes whatever the answers do not cover.
      */
     CompletableFuture<List<DeferredStore.Answer>> runQuery(String key, byte[] query, long lastSequence);
+
+    /**
+     * Offers the stores the {@code results} that a caller of {@link #runQuery} has computed for the uncovered outputs
+     * {@code sequences}, so that neither a later query nor the stage repeats that work. They may be lost.
+     *
+     * @param partition that of an answer which the caller got before it read the outputs
+     */
+    default void storeEarlyResults(
+            DeferredStore.Partition partition, SequenceSet sequences, List<DeferredStore.Result> results) {}
 
     /**
      * Discards this node's results, which the cluster then computes again at low priority. Queries use the second copy

@@ -5,6 +5,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The results of a {@link DeferredStage} on one node, with their coverage: the output sequences whose results it holds.
@@ -20,8 +21,19 @@ public interface DeferredStore extends Closeable {
     /** Makes the result of the output {@code sequence} of {@code key} obsolete. */
     record Retraction(long sequence, String key) {}
 
-    /** The answer to a query, which is complete for exactly the sequences in {@code coverage}. */
-    record Answer(SequenceSet coverage, byte[] value) {}
+    /** A partition between two losses, after each of which its output sequences may be reassigned. */
+    record Partition(int partitionId, long lossGeneration) {}
+
+    /**
+     * The answer to a query, which is complete for the sequences in {@code coverage}. The runtime sets
+     * {@code partition}.
+     */
+    record Answer(
+            SequenceSet coverage, byte[] value, @Nullable Partition partition) {
+        public Answer(SequenceSet coverage, byte[] value) {
+            this(coverage, value, null);
+        }
+    }
 
     /** Returns a copy of the coverage, by partition id. */
     Map<Integer, SequenceSet> getCoverage();
@@ -31,6 +43,15 @@ public interface DeferredStore extends Closeable {
      * Ignores results that are already covered. Runs on a shared worker.
      */
     void addResults(int partitionId, SequenceSet.Range sequences, List<Result> results) throws IOException;
+
+    /**
+     * Adds those {@code results} that belong to {@code sequences}, without changing the coverage. A later
+     * {@link #addResults} covers these sequences, and may omit their results. Returns false if it adds nothing. Runs on
+     * a shared worker.
+     */
+    default boolean addEarlyResults(int partitionId, SequenceSet sequences, List<Result> results) {
+        return false;
+    }
 
     /**
      * Frees the space of retracted results, and ignores those that it does not hold. Answers may still include them.

@@ -13,6 +13,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -75,11 +76,21 @@ public final class InMemoryDeferredStage implements DeferredClient, Closeable {
     public synchronized CompletableFuture<List<DeferredStore.Answer>> runQuery(
             String key, byte[] query, long lastSequence) {
         try {
-            return CompletableFuture.completedFuture(
-                    store == null ? List.of() : List.of(store.runQuery(PARTITION_ID, key, query)));
+            if (store == null) {
+                return CompletableFuture.completedFuture(List.of());
+            }
+            DeferredStore.Answer answer = store.runQuery(PARTITION_ID, key, query);
+            return CompletableFuture.completedFuture(List.of(new DeferredStore.Answer(
+                    answer.coverage(), answer.value(), new DeferredStore.Partition(PARTITION_ID, 0))));
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }
+    }
+
+    @Override
+    public synchronized void storeEarlyResults(
+            DeferredStore.Partition partition, SequenceSet sequences, List<DeferredStore.Result> results) {
+        Objects.requireNonNull(store).addEarlyResults(PARTITION_ID, sequences, results);
     }
 
     @Override

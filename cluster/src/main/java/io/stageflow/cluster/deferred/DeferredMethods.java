@@ -2,6 +2,9 @@ package io.stageflow.cluster.deferred;
 
 import io.stageflow.cluster.proto.CoverageStatus;
 import io.stageflow.cluster.proto.DeferredTarget;
+import io.stageflow.cluster.proto.EarlyResultsRequest;
+import io.stageflow.cluster.proto.EarlySequences;
+import io.stageflow.cluster.proto.EarlySequencesRequest;
 import io.stageflow.cluster.proto.ProcessRangeRequest;
 import io.stageflow.cluster.proto.ProcessRangeResponse;
 import io.stageflow.cluster.proto.ResultQueryRequest;
@@ -20,6 +23,11 @@ final class DeferredMethods {
             new RpcMethod<>(102, "deferred.storeResults", StoreResultsRequest.parser(), StoreResultsResponse.parser());
     static final RpcMethod<ResultQueryRequest, ResultQueryResponse> QUERY_RESULTS =
             new RpcMethod<>(103, "deferred.queryResults", ResultQueryRequest.parser(), ResultQueryResponse.parser());
+
+    static final RpcMethod<EarlyResultsRequest, EarlySequences> STORE_EARLY_RESULTS =
+            new RpcMethod<>(108, "deferred.storeEarlyResults", EarlyResultsRequest.parser(), EarlySequences.parser());
+    static final RpcMethod<EarlySequencesRequest, EarlySequences> GET_EARLY_SEQUENCES =
+            new RpcMethod<>(109, "deferred.getEarlySequences", EarlySequencesRequest.parser(), EarlySequences.parser());
 
     private DeferredMethods() {}
 }

@@ -63,6 +63,16 @@ public final class DeferredRunner {
         rpc.registerHandler(
                 DeferredMethods.QUERY_RESULTS,
                 (_, request) -> findDriver(request.message().getTarget()).store.runQuery(request.message()));
+        rpc.registerHandler(
+                DeferredMethods.STORE_EARLY_RESULTS,
+                (_, request) -> findDriver(request.message().getTarget())
+                        .store
+                        .storeEarlyResults(request.message(), request.attachments())
+                        .thenApply(Packet::of));
+        rpc.registerHandler(
+                DeferredMethods.GET_EARLY_SEQUENCES,
+                (_, request) -> CompletableFuture.completedFuture(Packet.of(
+                        findDriver(request.message().getTarget()).store.getEarlySequences(request.message()))));
     }
 
     public void start() {

@@ -1,8 +1,12 @@
 package io.stageflow.cluster.deferred;
 
+import com.google.protobuf.MessageLite;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.proto.CoverageStatus;
 import io.stageflow.cluster.proto.DeferredTarget;
+import io.stageflow.cluster.proto.EarlyResultsRequest;
+import io.stageflow.cluster.proto.EarlySequences;
+import io.stageflow.cluster.proto.EarlySequencesRequest;
 import io.stageflow.cluster.proto.ProcessRangeRequest;
 import io.stageflow.cluster.proto.ResultQueryRequest;
 import io.stageflow.cluster.proto.ResultQueryResponse;
@@ -14,10 +18,12 @@ import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.Priority;
 import io.stageflow.core.scheduler.TaskExecutor;
 import io.stageflow.core.util.SequenceSet;
-import java.util.ArrayList;
+import io.stageflow.core.util.SequenceSets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the requests to this node's {@link DeferredStore}: coverage, results and queries. Owned by the event loop. */
@@ -92,43 +98,33 @@ final class LocalStore {
                         .getOrDefault(partitionId, new SequenceSet())
                         .toDeltas())
                 .setCreditCount(context.getCreditCount())
+                .setHasEarlyResults(session.earlySequences.hasSequences(partitionId))
                 .build();
     }
 
     CompletableFuture<StoreResultsResponse> storeResults(StoreResultsRequest request, List<byte[]> values) {
-        requireDiskSpace();
-        StoreSession session = requireGeneration(request.getTarget());
-        if (pendingBytes > maxPendingBytes) {
-            throw new UnavailableException(
-                    "pendingBytes=" + pendingBytes + " exceeds maxPendingBytes=" + maxPendingBytes);
-        }
+        StoreSession session = requireCapacity(request.getTarget());
         int partitionId = request.getTarget().getPartitionId();
         SequenceSet.Range range = new SequenceSet.Range(request.getStartSequence(), request.getEndSequence());
-        List<DeferredStore.Result> results = new ArrayList<>();
-        for (int index = 0; index < values.size(); index++) {
-            results.add(
-                    new DeferredStore.Result(request.getSequences(index), request.getKeys(index), values.get(index)));
-        }
-        long sizeBytes = request.getSerializedSize()
-                + values.stream().mapToLong(value -> value.length).sum();
-        pendingBytes += sizeBytes;
+        List<DeferredStore.Result> results = listResults(request.getSequencesList(), request.getKeysList(), values);
+        SequenceSet omitted = SequenceSet.fromDeltas(request.getOmittedSequencesList());
+        BooleanSupplier hasOmittedResults =
+                () -> session.findMissing(partitionId, omitted).isEmpty();
         sweeper.skipOutputs(request.getTarget(), SequenceSet.fromDeltas(request.getOrdinarySequencesList()));
-        session.addedSpans.merge(
-                partitionId,
-                range,
-                (left, right) -> new SequenceSet.Range(
-                        Math.min(left.start(), right.start()), Math.max(left.end(), right.end())));
+
         // Results hold memory, so storing them precedes producing more.
         Priority priority =
                 request.getUrgency() == ProcessRangeRequest.Urgency.CAPPED ? Priority.ACCEPTED : Priority.CATCH_UP;
-        return updater.submitUpdate(session, environment.getWorkers(), priority, store -> {
-                    store.setRetractionCursor(
-                            partitionId, Math.min(range.start(), store.getRetractionCursor(partitionId)));
-                    store.addResults(partitionId, range, results);
+        return submitResults(session, partitionId, range, computeSizeBytes(request, values), priority, store -> {
+                    if (hasOmittedResults.getAsBoolean()) {
+                        store.addResults(partitionId, range, results);
+                    }
                 })
-                .whenComplete((_, _) -> pendingBytes -= sizeBytes)
                 .thenApply(elapsedNanos -> {
-                    session.bytesSinceCommitStart += sizeBytes;
+                    if (!hasOmittedResults.getAsBoolean()) {
+                        throw new UnavailableException("the store lacks omitted results of range=" + range);
+                    }
+                    session.earlySequences.removeRange(partitionId, range);
                     session.coverage
                             .computeIfAbsent(partitionId, _ -> new SequenceSet())
                             .addRange(range.start(), range.end());
@@ -140,11 +136,97 @@ final class LocalStore {
                 });
     }
 
+    CompletableFuture<EarlySequences> storeEarlyResults(EarlyResultsRequest request, List<byte[]> values) {
+        StoreSession session = requireCapacity(request.getTarget());
+        int partitionId = request.getTarget().getPartitionId();
+        SequenceSet offered = SequenceSet.fromDeltas(request.getOutputSequencesList());
+        SequenceSet.Range span = new SequenceSet.Range(
+                offered.getRange(0).start(),
+                offered.getRange(offered.getRangeCount() - 1).end());
+        List<DeferredStore.Result> results = listResults(request.getSequencesList(), request.getKeysList(), values);
+        SequenceSet added = new SequenceSet();
+        // The next query of the key repeats the work until the results are stored.
+        return submitResults(
+                        session, partitionId, span, computeSizeBytes(request, values), Priority.ACCEPTED, store -> {
+                            SequenceSet missing = session.findMissing(partitionId, offered);
+                            if (!missing.isEmpty() && store.addEarlyResults(partitionId, missing, results)) {
+                                added.addAll(missing);
+                            }
+                        })
+                .thenApply(_ -> {
+                    // Retractions and removals visit the partitions that have an entry.
+                    session.coverage.computeIfAbsent(partitionId, _ -> new SequenceSet());
+                    session.earlySequences.addSequences(partitionId, added);
+                    return encodeEarlySequences(session, partitionId, offered);
+                });
+    }
+
+    EarlySequences getEarlySequences(EarlySequencesRequest request) {
+        return encodeEarlySequences(
+                requireGeneration(request.getTarget()),
+                request.getTarget().getPartitionId(),
+                SequenceSets.createRange(request.getStartSequence(), request.getEndSequence()));
+    }
+
+    private static EarlySequences encodeEarlySequences(StoreSession session, int partitionId, SequenceSet sequences) {
+        return EarlySequences.newBuilder()
+                .addAllSequences(session.earlySequences
+                        .selectSequences(partitionId, sequences)
+                        .toDeltas())
+                .build();
+    }
+
+    private StoreSession requireCapacity(DeferredTarget target) {
+        requireDiskSpace();
+        StoreSession session = requireGeneration(target);
+        if (pendingBytes > maxPendingBytes) {
+            throw new UnavailableException(
+                    "pendingBytes=" + pendingBytes + " exceeds maxPendingBytes=" + maxPendingBytes);
+        }
+        return session;
+    }
+
+    private static List<DeferredStore.Result> listResults(
+            List<Long> sequences, List<String> keys, List<byte[]> values) {
+        return IntStream.range(0, values.size())
+                .mapToObj(index -> new DeferredStore.Result(sequences.get(index), keys.get(index), values.get(index)))
+                .toList();
+    }
+
+    private static long computeSizeBytes(MessageLite request, List<byte[]> values) {
+        return request.getSerializedSize()
+                + values.stream().mapToLong(value -> value.length).sum();
+    }
+
+    /** Runs {@code update}, which adds results within {@code span}, and returns its duration. */
+    private CompletableFuture<Long> submitResults(
+            StoreSession session,
+            int partitionId,
+            SequenceSet.Range span,
+            long sizeBytes,
+            Priority priority,
+            StoreUpdater.Update update) {
+        pendingBytes += sizeBytes;
+        session.addedSpans.merge(
+                partitionId,
+                span,
+                (left, right) -> new SequenceSet.Range(
+                        Math.min(left.start(), right.start()), Math.max(left.end(), right.end())));
+        return updater.submitUpdate(session, environment.getWorkers(), priority, store -> {
+                    store.setRetractionCursor(
+                            partitionId, Math.min(span.start(), store.getRetractionCursor(partitionId)));
+                    update.applyTo(store);
+                })
+                .whenComplete((_, _) -> {
+                    pendingBytes -= sizeBytes;
+                    session.bytesSinceCommitStart += sizeBytes;
+                });
+    }
+
     CompletableFuture<Packet<ResultQueryResponse>> runQuery(ResultQueryRequest request) {
         int partitionId = request.getTarget().getPartitionId();
-        DeferredStore store = requireGeneration(context.createTarget(
-                        partitionId, Math.max(0, context.outputs().getLossGeneration(partitionId))))
-                .store;
+        long generation = Math.max(0, context.outputs().getLossGeneration(partitionId));
+        DeferredStore store = requireGeneration(context.createTarget(partitionId, generation)).store;
         if (pendingQueryCount >= MAX_PENDING_QUERY_COUNT) {
             throw new UnavailableException("pendingQueryCount=" + pendingQueryCount + " is at its bound");
         }
@@ -156,6 +238,7 @@ final class LocalStore {
                     return new Packet<>(
                             ResultQueryResponse.newBuilder()
                                     .addAllCoverage(answer.coverage().toDeltas())
+                                    .setLossGeneration(generation)
                                     .build(),
                             List.of(answer.value()));
                 })

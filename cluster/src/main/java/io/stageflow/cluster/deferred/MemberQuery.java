@@ -53,7 +53,7 @@ final class MemberQuery {
                 Futures.handleResult(
                         context.environment(),
                         context.rpc().call(nodeId, DeferredMethods.QUERY_RESULTS, request, TIMEOUT),
-                        this::addAnswer,
+                        reply -> addAnswer(partitionId, reply),
                         _ -> finishCall());
             }
         }
@@ -62,13 +62,13 @@ final class MemberQuery {
         }
     }
 
-    private void addAnswer(Packet<ResultQueryResponse> reply) {
+    private void addAnswer(int partitionId, Packet<ResultQueryResponse> reply) {
         SequenceSet coverage = SequenceSet.fromDeltas(reply.message().getCoverageList());
-        SequenceSet remaining = SequenceSets.computeDifference(uncovered, coverage);
-        if (!remaining.equals(uncovered)) {
-            uncovered = remaining;
-            answers.add(new DeferredStore.Answer(coverage, reply.attachments().getFirst()));
-        }
+        uncovered = SequenceSets.computeDifference(uncovered, coverage);
+        answers.add(new DeferredStore.Answer(
+                coverage,
+                reply.attachments().getFirst(),
+                new DeferredStore.Partition(partitionId, reply.message().getLossGeneration())));
         finishCall();
     }
 

@@ -103,8 +103,19 @@ final class RangeProcessor {
         }
         context.recordPush().addReceivedRecords(request.getPushedRecordsList());
         Job job = new Job(request.toBuilder().clearPushedRecords().build());
-        awaitReplica(job);
-        return job.response;
+        if (!request.getHasEarlyResults()) {
+            awaitReplica(job);
+            return job.response;
+        }
+        return new EarlyResultClient(context, request.getTarget())
+                .findCommonSequences(
+                        request.getHolderNodeIdsList(),
+                        new SequenceSet.Range(request.getStartSequence(), request.getEndSequence()))
+                .thenCompose(earlySequences -> {
+                    job.omittedSequences.addAll(earlySequences);
+                    awaitReplica(job);
+                    return job.response;
+                });
     }
 
     /** Queues {@code job} once the local replica, which may lag behind the leader, has its outputs. */
@@ -145,6 +156,7 @@ final class RangeProcessor {
         final Priority priority;
         final long arrivalNanos = context.getNanoTime();
         final CompletableFuture<ProcessRangeResponse> response = new CompletableFuture<>();
+        final SequenceSet omittedSequences = new SequenceSet();
         private final List<KeyedOutput> outputs = new ArrayList<>();
 
         private final ArrayDeque<Item> readItems = new ArrayDeque<>();
@@ -185,6 +197,7 @@ final class RangeProcessor {
             isFatal = attempts.isFatal(scope, startSequence);
             for (KeyedOutput output : range) {
                 if (output.sequence() < endSequence
+                        && !omittedSequences.contains(output.sequence())
                         && context.vertex().receivesOutput(output)
                         && stage.findRetractedSequence(output) == 0) {
                     outputs.add(output);
@@ -345,7 +358,8 @@ final class RangeProcessor {
                             addedCount < outputs.size()
                                     ? outputs.get(addedCount).sequence()
                                     : endSequence);
-            SequenceSet ordinarySequences = new SequenceSet();
+            builder.addAllOmittedSequences(omittedSequences.toDeltas());
+            SequenceSet ordinarySequences = omittedSequences.copy();
             outputs.forEach(output -> ordinarySequences.add(output.sequence()));
             builder.addAllOrdinarySequences(ordinarySequences.toDeltas());
             results.forEach(result -> builder.addSequences(result.sequence()).addKeys(result.key()));

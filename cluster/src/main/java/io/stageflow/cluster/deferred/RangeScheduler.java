@@ -271,6 +271,7 @@ final class RangeScheduler {
                 .setEndSequence(assignment.range.end())
                 .setUrgency(assignment.urgency);
         holders.forEach(holder -> request.addHolderNodeIds(holder.nodeId));
+        request.setHasEarlyResults(holders.stream().allMatch(holder -> holder.status.getHasEarlyResults()));
         if (assignment.urgency != Urgency.REPAIR
                 && assignment.outstandingCount == 0
                 && processor.nodeId != context.environment().getNodeId()) {

@@ -103,6 +103,18 @@ final class StageDriver implements DeferredClient {
     }
 
     @Override
+    public void storeEarlyResults(
+            DeferredStore.Partition partition, SequenceSet sequences, List<DeferredStore.Result> results) {
+        environment.getEventLoop().execute(() -> {
+            int partitionId = partition.partitionId();
+            if (partitionId < holderOrders.size()) {
+                new EarlyResultClient(context, context.createTarget(partitionId, partition.lossGeneration()))
+                        .sendResults(holderOrders.get(partitionId), sequences, results);
+            }
+        });
+    }
+
+    @Override
     public CompletableFuture<Void> rebuildLocalStore() {
         CompletableFuture<LocalStore> onEventLoop = new CompletableFuture<>();
         CompletableFuture<Void> result = onEventLoop.thenCompose(localStore -> localStore.removePartitions(_ -> true));

@@ -3,6 +3,7 @@ package io.stageflow.cluster.deferred;
 import io.stageflow.cluster.proto.DeferredTarget;
 import io.stageflow.core.graph.DeferredStore;
 import io.stageflow.core.util.SequenceSet;
+import io.stageflow.core.util.SequenceSets;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -13,6 +14,8 @@ final class StoreSession {
     final Map<Integer, SequenceSet> coverage;
     /** By partition, the span of the results that were submitted since its last retraction pass started. */
     final Map<Integer, SequenceSet.Range> addedSpans = new HashMap<>();
+
+    final EarlySequenceTable earlySequences = new EarlySequenceTable();
 
     /** By partition, a part of the coverage that is known to survive a crash. */
     Map<Integer, SequenceSet> committedCoverage = Map.of();
@@ -34,6 +37,7 @@ final class StoreSession {
         incarnation = newIncarnation;
         committedCoverage = Map.of();
         committedVersion = -1;
+        earlySequences.clear();
     }
 
     /**
@@ -42,6 +46,13 @@ final class StoreSession {
      */
     static int getMarkerId(int partitionId) {
         return ~partitionId;
+    }
+
+    /** Returns those of {@code sequences} that are neither covered nor known to have early results. */
+    SequenceSet findMissing(int partitionId, SequenceSet sequences) {
+        SequenceSet uncovered =
+                SequenceSets.computeDifference(sequences, coverage.getOrDefault(partitionId, new SequenceSet()));
+        return SequenceSets.computeDifference(uncovered, earlySequences.selectSequences(partitionId, uncovered));
     }
 
     boolean hasGeneration(DeferredTarget target) {

@@ -169,7 +169,7 @@ final class TraceRoutes {
             FolderState state = client.readState(folderId).getState();
             List<ByteString> blocks = new ArrayList<>();
             client.extendSequenceBlocks(folderId, blocks, state.getLastUid());
-            FolderSearch folder = new FolderSearch(search, client, folderId, state, () -> blocks);
+            FolderSearch folder = new FolderSearch(search, client, folderId, state, () -> blocks, _ -> {});
             return folder.readMessages(filter.apply(folder, uids))
                     .map(message -> new FolderMessage(entry.getName(), message));
         });

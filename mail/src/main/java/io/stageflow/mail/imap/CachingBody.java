@@ -1,6 +1,9 @@
 package io.stageflow.mail.imap;
 
 import io.stageflow.core.graph.Body;
+import io.stageflow.core.graph.BodyReader;
+import io.stageflow.core.graph.BodyReference;
+import io.stageflow.core.scheduler.Priority;
 import io.stageflow.mail.net.TimeSlice;
 import java.util.LinkedHashMap;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +20,21 @@ final class CachingBody implements Body {
 
     CachingBody(Body body) {
         this.body = body;
+    }
+
+    /** Returns a reader whose bodies cache chunks, and end the time slice between them. */
+    static BodyReader wrapReader(BodyReader reader) {
+        return new BodyReader() {
+            @Override
+            public CompletableFuture<Body> openBody(BodyReference reference, Priority priority) {
+                return openPrefix(reference, WHOLE_BODY, priority);
+            }
+
+            @Override
+            public CompletableFuture<Body> openPrefix(BodyReference reference, int prefixBytes, Priority priority) {
+                return reader.openPrefix(reference, prefixBytes, priority).thenApply(CachingBody::new);
+            }
+        };
     }
 
     @Override

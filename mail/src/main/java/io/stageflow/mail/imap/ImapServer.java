@@ -68,10 +68,7 @@ public final class ImapServer implements AutoCloseable {
             Supplier<@Nullable SslContext> tlsContext,
             Metrics metrics) {
         MailSearch search = new IndexedMailSearch(
-                runtime.getDeferredClient(MailGraph.INDEX_STAGE),
-                // A CachingBody ends the time slice between chunks.
-                (reference, priority) ->
-                        runtime.getBodyReader().openBody(reference, priority).thenApply(CachingBody::new));
+                runtime.getDeferredClient(MailGraph.INDEX_STAGE), CachingBody.wrapReader(runtime.getBodyReader()));
         this.context = new ImapContext(settings, runtime, directory, tlsContext, search, loginThrottle, events);
         this.resources = resources;
         this.eventLoops = eventLoops;

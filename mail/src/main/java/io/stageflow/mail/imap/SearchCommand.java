@@ -15,7 +15,6 @@ import java.io.IOException;
 import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Iterator;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
@@ -28,8 +27,8 @@ final class SearchCommand {
     /** The estimated size of a search's sets and bitmaps. */
     private static final int BYTES_PER_MESSAGE = 8;
 
-    /** The bodies that a scan reads ahead, and the chunks of the current one. */
-    private static final int MAX_SCAN_BYTES = 8 * Body.CHUNK_SIZE_BYTES;
+    /** The bodies that a search reads ahead, the chunks of the current one, and the range that it inverts. */
+    private static final int MAX_SCAN_BYTES = 14 * Body.CHUNK_SIZE_BYTES;
 
     /** What evaluating a key reads, in ascending order of cost. */
     private enum Cost {
@@ -51,12 +50,12 @@ final class SearchCommand {
 
     SearchCommand(MailSearch search, ImapConnection connection, SelectedFolder folder, CommandReader reader) {
         this.filters = new FolderSearch(
-                (mailbox, conditions, lastSequence, source) ->
-                        search.findMatches(mailbox, conditions, lastSequence, reserveMemoryForScan(source)),
+                search,
                 folder.client,
                 folder.folderId,
                 folder.state,
-                folder::getSequenceBlocks);
+                folder::getSequenceBlocks,
+                this::reserveScanMemory);
         this.connection = connection;
         this.folder = folder;
         this.reader = reader;
@@ -93,20 +92,8 @@ final class SearchCommand {
     }
 
     /** A search that the index answers needs no memory for bodies, so it does not wait for other searches' scans. */
-    private MailSearch.CandidateSource reserveMemoryForScan(MailSearch.CandidateSource source) {
-        return new MailSearch.CandidateSource() {
-            @Override
-            public Iterator<MailSearch.Candidate> listCandidates(SequenceSet sequences) {
-                reserveMemory(
-                        Math.min(MAX_SCAN_BYTES, SequenceSets.countSequences(sequences) * 2 * Body.CHUNK_SIZE_BYTES));
-                return source.listCandidates(sequences);
-            }
-
-            @Override
-            public void onMissingBody(MailSearch.Candidate candidate) {
-                source.onMissingBody(candidate);
-            }
-        };
+    private void reserveScanMemory(long messageCount) {
+        reserveMemory(Math.min(MAX_SCAN_BYTES, messageCount * 2 * Body.CHUNK_SIZE_BYTES));
     }
 
     private void reserveMemory(long scanBytes) {

@@ -12,6 +12,7 @@ import io.stageflow.mail.search.MailSearch;
 import io.stageflow.mail.search.SequenceBitmap;
 import io.stageflow.mail.search.TextCondition;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -20,13 +21,18 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** Evaluates single search keys on a set of UIDs, with as few reads of message records as possible. */
+/**
+ * Evaluates single search keys on a set of UIDs, with as few reads of message records as possible.
+ *
+ * @param beforeScan receives the number of messages whose bodies are about to be read
+ */
 public record FolderSearch(
         MailSearch search,
         MailboxClient client,
         int folderId,
         FolderState state,
-        Supplier<List<ByteString>> sequenceBlocks) {
+        Supplier<List<ByteString>> sequenceBlocks,
+        LongConsumer beforeScan) {
     public SequenceSet filterByFlag(SequenceSet uids, SystemFlag flag) {
         return SequenceSets.computeIntersection(uids, FlagIndex.readFlaggedUids(client, folderId, flag));
     }
@@ -47,7 +53,10 @@ public record FolderSearch(
         MailSearch.CandidateSource source = new MailSearch.CandidateSource() {
             @Override
             public Iterator<MailSearch.Candidate> listCandidates(SequenceSet sequences) {
-                return readMessages(filterByValue(uids, sequenceBlocks.get(), sequences::contains))
+                SequenceSet candidateUids = filterByValue(uids, sequenceBlocks.get(), sequences::contains);
+                beforeScan.accept(SequenceSets.countSequences(candidateUids));
+                // Concurrent searches then start with different messages.
+                return readNewestFirst(candidateUids)
                         .map(MailboxStage::createSearchCandidate)
                         .iterator();
             }
@@ -92,6 +101,22 @@ public record FolderSearch(
     public Stream<StoredMessage> readMessages(SequenceSet uids) {
         return MailboxClient.splitBatches(uids)
                 .flatMap(batch -> client.readMessages(folderId, batch).getMessagesList().stream());
+    }
+
+    /** Consumes {@code uids}. The stream's iterator reads one batch at a time. */
+    private Stream<StoredMessage> readNewestFirst(SequenceSet uids) {
+        return Stream.generate(() -> removeLastBatch(uids))
+                .takeWhile(batch -> !batch.isEmpty())
+                .flatMap(batch -> client.readMessages(folderId, batch).getMessagesList().stream());
+    }
+
+    private static List<Long> removeLastBatch(SequenceSet uids) {
+        List<Long> batch = new ArrayList<>();
+        while (batch.size() < MailboxStage.BATCH_SIZE && !uids.isEmpty()) {
+            batch.add(uids.getRange(uids.getRangeCount() - 1).end() - 1);
+            uids.removeRange(batch.getLast(), Long.MAX_VALUE);
+        }
+        return batch.reversed();
     }
 
     /** Returns the {@code uids} whose value in {@code blocks} satisfies {@code predicate}. */

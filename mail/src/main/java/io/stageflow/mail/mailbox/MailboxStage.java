@@ -109,7 +109,8 @@ public final class MailboxStage implements KeyedStage<Delivery> {
                 message.getSequence(),
                 getBodyReference(message),
                 message.getHeaderPrefix().toByteArray(),
-                message.getSizeBytes());
+                message.getSizeBytes(),
+                message.getAttachmentOffsetsList());
     }
 
     private static byte[] buildReply(Consumer<MailboxReply.Builder> operation) {

@@ -2,12 +2,14 @@ package io.stageflow.mail.search;
 
 import io.stageflow.core.graph.DeferredStore;
 import io.stageflow.core.util.SequenceSet;
+import io.stageflow.core.util.SequenceSets;
 import io.stageflow.mail.proto.IndexCoverage;
 import io.stageflow.mail.proto.IndexQuery;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -28,6 +30,9 @@ final class IndexStore implements DeferredStore {
     private final Object commitLock = new Object();
     private final Map<Integer, SequenceSet> coverage = new TreeMap<>();
     private final Map<Integer, Long> retractionCursors = new ConcurrentHashMap<>();
+    /** By partition, ranges that include the uncovered early results since this store was opened. */
+    private final Map<Integer, SequenceSet> earlySpans = new HashMap<>();
+
     private final List<RangeReader> buffered = new ArrayList<>();
     private Deletions deletions = new Deletions();
     private volatile boolean isCommitNeeded;
@@ -57,17 +62,37 @@ final class IndexStore implements DeferredStore {
             }
         }
         covered.addRange(sequences.start(), sequences.end());
+        earlySpans.getOrDefault(partitionId, new SequenceSet()).removeRange(sequences.start(), sequences.end());
         updateCommitNeed();
     }
 
     @Override
-    public synchronized void removeResults(int partitionId, List<DeferredStore.Retraction> retractions) {
-        SequenceSet covered = coverage.getOrDefault(partitionId, new SequenceSet());
-        for (DeferredStore.Retraction retraction : retractions) {
-            if (covered.contains(retraction.sequence())) {
-                deletions.addRetraction(partitionId, retraction);
+    public synchronized boolean addEarlyResults(
+            int partitionId, SequenceSet sequences, List<DeferredStore.Result> results) {
+        SequenceSet others = SequenceSets.computeDifference(SequenceSets.createRange(0, Long.MAX_VALUE), sequences);
+        List<RangeReader> ranges = new ArrayList<>();
+        try {
+            for (DeferredStore.Result result : results) {
+                ranges.add(new RangeReader(result.value(), others));
             }
+        } catch (IOException otherVersion) {
+            return false;
         }
+        buffered.addAll(ranges);
+        coverage.computeIfAbsent(partitionId, _ -> new SequenceSet());
+        earlySpans
+                .computeIfAbsent(partitionId, _ -> new SequenceSet())
+                .addRange(
+                        sequences.getRange(0).start(),
+                        sequences.getRange(sequences.getRangeCount() - 1).end());
+        updateCommitNeed();
+        return true;
+    }
+
+    /** An uncovered message may have an early result, so it is deleted too. */
+    @Override
+    public synchronized void removeResults(int partitionId, List<DeferredStore.Retraction> retractions) {
+        retractions.forEach(retraction -> deletions.addRetraction(partitionId, retraction));
         updateCommitNeed();
     }
 
@@ -85,6 +110,7 @@ final class IndexStore implements DeferredStore {
     public void removePartition(int partitionId) throws IOException {
         synchronized (this) {
             coverage.remove(partitionId);
+            earlySpans.remove(partitionId);
             retractionCursors.remove(partitionId);
             deletions.addPartition(partitionId);
         }
@@ -145,6 +171,9 @@ final class IndexStore implements DeferredStore {
         List<LeafReader> segments;
         synchronized (this) {
             covered = coverage.getOrDefault(partitionId, new SequenceSet()).copy();
+            query.setListsMessages(
+                    !SequenceSets.computeDifference(earlySpans.getOrDefault(partitionId, new SequenceSet()), covered)
+                            .isEmpty());
             segments = new ArrayList<>(buffered);
             reader = committed.acquireReader();
         }

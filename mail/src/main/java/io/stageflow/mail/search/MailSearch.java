@@ -9,13 +9,14 @@ import java.util.List;
 /** Complete search of one mailbox, with the same result whether or not indexing has caught up (I12). Thread-safe. */
 public interface MailSearch {
     /** A stored message. Its content is {@code headerPrefix} followed by {@code body}. */
-    record Candidate(long sequence, BodyReference body, byte[] headerPrefix, long sizeBytes) {}
+    record Candidate(
+            long sequence, BodyReference body, byte[] headerPrefix, long sizeBytes, List<Long> attachmentOffsets) {}
 
     /** The messages of a linearizable snapshot of the mailbox. */
     interface CandidateSource {
         /**
-         * Returns the messages whose output sequence is in {@code sequences}, in any order. The iterator may block to
-         * read the next page. It may omit messages that the caller has already excluded.
+         * Returns the messages whose output sequence is in {@code sequences}, preferably the newest first. The iterator
+         * may block to read the next page. It may omit messages that the caller has already excluded.
          */
         Iterator<Candidate> listCandidates(SequenceSet sequences);
 

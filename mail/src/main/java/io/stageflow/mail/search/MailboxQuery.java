@@ -35,6 +35,9 @@ final class MailboxQuery {
     /** Of the current segment. */
     private SharedContent sharedContent = new SharedContent();
 
+    private final SequenceBitmap indexedSequences = new SequenceBitmap();
+    private boolean listsMessages;
+
     MailboxQuery(String mailbox, IndexQuery query) {
         this.mailboxTerm = new Term(IndexSchema.KEYS, IndexSchema.createMailboxTerm(mailbox));
         this.hitsByCondition = query.getConditionsList().stream()
@@ -43,8 +46,13 @@ final class MailboxQuery {
                 .toList();
     }
 
+    /** Sets whether the answer lists the mailbox's indexed messages, because the coverage may lack some. */
+    void setListsMessages(boolean listsMessages) {
+        this.listsMessages = listsMessages;
+    }
+
     byte[] encodeAnswer() throws IOException {
-        IndexAnswer.Builder answer = IndexAnswer.newBuilder();
+        IndexAnswer.Builder answer = IndexAnswer.newBuilder().setIndexedSequences(indexedSequences.encodeWords());
         for (Hits hits : hitsByCondition) {
             answer.addHitsBuilder()
                     .setMatches(hits.matches().encodeWords())
@@ -62,6 +70,9 @@ final class MailboxQuery {
             segment.getLiveDocs().applyMask(documents, 0);
         }
         sharedContent = SharedContent.replaceRecipients(segment, documents);
+        if (listsMessages) {
+            collectSequences(segment, documents, indexedSequences);
+        }
         FixedBitSet unanalyzed = findDocuments(segment, new Term(IndexSchema.KEYS, IndexSchema.createUnanalyzedTerm()));
         if (unanalyzed != null) {
             unanalyzed.and(documents);

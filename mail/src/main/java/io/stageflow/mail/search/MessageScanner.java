@@ -40,9 +40,10 @@ final class MessageScanner extends MessageTokenizer {
     }
 
     /** Returns the indexes of the conditions that the message matches. */
-    static BitSet scanMessage(List<CompiledCondition> conditions, byte[] headerPrefix, Body body) throws IOException {
+    static BitSet scanMessage(List<CompiledCondition> conditions, MailSearch.Candidate message, Body body)
+            throws IOException {
         MessageScanner scanner = new MessageScanner(conditions);
-        scanner.tokenizeMessage(headerPrefix, body, List.of());
+        scanner.tokenizeMessage(message.headerPrefix(), body, message.attachmentOffsets());
         scanner.phraseMatchers.forEach((index, matcher) -> {
             if (matcher.isMatched()) {
                 scanner.matches.set(index);

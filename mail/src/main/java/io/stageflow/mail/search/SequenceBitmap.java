@@ -3,6 +3,7 @@ package io.stageflow.mail.search;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
+import io.stageflow.core.util.SequenceSet;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.io.IOException;
 import java.util.Arrays;
@@ -59,6 +60,22 @@ public final class SequenceBitmap {
             }
         }
         return sequences.build().toArray();
+    }
+
+    SequenceSet toSequenceSet() {
+        sortWords();
+        SequenceSet sequences = new SequenceSet();
+        for (int index = 0; index < wordCount; index++) {
+            for (long word = words[index]; word != 0; ) {
+                // The carry clears the lowest run of bits, and sets the bit after it.
+                long carried = word + Long.lowestOneBit(word);
+                sequences.addRange(
+                        Long.SIZE * wordNumbers[index] + Long.numberOfTrailingZeros(word),
+                        Long.SIZE * wordNumbers[index] + Long.numberOfTrailingZeros(carried));
+                word &= carried;
+            }
+        }
+        return sequences;
     }
 
     /** Encodes each word as a varint, the difference of its number from the previous one, and a fixed64. */

@@ -260,6 +260,41 @@ class IndexedMailSearchTest {
     }
 
     @Test
+    void readsABacklogOnceForAllLaterSearches() throws IOException {
+        fixture.index.processBacklog();
+        for (int number = 1; number <= 300; number++) {
+            fixture.addMessages("Subject: note\n\nred word" + number + (number == 7 ? " blue" : ""));
+            fixture.addMessage("user2", "\r\nblue".getBytes(UTF_8));
+        }
+        assertThat(fixture.findMatches(SearchFixture.MAILBOX, new BodyText("red")))
+                .hasSize(300);
+        assertThat(fixture.findMatches(SearchFixture.MAILBOX, new BodyText("blue")))
+                .containsExactly(13);
+        fixture.index.commitStore();
+        assertThat(fixture.findMatches(SearchFixture.MAILBOX, new BodyText("word300")))
+                .containsExactly(599);
+        assertThat(fixture.scannedCount).isEqualTo(300);
+        fixture.addMessages("\nblue");
+        assertThat(fixture.findMatches(SearchFixture.MAILBOX, new BodyText("blue")))
+                .containsExactly(13, 601);
+        assertThat(fixture.scannedCount).isEqualTo(301);
+    }
+
+    @Test
+    void indexesNothingOfABatchWithAnUnreachableBody() throws IOException {
+        fixture.index.processBacklog();
+        IntStream.range(0, 40).forEach(number -> fixture.addMessages("\ninvoice " + number));
+        fixture.readFailuresByMessage.put("\r\ninvoice 5", new UnavailableException("no copy answers"));
+        Assertions.assertThatThrownBy(() -> fixture.findMatches(SearchFixture.MAILBOX, new BodyText("invoice")))
+                .isInstanceOf(UnavailableException.class);
+        fixture.readFailuresByMessage.clear();
+        fixture.readFailuresByMessage.put("\r\ninvoice 6", new BodyReclaimedException("no copy exists"));
+        assertThat(fixture.findMatches(SearchFixture.MAILBOX, new BodyText("invoice")))
+                .hasSize(39)
+                .doesNotContain(7);
+    }
+
+    @Test
     void givesTheSameResultsAtAnyIndexProgress(@TempDir Path directory) throws IOException {
         SplittableRandom random = new SplittableRandom(12);
         try (SearchFixture unindexed = new SearchFixture(directory)) {

@@ -124,7 +124,8 @@ final class SearchFixture implements AutoCloseable {
                                         IndexOutputs.decodeOutput(output)
                                                 .getHeaderPrefix()
                                                 .toByteArray(),
-                                        output.body().encoded().length))
+                                        output.body().encoded().length,
+                                        IndexOutputs.decodeOutput(output).getAttachmentOffsetsList()))
                                 .iterator())
                 .getFirst()
                 .toArray();

@@ -45,6 +45,13 @@ final class SequenceStore implements DeferredStore {
     }
 
     @Override
+    public boolean addEarlyResults(int partitionId, SequenceSet sequences, List<DeferredStore.Result> results) {
+        resultSequences.addAll(sequences);
+        uncommittedCount++;
+        return true;
+    }
+
+    @Override
     public void removeResults(int partitionId, List<DeferredStore.Retraction> retractions) {
         retractions.forEach(
                 retraction -> resultSequences.removeRange(retraction.sequence(), retraction.sequence() + 1));
