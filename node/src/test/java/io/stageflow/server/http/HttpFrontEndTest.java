@@ -12,10 +12,12 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.stageflow.core.graph.BodyReference;
 import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.Graph;
+import io.stageflow.core.graph.KeyedCall;
 import io.stageflow.core.graph.KeyedStage;
 import io.stageflow.core.graph.KeyedState;
 import io.stageflow.core.graph.KeyedView;
 import io.stageflow.core.graph.OverloadReason;
+import io.stageflow.core.graph.StageFailureException;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.testing.InMemoryRuntime;
 import io.stageflow.server.config.Json;
@@ -28,12 +30,19 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class HttpFrontEndTest {
     private static final Codec<Integer> NUMBER = Json.createCodec(Integer.class);
+    private static final KeyedCall.Command<Integer, Integer> DIVIDE =
+            new KeyedCall.Command<>("divide", NUMBER, NUMBER, (state, divisor) -> {
+                int quotient = state.findValue("last", NUMBER).orElse(0) / divisor;
+                state.putValue("last", NUMBER, quotient);
+                return quotient;
+            });
 
     private final InMemoryRuntime<Integer> runtime =
             new InMemoryRuntime<>(Graph.fromSource("source", NUMBER).addKeyedStage("last", new KeyedStage<>() {
@@ -41,6 +50,11 @@ class HttpFrontEndTest {
                 public void applyItem(KeyedState state, Integer item, BodyReference body) {
                     state.findValue("last", NUMBER).ifPresent(previous -> state.setResult(NUMBER, previous));
                     state.putValue("last", NUMBER, item);
+                }
+
+                @Override
+                public List<KeyedCall<?, ?>> listCalls() {
+                    return List.of(DIVIDE);
                 }
 
                 @Override
@@ -59,6 +73,12 @@ class HttpFrontEndTest {
                 .addQueryRoute(
                         "/last",
                         request -> runtime.getKeyedClient().runQuery(request.requireParameter("key"), new byte[0]))
+                .addCommandRoute(
+                        "/divide",
+                        request -> runtime.getKeyedClient()
+                                .executeCommand("key", DIVIDE, NUMBER.decode(request.body()))
+                                .thenApply(NUMBER::encode))
+                .addCommandRoute("/fail", _ -> CompletableFuture.failedFuture(new StageFailureException("defect")))
                 .addHandlers(channel, new HttpListener(address, null, null));
     }
 
@@ -152,6 +172,20 @@ class HttpFrontEndTest {
         assertThat(postSwap("x".repeat(256), "4")).startsWith("HTTP/1.1 400").contains("length=256");
         assertThat(exchangeText("GET /last?key=key HTTP/1.1\r\n\r\n")).endsWith("\r\n3");
         assertThat(runtime.getSource().getOpenUploadCount()).isZero();
+    }
+
+    @Test
+    void executesCommandsWithoutAnIdempotencyKey() {
+        String command = "POST /divide HTTP/1.1\r\nContent-Length: 1\r\n";
+        exchangeText(formatPost("8"));
+        assertThat(exchangeText(command + "\r\n2")).startsWith("HTTP/1.1 200").endsWith("\r\n4");
+        assertThat(exchangeText("POST /fail HTTP/1.1\r\n\r\n"))
+                .startsWith("HTTP/1.1 500")
+                .contains("defect");
+        assertThat(exchangeText(command + "Idempotency-Key: a\r\n\r\n2"))
+                .startsWith("HTTP/1.1 400")
+                .contains("Idempotency-Key");
+        assertThat(exchangeText("GET /last?key=key HTTP/1.1\r\n\r\n")).endsWith("\r\n4");
     }
 
     private String postSwap(String idempotencyKey, String body) {
