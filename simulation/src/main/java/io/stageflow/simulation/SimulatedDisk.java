@@ -66,6 +66,12 @@ public final class SimulatedDisk implements Disk {
     }
 
     @Override
+    public long getFileSizeBytes(String path) {
+        FileContent content = files.get(path);
+        return content == null ? 0 : content.getSizeBytes();
+    }
+
+    @Override
     public List<String> listFiles(String directory) {
         String prefix = toPrefix(directory);
         return files.keySet().stream()

@@ -12,6 +12,9 @@ public interface Disk {
     /** Opens a file, creating it and its directory if needed. A new file is durable after {@link #syncDirectory}. */
     DiskFile openFile(String path) throws IOException;
 
+    /** Returns 0 for a missing file. */
+    long getFileSizeBytes(String path) throws IOException;
+
     /** Returns the sorted file names in {@code directory}, or an empty list if it does not exist. */
     List<String> listFiles(String directory) throws IOException;
 

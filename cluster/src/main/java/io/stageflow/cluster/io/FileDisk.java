@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
@@ -48,6 +49,15 @@ public final class FileDisk implements Disk {
                         file,
                         Set.of(StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE),
                         createPermissions("rw-------")));
+    }
+
+    @Override
+    public long getFileSizeBytes(String path) throws IOException {
+        try {
+            return Files.size(root.resolve(path));
+        } catch (NoSuchFileException _) {
+            return 0;
+        }
     }
 
     @Override

@@ -84,6 +84,27 @@ class RepairTest {
     }
 
     @Test
+    void restartComparesOnlyTheBlocksThatDiffer() {
+        cluster.sendRequests(2, List.of("a"), 300, 100);
+        machine.kill();
+        machine.start();
+        cluster.awaitReady();
+        cluster.simulation.advanceTime(Duration.ofSeconds(10));
+        SimulatedMachine.StorageImage image = machine.snapshotStorage();
+        cluster.sendRequests(2, List.of("b"), 10, 100);
+        List<Element> laterElements = cluster.awaitElements("b", 10);
+        cluster.simulation.advanceTime(Duration.ofSeconds(5));
+        machine.kill();
+        machine.restoreStorage(image);
+        double countOnOtherNodes = cluster.machines.sumMetric("log_compared_batches");
+        machine.start();
+        cluster.awaitReady();
+        assertThat(cluster.machines.sumMetric("log_compared_batches") - countOnOtherNodes)
+                .isBetween(10.0, 20.0);
+        cluster.assertTwoCopies(laterElements);
+    }
+
+    @Test
     void scrubbingReplacesCorruptRecordsThatNobodyReads() {
         List<Element> elements = storeBodies();
         for (int index = 0; index < 5; index++) {

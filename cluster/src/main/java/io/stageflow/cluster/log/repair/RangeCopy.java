@@ -2,12 +2,15 @@ package io.stageflow.cluster.log.repair;
 
 import com.google.protobuf.ByteString;
 import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.io.MemoryShare;
 import io.stageflow.cluster.log.LogMethods;
 import io.stageflow.cluster.log.RecordLocation;
 import io.stageflow.cluster.log.proto.BatchHeader;
+import io.stageflow.cluster.log.proto.BlockDigest;
 import io.stageflow.cluster.log.proto.IndexedBatch;
 import io.stageflow.cluster.log.proto.ListRequest;
 import io.stageflow.cluster.log.proto.ReleaseEntry;
+import io.stageflow.cluster.log.store.BlockDigests;
 import io.stageflow.cluster.log.store.LogContext;
 import io.stageflow.cluster.log.store.LogReplica;
 import io.stageflow.cluster.log.store.Releases;
@@ -25,6 +28,13 @@ import java.util.function.Consumer;
 final class RangeCopy {
     private static final Duration FULL_DISK_DELAY = Duration.ofMillis(200);
     private static final int COPY_STEP_SIZE_BYTES = 1 << 20;
+    private static final int DIGEST_PAGE_SIZE = 128;
+
+    /** The steps of a node's copies that overlap reading, sending and writing. Live appends wait behind them. */
+    private static final int MAX_NODE_STEP_COUNT = 8;
+
+    /** A longer step has waited for a disk or the network, so more steps at once would only delay other work. */
+    private static final Duration MAX_OVERLAPPING_STEP_DURATION = Duration.ofMillis(50);
 
     /** If either node is saturated, repair pauses for up to this many times the duration of each step. */
     private static final int SATURATED_PAUSE_FACTOR = 20;
@@ -43,17 +53,39 @@ final class RangeCopy {
 
         /** Returns the batches of the next page that this node lacks, and stores the releases that it lacks. */
         CompletableFuture<List<BatchHeader>> findMissingBatches() {
-            return context.call(nodeId, LogMethods.LIST, request.build()).thenCompose(page -> {
-                isAtEnd = page.getBatchesCount() < LogReplica.LIST_PAGE_SIZE;
-                if (!isAtEnd) {
-                    request.setStartKey(ByteString.copyFrom(
-                            RecordLocation.getLast(page.getBatchesList().getLast())
-                                    .addToSequence(1)
-                                    .toIndexKey()));
-                }
-                return context.store()
-                        .findStoredBatches(page.getBatchesList())
-                        .thenCompose(localBatches -> compareBatches(page.getBatchesList(), localBatches));
+            // Catching up compares few batches, and must not wait for the sampling of all segments.
+            CompletableFuture<List<BlockDigest>> knownBlocks = isRepair
+                    ? context.store()
+                            .storedBlocks
+                            .listBlocks(
+                                    request.getStartKey().toByteArray(),
+                                    request.getEndKey().toByteArray(),
+                                    DIGEST_PAGE_SIZE)
+                    : CompletableFuture.completedFuture(List.of());
+            return knownBlocks
+                    .thenCompose(this::listNextBatches)
+                    .thenCompose(batches -> context.store()
+                            .findStoredBatches(batches)
+                            .thenCompose(localBatches -> compareBatches(batches, localBatches)));
+        }
+
+        private CompletableFuture<List<BatchHeader>> listNextBatches(List<BlockDigest> knownBlocks) {
+            boolean hasLaterBlocks = knownBlocks.size() == DIGEST_PAGE_SIZE;
+            ListRequest.Builder page = request.clone().addAllKnownBlocks(knownBlocks);
+            if (hasLaterBlocks) {
+                page.setEndKey(ByteString.copyFrom(BlockDigests.getEndKey(knownBlocks.getLast())));
+            }
+            return context.call(nodeId, LogMethods.LIST, page.build()).thenApply(response -> {
+                List<BatchHeader> batches = response.getBatchesList();
+                boolean isFull = batches.size() == LogReplica.LIST_PAGE_SIZE;
+                isAtEnd = !isFull && !hasLaterBlocks;
+                request.setStartKey(
+                        isFull
+                                ? ByteString.copyFrom(RecordLocation.getLast(batches.getLast())
+                                        .addToSequence(1)
+                                        .toIndexKey())
+                                : page.getEndKey());
+                return batches;
             });
         }
     }
@@ -67,6 +99,9 @@ final class RangeCopy {
     private final ArrayDeque<BatchHeader> missingBatches = new ArrayDeque<>();
     private final CompletableFuture<Void> done = new CompletableFuture<>();
     private boolean isCounting;
+    private boolean isListing;
+    private int runningStepCount;
+    private long stepLimit = 1;
     private long remainingBytes;
 
     RangeCopy(
@@ -86,23 +121,55 @@ final class RangeCopy {
 
     CompletableFuture<Void> copyRange() {
         Runnable removeFromProgress = maintenance.progress.addCopy(() -> Math.max(0, remainingBytes));
-        runStep();
+        startSteps();
         return done.whenComplete((_, _) -> removeFromProgress.run());
     }
 
-    private void runStep() {
-        if (isStopped.getAsBoolean() || (cursor.isAtEnd && missingBatches.isEmpty())) {
+    private void startSteps() {
+        boolean isIdle = runningStepCount == 0 && !isListing;
+        if (done.isDone() || isStopped.getAsBoolean() || (isIdle && cursor.isAtEnd && missingBatches.isEmpty())) {
             done.complete(null);
-        } else if (missingBatches.isEmpty()) {
+            return;
+        }
+        if (!isListing && !cursor.isAtEnd && missingBatches.size() < LogReplica.LIST_PAGE_SIZE / 2) {
+            isListing = true;
             continueAfter(
                     cursor.findMissingBatches().thenAccept(this::addMissingBatches),
-                    this::runStep,
+                    () -> {
+                        isListing = false;
+                        startSteps();
+                    },
                     done::completeExceptionally);
-        } else if (isRepair && context.store().isFull()) {
-            context.schedule(FULL_DISK_DELAY.toNanos(), this::runStep);
-        } else {
-            continueAfter(copyBatches(), this::runStep, done::completeExceptionally);
         }
+        while (!missingBatches.isEmpty() && runningStepCount < stepLimit) {
+            runningStepCount++;
+            if (isRepair && context.store().isFull()) {
+                context.schedule(FULL_DISK_DELAY.toNanos(), this::endStep);
+            } else {
+                continueAfter(copyBatches(), this::endStep, done::completeExceptionally);
+            }
+        }
+    }
+
+    private void endStep() {
+        runningStepCount--;
+        startSteps();
+    }
+
+    /** The copies share the node's steps, which take at most half of the log's write queue. */
+    private long computeMaxStepCount() {
+        long nodeStepCount = Math.min(
+                MAX_NODE_STEP_COUNT,
+                MemoryShare.MESSAGE_LOG.getBytes(context.environment()) / 4 / COPY_STEP_SIZE_BYTES);
+        return Math.max(
+                1,
+                (long) ((1 - getSaturation()) * (double) nodeStepCount)
+                        / Math.max(1, maintenance.progress.countCopies()));
+    }
+
+    private double getSaturation() {
+        PeerHealth health = context.getHealth();
+        return Math.max(health.getSaturation(context.getNodeId()), health.getSaturation(nodeId));
     }
 
     /** At the first missing batch, a second cursor runs ahead to count the rest. */
@@ -137,14 +204,13 @@ final class RangeCopy {
     }
 
     private long computePauseNanos(long stepNanos) {
-        PeerHealth health = context.membership().getPeerHealth();
-        double saturation = Math.max(health.getSaturation(context.getNodeId()), health.getSaturation(nodeId));
         long maxPauseNanos = Math.min(SATURATED_PAUSE_FACTOR * stepNanos, stepNanos + MAX_SATURATED_PAUSE.toNanos());
-        return isRepair ? (long) (saturation * (double) maxPauseNanos) : 0;
+        return isRepair ? (long) (getSaturation() * (double) maxPauseNanos) : 0;
     }
 
     private CompletableFuture<List<BatchHeader>> compareBatches(
             List<BatchHeader> remoteBatches, List<Optional<IndexedBatch>> localBatches) {
+        maintenance.progress.recordComparison(remoteBatches.size());
         List<BatchHeader> absentBatches = new ArrayList<>();
         List<ReleaseEntry> missingReleases = new ArrayList<>();
         for (int index = 0; index < remoteBatches.size(); index++) {
@@ -166,7 +232,10 @@ final class RangeCopy {
             sizeBytes += Releases.computeLiveBytes(batches.getLast());
         }
         long stepBytes = sizeBytes;
+        long startNanos = context.getNanoTime();
         return maintenance.repairBatches(nodeId, batches).thenRun(() -> {
+            boolean isLate = context.getNanoTime() - startNanos > MAX_OVERLAPPING_STEP_DURATION.toNanos();
+            stepLimit = Math.clamp(stepLimit + (isLate ? -1 : 1), 1, computeMaxStepCount());
             remainingBytes -= stepBytes;
             maintenance.progress.recordBytes(stepBytes);
         });

@@ -15,10 +15,14 @@ final class RepairProgress {
     private double recentBytes;
     private double recentNanos;
     private long lastUpdateNanos;
+    private long comparedBatchCount;
 
     RepairProgress(LogContext context) {
         this.context = context;
         Metrics metrics = context.environment().getMetrics();
+        metrics.registerCounter(
+                "log_compared_batches", "Batches of other nodes that catch-up and repair looked up", () ->
+                        (double) comparedBatchCount);
         metrics.registerGauge(
                 "log_repair_remaining_bytes",
                 "Record bytes that repair has found missing and not yet copied",
@@ -36,6 +40,14 @@ final class RepairProgress {
         recordBytes(0);
         remainingBytesByCopy.add(remainingBytes);
         return () -> remainingBytesByCopy.remove(remainingBytes);
+    }
+
+    void recordComparison(int batchCount) {
+        comparedBatchCount += batchCount;
+    }
+
+    int countCopies() {
+        return remainingBytesByCopy.size();
     }
 
     void recordBytes(long sizeBytes) {

@@ -22,7 +22,10 @@ final class IndexUpdate {
     /** By the location of the last record. */
     private final Map<RecordLocation, IndexedBatch> changedBatches = new LinkedHashMap<>();
 
-    private final Map<Long, Long> liveByteChanges = new TreeMap<>();
+    private final Map<Long, SegmentUsage> usageChanges = new TreeMap<>();
+
+    /** By the start of the block. */
+    private final Map<RecordLocation, Long> digestChanges = new LinkedHashMap<>();
 
     IndexUpdate(LogIndex index) {
         this.index = index;
@@ -47,16 +50,24 @@ final class IndexUpdate {
     void removeBatch(BatchHeader header) {
         IndexedBatch batch = index.getBatch(header);
         if (batch != null) {
-            addLiveBytes(batch, -1);
+            addToTotals(batch, -1);
             mutations.add(new Mutation(RecordLocation.getLast(header).toIndexKey(), null));
         }
     }
 
     /** Writes the change; the segments are then indexed up to {@code position}. */
     void commit(long position) {
+        index.addEntries(createMutations(), position);
+        index.changedSegmentIds.add(position >>> 32);
+        index.changedSegmentIds.addAll(usageChanges.keySet());
+    }
+
+    /** Ends the change. */
+    List<Mutation> createMutations() {
         changedBatches.forEach((last, batch) -> mutations.add(new Mutation(last.toIndexKey(), batch.toByteArray())));
-        liveByteChanges.forEach((segmentId, change) -> mutations.add(index.createLiveBytesMutation(segmentId, change)));
-        index.addEntries(mutations, position);
+        usageChanges.forEach((segmentId, change) -> mutations.add(index.createUsageMutation(segmentId, change)));
+        digestChanges.forEach((blockStart, change) -> mutations.add(index.createDigestMutation(blockStart, change)));
+        return mutations;
     }
 
     private void addRelease(ReleaseEntry release) {
@@ -83,17 +94,24 @@ final class IndexUpdate {
                 .setPosition(position)
                 .build();
         if (earlier != null) {
-            addLiveBytes(earlier, -1);
+            addToTotals(earlier, -1);
         }
-        addLiveBytes(batch, 1);
+        addToTotals(batch, 1);
         changedBatches.put(RecordLocation.getLast(header), batch);
     }
 
-    private void addLiveBytes(IndexedBatch batch, int sign) {
+    /** Adds the batch to its segment's usage and its block's digest, or subtracts it if {@code sign} is -1. */
+    void addToTotals(IndexedBatch batch, int sign) {
         if (sign < 0) {
             mutations.add(new Mutation(LogIndex.createInspectedSizeKey(batch.getPosition() >>> 32), null));
         }
-        liveByteChanges.merge(
-                batch.getPosition() >>> 32, sign * Releases.computeLiveBytes(batch.getHeader()), Long::sum);
+        usageChanges.merge(
+                batch.getPosition() >>> 32,
+                new SegmentUsage(
+                        sign * Releases.computeLiveBytes(batch.getHeader()), SegmentUsage.computeEndOffset(batch)),
+                SegmentUsage::addUsage);
+        RecordLocation last = RecordLocation.getLast(batch.getHeader());
+        digestChanges.merge(
+                BlockDigests.getBlockStart(last), sign * BlockDigests.computeHash(last, batch.getHeader()), Long::sum);
     }
 }

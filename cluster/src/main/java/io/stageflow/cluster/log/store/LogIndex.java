@@ -8,14 +8,20 @@ import io.stageflow.cluster.log.MessageId;
 import io.stageflow.cluster.log.RecordLocation;
 import io.stageflow.cluster.log.StreamId;
 import io.stageflow.cluster.log.proto.BatchHeader;
+import io.stageflow.cluster.log.proto.BlockDigest;
 import io.stageflow.cluster.log.proto.IndexedBatch;
+import io.stageflow.cluster.log.proto.ListRequest;
 import io.stageflow.cluster.log.proto.StreamState;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,11 +35,15 @@ public final class LogIndex {
     private static final byte[] STREAMS_START_KEY = {RecordLocation.INDEX_PREFIX, 2};
     private static final byte[] STREAMS_END_KEY = {RecordLocation.INDEX_PREFIX, 3};
 
-    private static final byte[] LIVE_BYTES_PREFIX = {RecordLocation.INDEX_PREFIX, 3};
+    private static final byte[] USAGE_PREFIX = {RecordLocation.INDEX_PREFIX, 3};
 
     private static final byte[] INSPECTED_SIZE_PREFIX = {RecordLocation.INDEX_PREFIX, 4};
     static final byte[] ERASURE_TIME_KEY = {RecordLocation.INDEX_PREFIX, 5};
     private static final int MAX_LAST_SEQUENCE_COUNT = 1024;
+    private static final int UPGRADE_PAGE_SIZE = 4096;
+
+    /** The segments whose size or usage has changed since compaction last examined them. */
+    final NavigableSet<Long> changedSegmentIds = new ConcurrentSkipListSet<>();
 
     private final KeyValueStore store;
 
@@ -55,18 +65,48 @@ public final class LogIndex {
                 .array();
     }
 
-    /** Returns the bytes that compaction of the segment would write. */
-    long getLiveBytes(long segmentId) {
-        return readNumber(createLiveBytesKey(segmentId));
+    SegmentUsage getUsage(long segmentId) {
+        return SegmentUsage.decodeValue(store.get(createUsageKey(segmentId)));
     }
 
-    Mutation createLiveBytesMutation(long segmentId, long changeBytes) {
-        long liveBytes = getLiveBytes(segmentId) + changeBytes;
+    Mutation createUsageMutation(long segmentId, SegmentUsage change) {
         return new Mutation(
-                createLiveBytesKey(segmentId),
-                liveBytes <= 0
-                        ? null
-                        : ByteBuffer.allocate(8).putLong(liveBytes).array());
+                createUsageKey(segmentId), getUsage(segmentId).addUsage(change).encodeValue());
+    }
+
+    Mutation createDigestMutation(RecordLocation blockStart, long change) {
+        byte[] key = BlockDigests.createKey(blockStart);
+        return BlockDigests.createMutation(key, readNumber(key) + change);
+    }
+
+    /** Returns the first {@code maxCount} segments from {@code startSegmentId} that have a batch. */
+    List<Long> listUsedSegmentIds(long startSegmentId, int maxCount) {
+        List<Long> segmentIds = new ArrayList<>();
+        store.scan(createUsageKey(startSegmentId), INSPECTED_SIZE_PREFIX, (key, _) -> {
+            segmentIds.add(Integer.toUnsignedLong(ByteBuffer.wrap(key).getInt(USAGE_PREFIX.length)));
+            return segmentIds.size() < maxCount;
+        });
+        return segmentIds;
+    }
+
+    /** Computes the digests and the usage of the segments, if a build without them has written last. Blocks. */
+    void upgradeFormat() {
+        byte[] position = store.get(POSITION_KEY);
+        if (position == null || position.length > Long.BYTES) {
+            return;
+        }
+        store.deleteRange(USAGE_PREFIX, INSPECTED_SIZE_PREFIX);
+        store.deleteRange(BlockDigests.START_KEY, BlockDigests.END_KEY);
+        byte[] endKey = RecordLocation.createPairKey(Integer.MAX_VALUE, 0);
+        List<IndexedBatch> page = listBatches(RecordLocation.createPairKey(0, 0), endKey, UPGRADE_PAGE_SIZE);
+        while (!page.isEmpty()) {
+            IndexUpdate update = new IndexUpdate(this);
+            page.forEach(batch -> update.addToTotals(batch, 1));
+            store.write(update.createMutations());
+            RecordLocation last = RecordLocation.getLast(page.getLast().getHeader());
+            page = listBatches(last.addToSequence(1).toIndexKey(), endKey, UPGRADE_PAGE_SIZE);
+        }
+        new IndexUpdate(this).commit(getPosition());
     }
 
     /** Returns the key of the size at which the segment held live records only. */
@@ -82,11 +122,8 @@ public final class LogIndex {
                 List.of(new Mutation(key, ByteBuffer.allocate(8).putLong(number).array())));
     }
 
-    private static byte[] createLiveBytesKey(long segmentId) {
-        return ByteBuffer.allocate(6)
-                .put(LIVE_BYTES_PREFIX)
-                .putInt((int) segmentId)
-                .array();
+    private static byte[] createUsageKey(long segmentId) {
+        return ByteBuffer.allocate(6).put(USAGE_PREFIX).putInt((int) segmentId).array();
     }
 
     long readNumber(byte[] key) {
@@ -102,7 +139,8 @@ public final class LogIndex {
     /** Writes {@code mutations}, to which it adds the new position. */
     void addEntries(List<Mutation> mutations, long position) {
         mutations.add(new Mutation(
-                POSITION_KEY, ByteBuffer.allocate(8).putLong(position).array()));
+                POSITION_KEY,
+                ByteBuffer.allocate(9).putLong(position).put((byte) 1).array()));
         store.write(mutations);
         if (lastSequences.size() > MAX_LAST_SEQUENCE_COUNT) {
             lastSequences.clear();
@@ -120,6 +158,32 @@ public final class LogIndex {
 
     public List<IndexedBatch> listBatches(byte[] startKey, byte[] endKey, int maxCount) {
         return listValues(IndexedBatch.parser(), startKey, endKey, maxCount);
+    }
+
+    /** Returns the first {@code maxCount} blocks that start in a range of index keys. */
+    List<BlockDigest> listBlocks(byte[] startKey, byte[] endKey, int maxCount) {
+        return BlockDigests.listBlocks(store, startKey, endKey, maxCount);
+    }
+
+    /** Returns the first {@code maxCount} batches of the range, except those of blocks that the requester has too. */
+    List<IndexedBatch> listUnknownBatches(ListRequest request, int maxCount) {
+        byte[] startKey = request.getStartKey().toByteArray();
+        byte[] endKey = request.getEndKey().toByteArray();
+        Set<BlockDigest> knownBlocks = new HashSet<>(request.getKnownBlocksList());
+        List<IndexedBatch> batches = new ArrayList<>();
+        for (BlockDigest block : knownBlocks.isEmpty()
+                ? List.<BlockDigest>of()
+                : listBlocks(startKey, endKey, knownBlocks.size() + maxCount)) {
+            if (knownBlocks.contains(block)) {
+                batches.addAll(listBatches(startKey, block.getStartKey().toByteArray(), maxCount - batches.size()));
+                if (batches.size() == maxCount) {
+                    return batches;
+                }
+                startKey = BlockDigests.getEndKey(block);
+            }
+        }
+        batches.addAll(listBatches(startKey, endKey, maxCount - batches.size()));
+        return batches;
     }
 
     /** Returns the batches of one stream on one pair that end at or after {@code start}. */

@@ -266,8 +266,7 @@ public final class LogReplica {
     private CompletableFuture<ListResponse> listBatches(ListRequest request) {
         checkRequirement(request.getRequirement());
         return context.store().queryIndex(Priority.CATCH_UP, index -> {
-            List<IndexedBatch> batches = index.listBatches(
-                    request.getStartKey().toByteArray(), request.getEndKey().toByteArray(), LIST_PAGE_SIZE);
+            List<IndexedBatch> batches = index.listUnknownBatches(request, LIST_PAGE_SIZE);
             return ListResponse.newBuilder()
                     .addAllBatches(batches.stream().map(IndexedBatch::getHeader).toList())
                     .build();

@@ -20,7 +20,6 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -67,6 +66,7 @@ public final class LogStore {
     private final TaskExecutor writeExecutor;
     public final TaskExecutor readExecutor;
     public final SegmentInspector inspector;
+    public final StoredBlocks storedBlocks;
     private final ArrayDeque<PendingEntry> pendingEntries = new ArrayDeque<>();
     private Consumer<BatchHeader> corruptionListener = _ -> {};
     private final SegmentReader reader;
@@ -96,6 +96,7 @@ public final class LogStore {
         writeExecutor = environment.createBlockingExecutor("log-write", 1);
         readExecutor = environment.createBlockingExecutor("log-read", environment.getReadThreadCount());
         inspector = new SegmentInspector(environment, segments, index, readExecutor, writeExecutor);
+        storedBlocks = new StoredBlocks(environment, segments, index, reader, readExecutor);
         environment.getMetrics().registerCounter("log_written_bytes", "Record bytes that this node stored", () ->
                 (double) writtenBytes);
         environment.getMetrics().registerCounter("log_syncs", "Group commits of the message log", () ->
@@ -104,6 +105,7 @@ public final class LogStore {
 
     /** Indexes the entries that the key-value store lost, and returns the stored stream states. Blocks. */
     public List<StreamState> open() {
+        index.upgradeFormat();
         long position = index.getPosition();
         try {
             segments.replayEntries(position, (entry, entryPosition) -> {
@@ -115,6 +117,7 @@ public final class LogStore {
         } catch (IOException exception) {
             throw new UncheckedIOException("cannot replay the message log", exception);
         }
+        index.changedSegmentIds.addAll(listSegmentIds());
         checkFreeSpace();
         return index.listStreams();
     }
@@ -194,17 +197,24 @@ public final class LogStore {
         });
     }
 
-    /** Returns segments that are at least half dead, and whose live bytes fit in a quarter of the free space. */
+    /**
+     * Returns segments that are at least half dead, and whose live bytes fit in a quarter of the free space. Examines
+     * only those that have changed since they were last found dense.
+     */
     public CompletableFuture<Set<Long>> selectSparseSegments() {
         return readExecutor.submit(Priority.REPAIR, () -> {
             Set<Long> segmentIds = new TreeSet<>();
             long remainingBytes = environment.getDisk().getFreeBytes() / 4;
-            for (Map.Entry<Long, Long> segment : segments.getSegmentSizes().entrySet()) {
-                long liveBytes = index.getLiveBytes(segment.getKey());
-                if (segment.getValue() - liveBytes >= Math.max(liveBytes, MIN_RECLAIMED_BYTES)
-                        && liveBytes <= remainingBytes) {
-                    remainingBytes -= liveBytes;
-                    segmentIds.add(segment.getKey());
+            for (long segmentId : List.copyOf(index.changedSegmentIds)) {
+                // Before the read, so that a concurrent change is not lost.
+                index.changedSegmentIds.remove(segmentId);
+                long liveBytes = index.getUsage(segmentId).liveBytes();
+                if (segments.getKnownSizeBytes(segmentId) - liveBytes >= Math.max(liveBytes, MIN_RECLAIMED_BYTES)) {
+                    index.changedSegmentIds.add(segmentId);
+                    if (liveBytes <= remainingBytes) {
+                        remainingBytes -= liveBytes;
+                        segmentIds.add(segmentId);
+                    }
                 }
             }
             return segmentIds;
@@ -212,7 +222,7 @@ public final class LogStore {
     }
 
     public Set<Long> listSegmentIds() {
-        return new TreeSet<>(segments.getSegmentSizes().keySet());
+        return segments.copyKnownSegmentIds();
     }
 
     /** Completes when nothing more is appended to the segments. */

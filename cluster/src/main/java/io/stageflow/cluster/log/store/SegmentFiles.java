@@ -9,12 +9,13 @@ import io.stageflow.cluster.log.proto.IndexedBatch;
 import io.stageflow.cluster.log.proto.SegmentEntry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -162,9 +163,8 @@ final class SegmentFiles {
         return disk.openFile(formatPath(position >>> 32));
     }
 
-    /** Returns the size in bytes of each segment, without a failed write at its end, by segment id. */
-    Map<Long, Long> getSegmentSizes() {
-        return new TreeMap<>(knownSizes);
+    Set<Long> copyKnownSegmentIds() {
+        return new TreeSet<>(knownSizes.keySet());
     }
 
     /** Finds the segments that were deleted or truncated while this process ran. Reads no content. */
@@ -193,12 +193,22 @@ final class SegmentFiles {
         }
     }
 
+    /** Makes repair read all batches of the segment. */
+    void markDamaged(long segmentId) {
+        damagedSegmentIds.add(segmentId);
+    }
+
+    Set<Long> getDamagedSegmentIds() {
+        return Collections.unmodifiableSet(damagedSegmentIds);
+    }
+
+    /** Returns the size without a failed write at the end, or 0 for a missing segment. */
+    long getKnownSizeBytes(long segmentId) {
+        return knownSizes.getOrDefault(segmentId, 0L);
+    }
+
     private boolean isWithinSegment(IndexedBatch batch) {
-        long endOffset = batch.getPosition() & 0xFFFFFFFFL;
-        for (int sizeBytes : batch.getHeader().getRecordSizesList()) {
-            endOffset += sizeBytes;
-        }
-        return endOffset <= knownSizes.getOrDefault(batch.getPosition() >>> 32, 0L);
+        return SegmentUsage.computeEndOffset(batch) <= getKnownSizeBytes(batch.getPosition() >>> 32);
     }
 
     private void checkSize(long segmentId, long expectedBytes, long actualBytes) {
@@ -210,11 +220,9 @@ final class SegmentFiles {
         }
     }
 
-    /** Creates a missing segment again, empty. */
+    /** Returns 0 for a missing segment. */
     long readSizeBytes(long segmentId) throws IOException {
-        try (DiskFile file = openSegment(segmentId << 32)) {
-            return file.getSizeBytes();
-        }
+        return disk.getFileSizeBytes(formatPath(segmentId));
     }
 
     /** Ensures that nothing more is appended to the segment. For the write thread. */

@@ -73,7 +73,9 @@ public final class SegmentInspector {
 
     public CompletableFuture<Boolean> hasIndexedBatches(List<Long> segmentIds) {
         return readExecutor.submit(
-                Priority.REPAIR, () -> segmentIds.stream().anyMatch(segmentId -> index.getLiveBytes(segmentId) > 0));
+                Priority.REPAIR,
+                () -> segmentIds.stream()
+                        .anyMatch(segmentId -> index.getUsage(segmentId).liveBytes() > 0));
     }
 
     /** Reads the segment only if it or one of its batches has changed since this method last returned false. */

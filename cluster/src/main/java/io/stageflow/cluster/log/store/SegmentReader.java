@@ -75,6 +75,43 @@ final class SegmentReader {
         }
     }
 
+    /**
+     * Compares the first {@code maxCount} segments from {@code startSegmentId} with the index, and returns their ids.
+     * One counts as damaged if its file is too short, or its first batch is not intact.
+     */
+    List<Long> sampleSegments(long startSegmentId, int maxCount) throws IOException {
+        deletionLock.readLock().lock();
+        try {
+            List<Long> segmentIds = index.listUsedSegmentIds(startSegmentId, maxCount);
+            for (long segmentId : segmentIds) {
+                if (index.getUsage(segmentId).endOffset() > segments.getKnownSizeBytes(segmentId)
+                        || !isFirstBatchStored(segmentId)) {
+                    segments.markDamaged(segmentId);
+                }
+            }
+            return segmentIds;
+        } finally {
+            deletionLock.readLock().unlock();
+        }
+    }
+
+    private boolean isFirstBatchStored(long segmentId) throws IOException {
+        List<IndexedBatch> batches = new ArrayList<>();
+        long position = segmentId << 32 | SegmentFiles.PREFIX_SIZE_BYTES;
+        try (DiskFile file = segments.openSegment(position)) {
+            for (long previousPosition = 0; batches.isEmpty() && position != previousPosition; ) {
+                previousPosition = position;
+                position = SegmentFiles.visitEntries(file, position, 1, (entry, recordPosition) -> {
+                    IndexedBatch batch = entry.hasBatch() ? index.getBatch(entry.getBatch()) : null;
+                    if (batch != null && batch.getPosition() == recordPosition) {
+                        batches.add(batch);
+                    }
+                });
+            }
+        }
+        return !batches.isEmpty() && segments.isBatchStored(batches.getFirst());
+    }
+
     /** See {@link LogStore#findStoredBatches}. */
     List<Optional<IndexedBatch>> findStoredBatches(List<BatchHeader> headers) throws IOException {
         deletionLock.readLock().lock();
