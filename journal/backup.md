@@ -32,6 +32,13 @@ A node resolves an address with the registry epoch at which it loaded the user f
 copy would give a reassigned address its *former* owner's mailbox after any password change. Restored removals
 therefore get an epoch before all others. A mailbox whose user no longer exists is recorded as removed.
 
+### An address that changed hands after the backup
+
+The new cluster sees only the last version of the user file, so the successor got the former owner's mail until an operator ran
+`directory detach`. Nothing distinguishes that from a password change. The backup now has a 64-bit digest of each user's salted
+hash, and a restore detaches every address whose digest differs. Showing a stranger's mail cannot be undone, while an empty mailbox can.
+Refusing the whole restore was rejected: among millions of users some password has always changed.
+
 ## UIDVALIDITY or a gap
 
 Both. `mbsync` 1.4 recovers from a new UIDVALIDITY by comparing Message-IDs and keeps its state, so new mail must not take
@@ -40,10 +47,18 @@ UIDs that it knows. Messages before the backup, then 3 lost and synchronized, th
 | Restore | 3 before | 30 before |
 |---|---|---|
 | New UIDVALIDITY and gap | Stops with `Unable to recover` | Fetches all 4 |
-| `--keep-uid-validity` and gap | Fetches all 4 | Fetches all 4 |
+| The same UIDVALIDITY and gap | Fetches all 4 | Fetches all 4 |
 | Copied directories | Fetches all 4 | Fetches all 4 |
 
-Keeping the value is not the default, because two restores of one backup could overlap in UIDs.
+Keeping the value was not the default at first, because two restores could overlap in UIDs. That made the first row the default.
+
+| Way to keep restores apart | Verdict |
+|---|---|
+| A gap that grows with the snapshot's age | Fails when an old snapshot is restored first and a newer one next: the second gap is smaller |
+| A first UID that depends only on the clock | 2^30 UIDs allow one per second for 34 years, and one replay skips 12 days of them |
+| A record of each restore in the backup directory, whose gap later restores add | Chosen. Repeated restores of one snapshot double the gap, and the eighth falls back to a new UIDVALIDITY |
+
+The first gap of 2^20 also equalled one replay's, and a cluster that needs a restore has probably replayed. It is now eight times that.
 
 ## Noticing a copy
 

@@ -44,3 +44,14 @@ copy. The import reads the expunges from Dovecot's index and its log. The first 
 `InputStreamDataInput`, and missed expunges; the test against Dovecot found that.
 
 At a missing file the folder's import stops. Importing the later messages would cost the UIDVALIDITY when the file arrives.
+
+## An import across a replay
+
+In the [seventh fault check](fault-check.md), the last 4 of 420 imported messages followed a replay's UID gap, and their folder
+lost its UIDVALIDITY. The gap protects UIDs that lost operations may have assigned. If the folder holds only imported messages,
+those operations were imports too, which assign the same UIDs again. The import now continues without the gap, and the next other
+message takes it.
+
+One case is less protected than before: a second, unnoticed loss that drops a delivery or COPY into a half-imported folder.
+Closing it would need the import to announce its last UID, and any other message to change the UIDVALIDITY at once. A second pass of
+an incremental import would then still lose its UIDs after any replay, so that was not built.

@@ -6,12 +6,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Lists the keys of the graph's first keyed stage, for example for a backup. Thread-safe. */
 public interface KeyDirectory {
+    /** Returns the present number of partitions, which grows with the cluster. */
     int getPartitionCount();
 
     /**
      * Returns the next keys that have entries, from the start if {@code previousKey} is null. The last page is empty.
+     * The keys are those that {@code partitionId} had when there were {@code partitionCount} partitions, so a listing
+     * that keeps one count has each key once.
      */
-    CompletableFuture<List<String>> listKeys(int partitionId, @Nullable String previousKey);
+    CompletableFuture<List<String>> listKeys(int partitionId, int partitionCount, @Nullable String previousKey);
 
     /** Returns the partitions whose periodic work this node does. Each belongs to one of its members. */
     List<Integer> listAssignedPartitionIds();

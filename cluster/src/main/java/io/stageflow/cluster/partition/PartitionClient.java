@@ -168,7 +168,7 @@ public final class PartitionClient implements KeyedClient, KeyDirectory {
     }
 
     @Override
-    public CompletableFuture<List<String>> listKeys(int partitionId, @Nullable String previousKey) {
+    public CompletableFuture<List<String>> listKeys(int partitionId, int partitionCount, @Nullable String previousKey) {
         byte[] query = KeyedQuery.newBuilder()
                 .setKeysAfter(KeyList.newBuilder()
                         .addAllKeys(Stream.ofNullable(previousKey).toList()))

@@ -44,15 +44,16 @@ record LifecycleRoutes(AdminServer server, MailboxInventory inventory, RestoreTa
                 address -> target.directory().findMailbox(address).join().orElse(""));
         addJsonRoute("/mailboxes/erase", new MailboxEraser(inventory)::eraseNextPart);
         addJsonRoute("/restore/start", target::startRestore);
+        addJsonRoute("/restore/id", target::assignRestoreId);
         addJsonRoute("/restore/user", target::checkUser);
         addJsonRoute("/restore/registry-end", snapshotId -> {
             target.completeRegistry(snapshotId);
             return true;
         });
-        server.addBinaryRoute("/restore/registers", request -> {
-            target.restoreRegisters(RegisterImages.parseFrom(request));
-            return NO_RESPONSE;
-        });
+        server.addBinaryRoute(
+                "/restore/registers",
+                request -> target.restoreRegisters(RegisterImages.parseFrom(request))
+                        .toByteArray());
         server.addBinaryRoute("/restore/subscriptions", request -> {
             target.restoreSubscriptions(SubscriptionImage.parseFrom(request));
             return NO_RESPONSE;

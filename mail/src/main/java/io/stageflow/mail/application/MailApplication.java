@@ -114,7 +114,8 @@ public final class MailApplication implements Application<Envelope> {
                 services.keys(),
                 services.runtime().getKeyedClient(),
                 services.runtime().getBodyReader(),
-                registry);
+                registry,
+                directory);
         new LifecycleRoutes(
                         services.adminServer(),
                         inventory,

@@ -2,11 +2,14 @@ package io.stageflow.mail.backup;
 
 import com.github.luben.zstd.Zstd;
 import com.google.protobuf.ByteString;
+import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.mailbox.MailboxClient;
+import io.stageflow.mail.proto.DetachedMailboxes;
 import io.stageflow.mail.proto.FolderImage;
 import io.stageflow.mail.proto.FolderSummary;
 import io.stageflow.mail.proto.MailboxImage;
 import io.stageflow.mail.proto.MessageImage;
+import io.stageflow.mail.proto.RegisterImage;
 import io.stageflow.mail.proto.RegisterImages;
 import io.stageflow.mail.proto.RestoreBatch;
 import io.stageflow.mail.proto.RestoreProgress;
@@ -19,7 +22,6 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Set;
@@ -30,21 +32,27 @@ public record SnapshotRestore(StoredMailClient client, TransferJobs jobs, Snapsh
     private static final int MAX_BATCH_BYTES = 1 << 20;
     private static final int MAX_BATCH_LENGTH = 1024;
 
-    /** The gap grows with the snapshot's age, so that a second restore also skips the UIDs that followed the first. */
-    private static final long SKIPPED_UIDS_PER_SECOND = 16;
-
     /** Each node reads the registry's changes once a second. */
     private static final Duration REGISTRY_PROPAGATION_DELAY = Duration.ofSeconds(2);
 
-    /** Restores the registry, and then every mailbox under its own key. */
-    public void restoreCluster() throws IOException, InterruptedException {
+    /**
+     * Restores the registry, and then every mailbox under its own key. {@code confirmedAddresses} have the same users
+     * as in the snapshot, whatever their password hashes.
+     */
+    public void restoreCluster(Set<String> confirmedAddresses) throws IOException, InterruptedException {
         Path registryFile = snapshot.getVerifiedRegistryFile();
-        if (!client.channel().sendName("/restore/start", snapshot.header().id(), Boolean.class)) {
+        boolean hasRegistry =
+                client.channel().sendName("/restore/start", snapshot.header().id(), Boolean.class);
+        RestoreLog log = new RestoreLog(
+                snapshot,
+                client.channel().sendName("/restore/id", snapshot.header().id(), String.class));
+        long uidGap = keepsUidValidity ? log.reserveUidGap() : log.computeUidGap();
+        if (!hasRegistry) {
             try (InputStream input = new BufferedInputStream(Files.newInputStream(registryFile))) {
                 for (RegisterImages page = RegisterImages.parseDelimitedFrom(input);
                         page != null;
                         page = RegisterImages.parseDelimitedFrom(input)) {
-                    client.sendMessage("/restore/registers", page);
+                    restoreRegisters(page.toBuilder(), confirmedAddresses);
                 }
             }
             client.channel().sendName("/restore/registry-end", snapshot.header().id(), Boolean.class);
@@ -57,10 +65,8 @@ public record SnapshotRestore(StoredMailClient client, TransferJobs jobs, Snapsh
                 jobs.reportWarning("the directory has no user %s. A later user of that address will not get mailbox=%s."
                         .formatted(address, image.getMailbox()));
             }
-            long ageSeconds = Math.max(
-                    0, Instant.now().getEpochSecond() - snapshot.header().epochSeconds());
-            restoreMailbox(
-                    files, image, image.getMailbox(), "", MailboxClient.UID_GAP + SKIPPED_UIDS_PER_SECOND * ageSeconds);
+
+            restoreMailbox(files, image, image.getMailbox(), "", uidGap);
         });
     }
 
@@ -80,6 +86,18 @@ public record SnapshotRestore(StoredMailClient client, TransferJobs jobs, Snapsh
                 () -> restoreMailbox(files, files.readManifest(), targetMailbox, parentName + "/", 1));
         jobs.awaitJobs();
         return parentName;
+    }
+
+    private void restoreRegisters(RegisterImages.Builder page, Set<String> confirmedAddresses) throws IOException {
+        page.getRegistersBuilderList().stream()
+                .filter(register -> register.hasUserFingerprint()
+                        && confirmedAddresses.contains(UserDirectory.normalizeUserName(register.getName())))
+                .forEach(RegisterImage.Builder::clearUserFingerprint);
+        DetachedMailboxes.parseFrom(client.sendMessage("/restore/registers", page.build()))
+                .getMailboxesByAddressMap()
+                .forEach((address, mailbox) -> jobs.reportWarning(
+                        "%s has an empty mailbox, because its password hash does not identify the user of the backup. If it is the same person, run: directory attach %<s %s"
+                                .formatted(address, mailbox)));
     }
 
     private void restoreMailbox(

@@ -4,6 +4,7 @@
  * <p>Format version 1. {@code backup.proto} defines the messages. KEY is the SHA-256 of a mailbox's key.
  *
  * <pre>{@code
+ * restores/ID.json                       RestoreLog.Entry
  * TIME/snapshot.json                     Snapshot.Header, written last
  * TIME/registry                          length-delimited RegisterImages
  * TIME/mailboxes/KEY[0..3]/KEY/manifest  sha256(32) MailboxImage

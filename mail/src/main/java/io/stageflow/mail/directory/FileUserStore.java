@@ -106,6 +106,11 @@ public final class FileUserStore implements UserStore {
     }
 
     @Override
+    public boolean hasAccountIds() {
+        return false;
+    }
+
+    @Override
     public void close() {
         reloader.shutdownNow();
         recorder.shutdownNow();
@@ -205,7 +210,7 @@ public final class FileUserStore implements UserStore {
 
         @Override
         public long getCredentialVersion() {
-            return MurmurHash2.hash64(entry.getPasswordHash());
+            return entry.getPasswordHash().isEmpty() ? 0 : MurmurHash2.hash64(entry.getPasswordHash());
         }
 
         @Override

@@ -7,6 +7,7 @@ import io.stageflow.mail.registry.AccountRegistry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -65,6 +66,15 @@ public final class StoredDirectory implements UserDirectory, AutoCloseable {
         return findUser(userName)
                 .thenCompose(user -> resolveAccounts(user.stream().toList()))
                 .thenApply(accounts -> accounts.stream().map(Account::mailbox).findFirst());
+    }
+
+    @Override
+    public CompletableFuture<OptionalLong> findUserFingerprint(String userName) {
+        return store.hasAccountIds()
+                ? UserDirectory.super.findUserFingerprint(userName)
+                : findUser(userName)
+                        .thenApply(user -> OptionalLong.of(
+                                user.map(User::getCredentialVersion).orElse(0L)));
     }
 
     @Override

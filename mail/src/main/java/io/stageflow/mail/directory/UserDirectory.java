@@ -2,6 +2,7 @@ package io.stageflow.mail.directory;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -29,6 +30,14 @@ public interface UserDirectory {
     default CompletableFuture<Optional<String>> findMailbox(String userName) {
         return resolveRecipient(userName)
                 .thenApply(accounts -> accounts.stream().map(Account::mailbox).findFirst());
+    }
+
+    /**
+     * Returns a digest of the user's salted password hash, or 0 if there is no such user or hash. Only an equal nonzero
+     * value shows that two clusters have the same user. Empty if the directory's accounts have ids.
+     */
+    default CompletableFuture<OptionalLong> findUserFingerprint(String userName) {
+        return CompletableFuture.completedFuture(OptionalLong.empty());
     }
 
     /** Returns the account if {@code password} is correct for {@code userName}. */

@@ -40,6 +40,11 @@ public interface UserStore extends AutoCloseable {
         return false;
     }
 
+    /** Whether a user has an id that outlasts a change of the password. */
+    default boolean hasAccountIds() {
+        return true;
+    }
+
     @Override
     void close();
 }

@@ -10,6 +10,7 @@ import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.Priority;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
+import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.mailbox.Folders;
 import io.stageflow.mail.mailbox.Keywords;
 import io.stageflow.mail.mailbox.MailboxClient;
@@ -27,6 +28,7 @@ import io.stageflow.mail.proto.MailboxImage;
 import io.stageflow.mail.proto.MailboxReply;
 import io.stageflow.mail.proto.MessageImage;
 import io.stageflow.mail.proto.MessagePageRequest;
+import io.stageflow.mail.proto.RegisterImage;
 import io.stageflow.mail.proto.StoredMessage;
 import io.stageflow.mail.registry.AccountRegistry;
 import io.stageflow.mail.registry.RegistryTransfer;
@@ -36,34 +38,56 @@ import java.util.stream.Gatherers;
 
 /** Lists the mailboxes of the cluster and reads their messages. Methods block. Thread-safe. */
 public record MailboxInventory(
-        KeyDirectory keyLister, KeyedClient keyedClient, BodyReader bodyReader, AccountRegistry registry) {
+        KeyDirectory keyLister,
+        KeyedClient keyedClient,
+        BodyReader bodyReader,
+        AccountRegistry registry,
+        UserDirectory directory) {
     private static final int MAX_CONCURRENT_READ_COUNT = 16;
     private static final int BATCHES_PER_PAGE = 16;
 
     public KeyPage readPage(KeyCursor cursor) {
+        int partitionCount =
+                cursor.getPartitionCount() == 0 ? keyLister.getPartitionCount() : cursor.getPartitionCount();
         List<String> keys = keyLister
-                .listKeys(cursor.getPartitionId(), cursor.hasPreviousKey() ? cursor.getPreviousKey() : null)
+                .listKeys(
+                        cursor.getPartitionId(),
+                        partitionCount,
+                        cursor.hasPreviousKey() ? cursor.getPreviousKey() : null)
                 .join();
         KeyPage.Builder page = KeyPage.newBuilder();
         keys.stream()
                 .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_READ_COUNT, this::readKey))
                 .forEach(page::mergeFrom);
         if (!keys.isEmpty()) {
-            page.setNext(cursor.toBuilder().setPreviousKey(keys.getLast()));
-        } else if (cursor.getPartitionId() + 1 < keyLister.getPartitionCount()) {
-            page.getNextBuilder().setPartitionId(cursor.getPartitionId() + 1);
+            page.setNext(cursor.toBuilder().setPartitionCount(partitionCount).setPreviousKey(keys.getLast()));
+        } else if (cursor.getPartitionId() + 1 < partitionCount) {
+            page.getNextBuilder().setPartitionCount(partitionCount).setPartitionId(cursor.getPartitionId() + 1);
         }
         return page.build();
     }
 
     private KeyPage readKey(String key) {
         KeyPage.Builder page = KeyPage.newBuilder();
+        RegistryTransfer transfer = new RegistryTransfer(registry);
         if (RegistryTransfer.isRegistryKey(key)) {
-            new RegistryTransfer(registry).readRegister(key).ifPresent(page::addRegisters);
+            transfer.readRegister(key).map(this::addUserFingerprint).ifPresent(page::addRegisters);
         } else {
+            transfer.findImplicitRegister(key)
+                    .map(this::addUserFingerprint)
+                    .filter(RegisterImage::hasUserFingerprint)
+                    .ifPresent(page::addRegisters);
             page.addMailboxes(summarizeMailbox(key));
         }
         return page.build();
+    }
+
+    private RegisterImage addUserFingerprint(RegisterImage register) {
+        RegisterImage.Builder image = register.toBuilder();
+        if (RegistryTransfer.isAddressRegister(register)) {
+            directory.findUserFingerprint(register.getName()).join().ifPresent(image::setUserFingerprint);
+        }
+        return image.build();
     }
 
     /** Returns the folders that have a UIDVALIDITY, without their messages. The folders are read one after another. */

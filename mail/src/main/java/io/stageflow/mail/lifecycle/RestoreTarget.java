@@ -10,6 +10,7 @@ import io.stageflow.mail.mailbox.ImportSession;
 import io.stageflow.mail.mailbox.MailboxClient;
 import io.stageflow.mail.mailbox.MailboxException;
 import io.stageflow.mail.mailbox.MessageUploads;
+import io.stageflow.mail.proto.DetachedMailboxes;
 import io.stageflow.mail.proto.Envelope;
 import io.stageflow.mail.proto.FolderSummary;
 import io.stageflow.mail.proto.MailboxCommand;
@@ -28,6 +29,7 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 
 /** Writes the content of a backup into this cluster. Methods block and are idempotent. */
 public record RestoreTarget(MailboxInventory inventory, Source<Envelope> source, UserDirectory directory) {
@@ -61,10 +63,37 @@ public record RestoreTarget(MailboxInventory inventory, Source<Envelope> source,
         return false;
     }
 
-    public void restoreRegisters(RegisterImages images) throws IOException {
+    /** An address keeps its mailbox only if its user is known to be that of the backup (I15). */
+    public DetachedMailboxes restoreRegisters(RegisterImages images) throws IOException {
+        RegistryTransfer transfer = new RegistryTransfer(inventory.registry());
+        DetachedMailboxes.Builder detached = DetachedMailboxes.newBuilder();
         for (RegisterImage image : images.getRegistersList()) {
-            new RegistryTransfer(inventory.registry()).restoreRegister(image);
+            transfer.restoreRegister(image);
+            if (image.hasUserFingerprint() && mayHaveAnotherUser(image)) {
+                transfer.detachMailbox(image.getName())
+                        .filter(_ ->
+                                directory.findMailbox(image.getName()).join().isPresent())
+                        .ifPresent(mailbox -> detached.putMailboxesByAddress(image.getName(), mailbox));
+            }
         }
+        return detached.build();
+    }
+
+    private boolean mayHaveAnotherUser(RegisterImage image) {
+        return directory.findUserFingerprint(image.getName()).join().stream()
+                .anyMatch(fingerprint -> fingerprint == 0 || fingerprint != image.getUserFingerprint());
+    }
+
+    /** Returns the id of this cluster's restore of the snapshot, which a resumed run shares. */
+    public String assignRestoreId(String snapshotId) {
+        return inventory
+                .registry()
+                .updateNote(
+                        PROGRESS_NOTE + ":" + snapshotId,
+                        id -> id.isEmpty()
+                                ? ByteString.copyFromUtf8(UUID.randomUUID().toString())
+                                : id)
+                .toStringUtf8();
     }
 
     public void completeRegistry(String snapshotId) {

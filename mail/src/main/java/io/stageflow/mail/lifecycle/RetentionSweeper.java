@@ -44,15 +44,16 @@ public record RetentionSweeper(MailboxInventory inventory, List<RetentionRule> r
 
     private void sweepPartitions() {
         for (int partitionId : inventory.keyLister().listAssignedPartitionIds()) {
+            int partitionCount = inventory.keyLister().getPartitionCount();
             try {
                 for (List<String> keys = inventory
                                 .keyLister()
-                                .listKeys(partitionId, null)
+                                .listKeys(partitionId, partitionCount, null)
                                 .join();
                         !keys.isEmpty();
                         keys = inventory
                                 .keyLister()
-                                .listKeys(partitionId, keys.getLast())
+                                .listKeys(partitionId, partitionCount, keys.getLast())
                                 .join()) {
                     keys.stream()
                             .filter(key -> !RegistryTransfer.isRegistryKey(key))

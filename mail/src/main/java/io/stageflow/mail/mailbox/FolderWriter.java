@@ -107,6 +107,10 @@ final class FolderWriter extends FolderReader {
     /** Adds a message without a UID, and returns the UID. */
     long addMessage(StoredMessage message) {
         skipReplayGap();
+        return putAtNextUid(message);
+    }
+
+    private long putAtNextUid(StoredMessage message) {
         long uid = folder.getLastUid() + 1;
         folder.setLastUid(uid).setLastSequence(Math.max(folder.getLastSequence(), message.getSequence()));
         putMessage(uid, message);
@@ -145,12 +149,17 @@ final class FolderWriter extends FolderReader {
 
     /** Stores a new message and returns its UID. */
     long appendMessage(MailboxCommand.Append append) {
+        return addMessage(emitMessage(append));
+    }
+
+    /** Emits the output of a new message, and returns its stored form. */
+    private StoredMessage emitMessage(MailboxCommand.Append append) {
         List<String> keywords = append.getFlags().getKeywordsList();
         // Another session can take a keyword's bit during the upload, which must not cost the message.
         long keywordMask = isVersion1
                 ? defineKeywords(keywords)
                 : keywords.stream().mapToLong(this::defineKeyword).reduce(0, (left, right) -> left | right);
-        return addMessage(append.getMessage().toBuilder()
+        return append.getMessage().toBuilder()
                 .clearUid()
                 .setSourceUid(isVersion1 ? 0 : append.getMessage().getUid())
                 .setSequence(state.emitOutput(
@@ -158,7 +167,7 @@ final class FolderWriter extends FolderReader {
                         MailboxStage.getBodyReference(append.getMessage())))
                 .setFlagMask(append.getFlags().getFlagMask())
                 .setKeywordMask(keywordMask)
-                .build());
+                .build();
     }
 
     /**
@@ -180,7 +189,10 @@ final class FolderWriter extends FolderReader {
         if (folder.getLastUid() == 0) {
             folder.setReplayCount(state.getReplayCount());
         }
-        skipReplayGap();
+        // The source has assigned the UIDs that continue its numbering, so only other messages need a replay's gap.
+        if (isVersion1 || folder.getLastUid() > folder.getLastSourceUid()) {
+            skipReplayGap();
+        }
         // A replay has no order between writers. A message that follows its successors gets the next free UID.
         SequenceSet skippedUids = SequenceSet.fromDeltas(folder.getSkippedSourceUidsList());
         skippedUids.addRange(folder.getLastSourceUid() + 1, batch.getPreviousSourceUid() + 1);
@@ -191,12 +203,13 @@ final class FolderWriter extends FolderReader {
                 skipUids(sourceUid - 1);
             } else if (skippedUids.contains(sourceUid)) {
                 skippedUids.removeRange(batch.getPreviousSourceUid() + 1, sourceUid + 1);
+                skipReplayGap();
                 replaceSourceUidValidity();
             } else {
                 state.releaseBody(MailboxStage.getBodyReference(append.getMessage()));
                 continue;
             }
-            reply.addNewUids(appendMessage(append));
+            reply.addNewUids(putAtNextUid(emitMessage(append)));
             folder.setLastClaimedUid(folder.getLastUid());
         }
         folder.clearSkippedSourceUids().addAllSkippedSourceUids(skippedUids.toDeltas());

@@ -5,6 +5,7 @@ import io.stageflow.mail.proto.Assignment;
 import io.stageflow.mail.proto.RegisterImage;
 import io.stageflow.mail.proto.RegistryRoot;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 
@@ -30,6 +31,20 @@ public record RegistryTransfer(AccountRegistry registry) {
                         .build());
     }
 
+    /** Returns an empty register if {@code mailbox} belongs to the address of its name without a record of that. */
+    public Optional<RegisterImage> findImplicitRegister(String mailbox) {
+        boolean isImplicit = AccountRegistry.getFirstAddress(mailbox).equals(mailbox)
+                && (!registry.recordedNames.mayContainName(mailbox)
+                        || registry.getRegister(mailbox).readValue().isEmpty());
+        return isImplicit
+                ? Optional.of(RegisterImage.newBuilder().setName(mailbox).build())
+                : Optional.empty();
+    }
+
+    public static boolean isAddressRegister(RegisterImage image) {
+        return !image.getName().isEmpty() && !image.getName().startsWith(LdapAccounts.ENTRY_PREFIX);
+    }
+
     /** Replaces a register of a cluster that has no mail. */
     public void restoreRegister(RegisterImage image) throws IOException {
         if (image.getName().isEmpty()) {
@@ -45,7 +60,7 @@ public record RegistryTransfer(AccountRegistry registry) {
                 }
                 return image.getValue();
             });
-        } else {
+        } else if (!image.getValue().isEmpty()) {
             List<Assignment> restored = AddressHistory.parseFrom(image.getValue()).getAssignmentsList().stream()
                     .map(assignment -> assignment.getRemovalEpoch() == 0
                             ? assignment
@@ -61,6 +76,26 @@ public record RegistryTransfer(AccountRegistry registry) {
                 history.addAll(restored);
             });
         }
+    }
+
+    /** Ends the restored assignment of {@code address} and returns its mailbox. The present user gets an empty one. */
+    public Optional<String> detachMailbox(String address) {
+        List<Assignment> restored = registry.updateHistory(address, history -> {
+            if (history.isEmpty()) {
+                history.add(Assignment.newBuilder().setMailbox(address).build());
+            }
+        });
+        if (!AccountRegistry.hasCurrentAssignment(restored)) {
+            return Optional.empty();
+        }
+        Assignment current = restored.getLast();
+        Assignment ended = current.toBuilder()
+                .clearCredential()
+                .setRemovalEpoch(RESTORED_REMOVAL_EPOCH)
+                .build();
+        registry.recordedNames.addNames(List.of(address));
+        registry.updateHistory(address, history -> Collections.replaceAll(history, current, ended));
+        return Optional.of(current.getMailbox());
     }
 
     /** Records that {@code address} has no user, so that its next user gets an empty mailbox. */

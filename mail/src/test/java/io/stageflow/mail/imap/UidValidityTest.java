@@ -98,18 +98,24 @@ class UidValidityTest {
     }
 
     @Test
+    void importKeepsItsUidsAcrossAReplay() throws IOException {
+        fixture.runtime.getKeyedClient().setReplayCount(1);
+        importMessage(2, 0);
+        fixture.runtime.getKeyedClient().setReplayCount(2);
+        importMessage(5, 2);
+        importMessage(6, 5);
+        client.runCommand("COPY 1 Imported");
+
+        assertThat(readUidValidity("Imported")).isEqualTo(77);
+        client.runCommand("SELECT Imported");
+        assertThat(client.runCommand("UID SEARCH ALL")).isEqualTo("* SEARCH 2 5 6 1048583\n");
+    }
+
+    @Test
     void replayRestoresUploadsWhoseFolderOrPreviousMessageIsLost() throws IOException {
         fixture.runtime.getKeyedClient().setReplayCount(1);
         for (long uid : new long[] {2, 5}) {
-            MailboxCommand.Builder command =
-                    MailboxCommand.newBuilder().setFolderId(4).setFolderName("Imported");
-            command.getImportMessagesBuilder()
-                    .setSourceUidValidity(77)
-                    .setPreviousSourceUid(uid - 1)
-                    .addMessagesBuilder()
-                    .getMessageBuilder()
-                    .setUid(uid);
-            uploadMessage(command);
+            importMessage(uid, uid - 1);
         }
         uploadMessage(MailboxCommand.newBuilder()
                 .setFolderId(3)
@@ -193,6 +199,18 @@ class UidValidityTest {
         client.readUntil("+");
         fixture.runtime.getKeyedClient().setLossGeneration(1);
         assertThat(client.readUntil("* BYE")).contains("UIDVALIDITY");
+    }
+
+    private void importMessage(long uid, long previousUid) {
+        MailboxCommand.Builder command =
+                MailboxCommand.newBuilder().setFolderId(4).setFolderName("Imported");
+        command.getImportMessagesBuilder()
+                .setSourceUidValidity(77)
+                .setPreviousSourceUid(previousUid)
+                .addMessagesBuilder()
+                .getMessageBuilder()
+                .setUid(uid);
+        uploadMessage(command);
     }
 
     private void uploadMessage(MailboxCommand.Builder command) {

@@ -4,12 +4,18 @@ import io.stageflow.mail.backup.Snapshot;
 import io.stageflow.mail.backup.SnapshotRestore;
 import io.stageflow.mail.backup.StoredMailClient;
 import io.stageflow.mail.backup.TransferJobs;
+import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.server.admin.AdminClient;
 import io.stageflow.server.config.UserError;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -47,23 +53,31 @@ final class RestoreCommand implements Callable<Integer> {
     private @Nullable Selection selection;
 
     @Option(
-            names = "--keep-uid-validity",
+            names = "--new-uid-validity",
             description =
-                    "Clients keep their caches, and delete the messages that the backup lacks. Right only for the first restore of a cluster's backups.")
-    private boolean keepsUidValidity;
+                    "Make clients download every folder again. For a read-only backup, or one that lacks the record of an earlier restore.")
+    private boolean renewsUidValidity;
+
+    @Option(
+            names = "--same-users",
+            paramLabel = "FILE",
+            description =
+                    "Addresses of a user file, one per line, that keep their mail although their password hash has changed since the backup, or is *.")
+    private @Nullable Path sameUsersFile;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        if (selection != null && keepsUidValidity) {
-            throw new UserError("--keep-uid-validity does not apply to --mailbox");
+        if (selection != null && (renewsUidValidity || sameUsersFile != null)) {
+            throw new UserError("--new-uid-validity and --same-users do not apply to --mailbox");
         }
         TransferJobs jobs = options.createJobs();
         Snapshot snapshot = Snapshot.openSnapshot(options.directory);
         try (AdminClient adminClient = admin.createClient()) {
             StoredMailClient client = RetryingChannel.createClient(adminClient);
-            SnapshotRestore restore = new SnapshotRestore(client, jobs, snapshot, keepsUidValidity);
+            SnapshotRestore restore =
+                    new SnapshotRestore(client, jobs, snapshot, selection == null && !renewsUidValidity);
             if (selection == null) {
-                restore.restoreCluster();
+                restore.restoreCluster(readConfirmedAddresses());
             } else {
                 String address = selection.address;
                 String mailbox = client.findMailbox(address)
@@ -78,5 +92,17 @@ final class RestoreCommand implements Callable<Integer> {
         var result = new TransferOptions.Result(snapshot.directory().toString(), jobs.getTotals());
         admin.printResult(result, result::printText);
         return result.getExitCode();
+    }
+
+    private Set<String> readConfirmedAddresses() throws IOException {
+        if (sameUsersFile == null) {
+            return Set.of();
+        }
+        try (Stream<String> lines = Files.lines(sameUsersFile)) {
+            return lines.map(line -> line.replace("\uFEFF", "").strip())
+                    .filter(line -> !line.isEmpty())
+                    .map(UserDirectory::normalizeUserName)
+                    .collect(Collectors.toSet());
+        }
     }
 }

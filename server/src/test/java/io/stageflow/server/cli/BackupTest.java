@@ -1,6 +1,7 @@
 package io.stageflow.server.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.stageflow.server.config.PrivateFiles;
 import java.io.IOException;
@@ -31,7 +32,9 @@ class BackupTest {
 
     @BeforeAll
     static void startCluster() throws Exception {
-        writeUsers(directory, Map.of("ann", "a", "bob", "first", "cy", "c", "dee", "d", "eve", "e", "gone", "g"));
+        writeUsers(
+                directory,
+                Map.of("ann", "a", "bob", "first", "cy", "c", "dee", "d", "eve", "e", "fay", "f", "gone", "g"));
         cluster = startCluster(directory);
     }
 
@@ -44,10 +47,13 @@ class BackupTest {
     void restoresAllMailAndAccountsIntoANewCluster(@TempDir Path newDirectory) throws Exception {
         cluster.runImap("bob", createAppend("INBOX", "of the first Bob"));
         cluster.runImap("gone", createAppend("INBOX", "of a user who left after the backup"));
-        writeUsers(directory, Map.of("ann", "a", "cy", "c", "dee", "d", "eve", "e", "gone", "g"));
+        cluster.runImap("fay", createAppend("INBOX", "of the first Fay"));
+        writeUsers(directory, Map.of("ann", "a", "cy", "c", "dee", "d", "eve", "e", "fay", "f", "gone", "g"));
         cluster.waitUntil(
                 "directory show bob@example.test", result -> result.output().contains("former"));
-        writeUsers(directory, Map.of("ann", "a", "bob", "second", "cy", "c", "dee", "d", "eve", "e", "gone", "g"));
+        writeUsers(
+                directory,
+                Map.of("ann", "a", "bob", "second", "cy", "c", "dee", "d", "eve", "e", "fay", "f", "gone", "g"));
         cluster.waitUntil(
                 "directory show bob@example.test", result -> result.output().contains("~"));
         deliverMessage(cluster, "bob", "of the second Bob");
@@ -79,18 +85,29 @@ class BackupTest {
         deliverMessage(cluster, "ann", "after the backup");
         cluster.runCommand("restore " + backup).assertResult(1, "needs a cluster without mail");
 
-        writeUsers(newDirectory, Map.of("ann", "a", "bob", "newpassword"));
+        writeUsers(newDirectory, Map.of("ann", "a", "bob", "newpassword", "fay", "successor"));
         try (ProductionCluster restored = startCluster(newDirectory)) {
-            restored.runCommand("restore " + backup).assertResult(0, "0 errors", "no user gone@example.test");
+            Path sameUsers = Files.writeString(newDirectory.resolve("same.txt"), "\uFEFFBob@example.test\r\n\r\n");
+            restored.runCommand("restore --same-users " + sameUsers + " " + backup)
+                    .assertResult(
+                            0,
+                            "0 errors",
+                            "no user gone@example.test",
+                            "directory attach fay@example.test fay@example.test");
             restored.runCommand("restore " + backup).assertResult(0, "; 0 messages transferred");
 
             assertThat(restored.runImap("ann", reads)).isEqualTo(expected);
-            assertThat(readStatus(restored, "ann", "UIDVALIDITY"))
-                    .isGreaterThan(readStatus(cluster, "ann", "UIDVALIDITY"));
+            assertAll(
+                    () -> assertThat(restored.runImap("fay", "EXAMINE INBOX")).contains("* 0 EXISTS"),
+                    () -> assertThat(readStatus(restored, "ann", "UIDVALIDITY"))
+                            .isEqualTo(readStatus(cluster, "ann", "UIDVALIDITY")));
             assertThat(readStatus(restored, "ann", "UIDNEXT")).isGreaterThan(readStatus(cluster, "ann", "UIDNEXT"));
             assertThat(restored.runImap("bob", "EXAMINE INBOX", FETCH))
                     .contains("of the second Bob")
                     .doesNotContain("of the first Bob");
+            restored.runCommand("directory attach fay@example.test fay@example.test")
+                    .assertResult(0, "current");
+            assertThat(restored.runImap("fay", "EXAMINE INBOX", FETCH)).contains("of the first Fay");
             writeUsers(newDirectory, Map.of("ann", "a", "gone", "successor"));
             restored.waitUntil(
                     "directory show gone@example.test",
