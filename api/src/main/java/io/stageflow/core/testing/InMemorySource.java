@@ -41,7 +41,6 @@ public final class InMemorySource<I> implements Source<I> {
     private final Queue<HeldCommit<I>> heldCommits = new ArrayDeque<>();
     private boolean isHoldingCommits;
     private volatile double load;
-    private volatile int windowSize = Integer.MAX_VALUE;
     private volatile CompletableFuture<Void> writeResult = CompletableFuture.completedFuture(null);
 
     InMemorySource(InMemoryRuntime<?> runtime, Graph.SourceVertex<I> vertex) {
@@ -73,10 +72,6 @@ public final class InMemorySource<I> implements Source<I> {
 
     public void setLoad(double load) {
         this.load = load;
-    }
-
-    public void setWindowSize(int windowSize) {
-        this.windowSize = windowSize;
     }
 
     /** Sets the result of {@link #checkKey} for {@code key}. */
@@ -138,7 +133,7 @@ public final class InMemorySource<I> implements Source<I> {
 
     @Override
     public int getWindowSize() {
-        return windowSize;
+        return Integer.MAX_VALUE;
     }
 
     @Override

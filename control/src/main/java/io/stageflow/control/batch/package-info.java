@@ -1,2 +1,2 @@
-/** The batch, concurrency and admission controllers. Each is a pure function of the measurements that it is given. */
+/** Batch size, concurrency and linger. Each is a pure function of the measurements that it is given. */
 package io.stageflow.control.batch;

@@ -11,17 +11,16 @@ import io.stageflow.mail.net.IpRange;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The accept loop of one listening socket. Owned by one event loop.
+ * The accept loop of one listening socket. It has an event loop to itself, so a refusal waits for no other work, and
+ * the kernel's scheduler limits refusals to one thread's share of the CPU.
  *
  * <p>While it admits everything, epoll wakes it for each connection. From the first refusal it polls instead, so that
- * one wake-up serves many refusals, and it leaves connections in the listen backlog once its {@link RefusalBudget} is
- * spent.
+ * one wake-up serves many refusals.
  */
 final class Acceptor implements EpollIoHandle {
     /** Takes ownership of accepted sockets. */
@@ -31,8 +30,8 @@ final class Acceptor implements EpollIoHandle {
     }
 
     private static final Logger LOGGER = LoggerFactory.getLogger(Acceptor.class);
-    private static final long POLL_INTERVAL_NANOS = 5_000_000;
-    private static final int MAX_ADMISSIONS_PER_BATCH = 256;
+    private static final long POLL_INTERVAL_NANOS = 20_000_000;
+    private static final int MAX_BATCH_SIZE = 64;
     /** Netty encodes an accepted address as a length byte, the address, an IPv6 scope id and the port. */
     private static final int IPV4_ENCODED_LENGTH = 8;
 
@@ -40,23 +39,17 @@ final class Acceptor implements EpollIoHandle {
     private final Socket socket;
     private final SocketHandler handler;
     private final SmtpMetrics metrics;
-    private final BooleanSupplier isCpuStarved;
-    private final RefusalBudget budget = new RefusalBudget(System.nanoTime());
     private final byte[] peerAddressBytes = new byte[32];
     private final ByteBuffer peerAddress = ByteBuffer.wrap(peerAddressBytes);
     private @Nullable IoRegistration registration;
     private boolean isPolling;
     private boolean isTimerScheduled;
     private boolean isFailing;
-    private volatile double overBudgetShare;
+    private boolean isBehind;
+    private long backlogStartNanos;
+    private volatile long backlogNanos;
 
-    Acceptor(
-            IoEventLoop eventLoop,
-            Socket socket,
-            SocketHandler handler,
-            SmtpMetrics metrics,
-            BooleanSupplier isCpuStarved) {
-        this.isCpuStarved = isCpuStarved;
+    Acceptor(IoEventLoop eventLoop, Socket socket, SocketHandler handler, SmtpMetrics metrics) {
         this.eventLoop = eventLoop;
         this.socket = socket;
         this.handler = handler;
@@ -71,9 +64,9 @@ final class Acceptor implements EpollIoHandle {
         });
     }
 
-    /** Returns the share of recent polls that ended without credit. Thread-safe. */
-    double getOverBudgetShare() {
-        return overBudgetShare;
+    /** Returns how long the loop has been accepting without emptying the listen backlog. Thread-safe. */
+    long getBacklogNanos() {
+        return backlogNanos;
     }
 
     @Override
@@ -122,21 +115,19 @@ final class Acceptor implements EpollIoHandle {
             isFailing = true;
             needsPolling = true;
         }
-        double share = 0.99 * overBudgetShare + (budget.hasCredit() ? 0 : 0.01);
-        overBudgetShare = needsPolling ? share : 0;
         if (needsPolling != isPolling) {
             isPolling = needsPolling;
             activeRegistration.submit(isPolling ? EpollIoOps.EPOLLERR : EpollIoOps.EPOLLIN);
         }
     }
 
-    /** Returns whether the batch refused a socket or ran out of credit. */
+    /** Returns whether the batch refused a socket and emptied the listen backlog. */
     private boolean acceptBatch() throws IOException {
         long startNanos = System.nanoTime();
+        backlogStartNanos = isBehind ? backlogStartNanos : startNanos;
         long refusalNanos = 0;
-        int admittedCount = 0;
-        budget.refillCredit(startNanos, isCpuStarved.getAsBoolean());
-        while (budget.hasCredit() && admittedCount < MAX_ADMISSIONS_PER_BATCH) {
+        int socketCount = 0;
+        for (; socketCount < MAX_BATCH_SIZE; socketCount++) {
             int descriptor = socket.accept(peerAddressBytes);
             if (descriptor < 0) {
                 break;
@@ -146,15 +137,12 @@ final class Acceptor implements EpollIoHandle {
                             descriptor, 0, IpRange.IPV4_MAPPED_PREFIX | Integer.toUnsignedLong(peerAddress.getInt(1)))
                     : handler.handleSocket(descriptor, peerAddress.getLong(1), peerAddress.getLong(1 + Long.BYTES));
             long endNanos = System.nanoTime();
-            if (isAdmitted) {
-                admittedCount++;
-            } else {
-                budget.chargeTime(endNanos - startNanos);
-                refusalNanos += endNanos - startNanos;
-            }
+            refusalNanos += isAdmitted ? 0 : endNanos - startNanos;
             startNanos = endNanos;
         }
         metrics.refusalNanos.add(refusalNanos);
-        return refusalNanos > 0 || !budget.hasCredit();
+        isBehind = socketCount == MAX_BATCH_SIZE;
+        backlogNanos = isBehind ? startNanos - backlogStartNanos : 0;
+        return refusalNanos > 0 && !isBehind;
     }
 }

@@ -2,12 +2,15 @@ package io.stageflow.mail.smtp;
 
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.EventLoop;
 import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.stageflow.core.graph.SourceSession;
 import io.stageflow.mail.net.IpRange;
 import io.stageflow.mail.net.ProxyProtocol;
+import io.stageflow.mail.proto.Envelope;
 import io.stageflow.mail.sender.SenderAdmission;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -17,14 +20,20 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 
-/** The connections of one event loop: turns admitted sockets into channels, and runs their timeouts and shutdown. */
+/**
+ * The connections of one event loop: turns admitted sockets into channels, and runs their timeouts and shutdown. Only
+ * {@link #handleSocket} runs on the accept thread.
+ */
 final class ConnectionGroup implements Acceptor.SocketHandler {
     /** Most messages arrive in one read. Few reads per event keep a large message from delaying other connections. */
     private static final RecvByteBufAllocator RECEIVE_BUFFERS =
             new FixedRecvByteBufAllocator(32 * 1024).maxMessagesPerRead(8);
 
     private static final int MAX_UNIDENTIFIED_CHANNEL_COUNT = 2048;
+    /** PROXY headers are read on the event loop, so a starved node refuses most clients without reading theirs. */
+    private static final int STARVED_UNIDENTIFIED_CHANNEL_COUNT = 32;
 
     private final EventLoop eventLoop;
     private final SessionContext context;
@@ -33,9 +42,7 @@ final class ConnectionGroup implements Acceptor.SocketHandler {
     private final Future<?> timeoutCheck;
     private final CompletableFuture<Void> drained = new CompletableFuture<>();
     /** Connections from a load balancer whose PROXY header has not arrived. */
-    private final Set<Channel> unidentifiedChannels = new HashSet<>();
-
-    private boolean hasRefusedProxiedClient;
+    private final AtomicInteger unidentifiedChannelCount = new AtomicInteger();
 
     ConnectionGroup(EventLoop eventLoop, SessionContext context, SenderAdmission admission) {
         this.eventLoop = eventLoop;
@@ -55,16 +62,29 @@ final class ConnectionGroup implements Acceptor.SocketHandler {
             countRefusal(decision, addressHigh, addressLow).refuseSocket(descriptor);
             return false;
         }
+        // The client counts as load while it waits for the event loop.
+        SourceSession<Envelope> sourceSession = openSourceSession();
+        eventLoop.execute(() -> openSocket(descriptor, permit, sourceSession));
+        return true;
+    }
+
+    private SourceSession<Envelope> openSourceSession() {
+        SourceSession<Envelope> sourceSession = context.source().openSession();
+        sourceSession.setRequestExpected(true);
+        return sourceSession;
+    }
+
+    private void openSocket(int descriptor, SenderAdmission.Permit permit, SourceSession<Envelope> sourceSession) {
         EpollSocketChannel channel = registerChannel(descriptor);
         InetSocketAddress peer = channel.remoteAddress();
         if (peer == null || !channel.isRegistered()) {
             // The client reset the connection while it was in the listen backlog.
+            sourceSession.setRequestExpected(false);
             permit.releaseConnection();
             channel.close();
         } else {
-            openConnection(channel, peer.getAddress(), permit);
+            openConnection(channel, peer.getAddress(), permit, sourceSession);
         }
-        return true;
     }
 
     /** Returns a future that completes when the commits in progress are answered and every connection is closed. */
@@ -75,28 +95,35 @@ final class ConnectionGroup implements Acceptor.SocketHandler {
         return drained;
     }
 
-    /** The decision follows the header, so the refusal budget is charged according to the previous decision. */
     private boolean handleProxiedSocket(int descriptor, long addressHigh, long addressLow) {
-        if (unidentifiedChannels.size() >= MAX_UNIDENTIFIED_CHANNEL_COUNT) {
+        int maxCount =
+                context.source().isCpuStarved() ? STARVED_UNIDENTIFIED_CHANNEL_COUNT : MAX_UNIDENTIFIED_CHANNEL_COUNT;
+        if (unidentifiedChannelCount.get() >= maxCount) {
             countRefusal(SenderAdmission.Refusal.BUSY, addressHigh, addressLow).refuseSocket(descriptor);
             return false;
         }
-        Channel channel = registerChannel(descriptor);
-        unidentifiedChannels.add(channel);
-        channel.closeFuture().addListener(_ -> unidentifiedChannels.remove(channel));
-        ProxyProtocol.readHeader(channel, clientAddress -> admitProxiedClient(channel, clientAddress));
-        return !hasRefusedProxiedClient;
+        unidentifiedChannelCount.incrementAndGet();
+        eventLoop.execute(() -> readProxyHeader(registerChannel(descriptor)));
+        return true;
+    }
+
+    private void readProxyHeader(Channel channel) {
+        ChannelFutureListener closeListener = _ -> unidentifiedChannelCount.decrementAndGet();
+        channel.closeFuture().addListener(closeListener);
+        ProxyProtocol.readHeader(channel, clientAddress -> {
+            channel.closeFuture().removeListener(closeListener);
+            unidentifiedChannelCount.decrementAndGet();
+            admitProxiedClient(channel, clientAddress);
+        });
     }
 
     private void admitProxiedClient(Channel channel, InetAddress clientAddress) {
-        unidentifiedChannels.remove(channel);
         IpRange address = IpRange.fromAddress(clientAddress);
         SenderAdmission.Decision decision = timeoutCheck.isCancelled()
                 ? SenderAdmission.Refusal.BUSY
                 : admission.admitConnection(address.high(), address.low());
-        hasRefusedProxiedClient = decision instanceof SenderAdmission.Refusal;
         if (decision instanceof SenderAdmission.Permit permit) {
-            openConnection(channel, clientAddress, permit);
+            openConnection(channel, clientAddress, permit, openSourceSession());
         } else {
             channel.writeAndFlush(ByteBufUtil.writeAscii(
                     channel.alloc(),
@@ -125,8 +152,12 @@ final class ConnectionGroup implements Acceptor.SocketHandler {
         return channel;
     }
 
-    private void openConnection(Channel channel, InetAddress clientAddress, SenderAdmission.Permit permit) {
-        SmtpConnection connection = new SmtpConnection(context, channel, clientAddress, permit);
+    private void openConnection(
+            Channel channel,
+            InetAddress clientAddress,
+            SenderAdmission.Permit permit,
+            SourceSession<Envelope> sourceSession) {
+        SmtpConnection connection = new SmtpConnection(context, channel, clientAddress, permit, sourceSession);
         connections.add(connection);
         channel.pipeline().addLast("smtp", connection);
         channel.closeFuture().addListener(_ -> {

@@ -10,6 +10,8 @@ import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
+import io.stageflow.core.graph.SourceSession;
+import io.stageflow.mail.proto.Envelope;
 import io.stageflow.mail.sender.SenderAdmission;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -57,11 +59,16 @@ final class SmtpConnection extends ChannelInboundHandlerAdapter {
     private double stalledSeconds;
     private long contentBytesSinceCheck;
 
-    SmtpConnection(SessionContext context, Channel channel, InetAddress clientAddress, SenderAdmission.Permit permit) {
+    SmtpConnection(
+            SessionContext context,
+            Channel channel,
+            InetAddress clientAddress,
+            SenderAdmission.Permit permit,
+            SourceSession<Envelope> sourceSession) {
         this.context = context;
         this.channel = channel;
         this.permit = permit;
-        this.session = new SmtpSession(context, this, clientAddress, permit);
+        this.session = new SmtpSession(context, this, clientAddress, permit, sourceSession);
     }
 
     @Override

@@ -2,9 +2,12 @@ package io.stageflow.mail.smtp;
 
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoEventLoop;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.unix.Socket;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.NetUtil;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.stageflow.core.graph.GraphRuntime;
 import io.stageflow.core.graph.Source;
@@ -30,10 +33,12 @@ import org.jspecify.annotations.Nullable;
  * {@link #close} block, and must not run on one of the server's event loops.
  */
 public final class SmtpServer implements AutoCloseable {
-    private record Listener(IoEventLoop eventLoop, Acceptor acceptor, ConnectionGroup connections) {}
+    private record Listener(
+            IoEventLoop acceptLoop, Acceptor acceptor, IoEventLoop eventLoop, ConnectionGroup connections) {}
 
     private static final int LISTEN_BACKLOG = 4096;
     private static final int DRAIN_TIMEOUT_SECONDS = 10;
+    private static final double MIN_WEIGHT_BACKLOG_NANOS = 5e9;
 
     private final EventLoopGroup eventLoops;
     private final SessionContext context;
@@ -66,15 +71,18 @@ public final class SmtpServer implements AutoCloseable {
         metrics.registerGauge("smtp_weight_percent", "Weight for a load balancer", this::getWeightPercent);
     }
 
-    /** Opens one listening socket per event loop; the kernel spreads connections over them. */
+    /** Opens one listening socket and accept thread per event loop; the kernel spreads connections over them. */
     public synchronized void start() throws IOException {
         List<Listener> openedListeners = new ArrayList<>();
         for (EventExecutor executor : eventLoops) {
             IoEventLoop eventLoop = (IoEventLoop) executor;
             Socket socket = openSocket(openedListeners.isEmpty());
             ConnectionGroup connections = new ConnectionGroup(eventLoop, context.copyForEventLoop(), admission);
-            Acceptor acceptor = new Acceptor(eventLoop, socket, connections, context.metrics(), source::isCpuStarved);
-            openedListeners.add(new Listener(eventLoop, acceptor, connections));
+            IoEventLoop acceptLoop = new MultiThreadIoEventLoopGroup(
+                            1, new DefaultThreadFactory("smtp-accept"), EpollIoHandler.newFactory())
+                    .next();
+            Acceptor acceptor = new Acceptor(acceptLoop, socket, connections, context.metrics());
+            openedListeners.add(new Listener(acceptLoop, acceptor, eventLoop, connections));
             listeners = List.copyOf(openedListeners);
             acceptor.startAccepting();
         }
@@ -88,13 +96,13 @@ public final class SmtpServer implements AutoCloseable {
         return localAddress;
     }
 
-    /** Returns 100 while refusals stay within their CPU budget, and down to 1 while connections wait in the backlog. */
+    /** Returns 100 while the accept loops keep up, and down to 1 while connections wait in the listen backlog. */
     public int getWeightPercent() {
-        double overBudgetShare = listeners.stream()
-                .mapToDouble(listener -> listener.acceptor().getOverBudgetShare())
+        double weight = listeners.stream()
+                .mapToDouble(listener -> 1 - (double) listener.acceptor().getBacklogNanos() / MIN_WEIGHT_BACKLOG_NANOS)
                 .average()
-                .orElse(1);
-        return Math.clamp(Math.round(100 * (1 - overBudgetShare)), 1, 100);
+                .orElse(0);
+        return Math.clamp(Math.round(100 * weight), 1, 100);
     }
 
     /** Stops accepting, answers the commits in progress, and closes every connection with 421. */
@@ -108,11 +116,17 @@ public final class SmtpServer implements AutoCloseable {
     }
 
     private static CompletableFuture<Void> closeListener(Listener listener) {
-        return listener.eventLoop()
+        listener.acceptLoop()
                 .submit(() -> {
                     listener.acceptor().close();
-                    return listener.connections().closeConnections();
+                    return listener;
                 })
+                .syncUninterruptibly();
+        listener.acceptLoop()
+                .shutdownGracefully(0, DRAIN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .syncUninterruptibly();
+        return listener.eventLoop()
+                .submit(listener.connections()::closeConnections)
                 .syncUninterruptibly()
                 .getNow();
     }

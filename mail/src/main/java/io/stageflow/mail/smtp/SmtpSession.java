@@ -55,13 +55,13 @@ final class SmtpSession {
             SessionContext context,
             SmtpConnection connection,
             InetAddress clientAddress,
-            SenderAdmission.Permit permit) {
+            SenderAdmission.Permit permit,
+            SourceSession<Envelope> sourceSession) {
         this.context = context;
         this.connection = connection;
         this.clientAddress = clientAddress;
         this.permit = permit;
-        this.sourceSession = context.source().openSession();
-        sourceSession.setRequestExpected(true);
+        this.sourceSession = sourceSession;
     }
 
     /** Handles one command or one run of content. Returns false if that needs more input. */

@@ -41,7 +41,12 @@ final class EmbeddedSession implements AutoCloseable {
                 new MailEventLog(Path.of("target", "events")),
                 () -> null,
                 new Metrics());
-        connection = new SmtpConnection(context, channel, InetAddress.ofLiteral("192.0.2.7"), permit);
+        connection = new SmtpConnection(
+                context,
+                channel,
+                InetAddress.ofLiteral("192.0.2.7"),
+                permit,
+                context.source().openSession());
         channel.pipeline().addLast(connection);
         assertThat(sendText("EHLO client.test\r\n")).containsExactly(220, 250);
     }

@@ -34,7 +34,7 @@ public final class SmtpFixture implements AutoCloseable {
     final InMemoryRuntime<Envelope> runtime = createRuntime();
     final InMemorySource<Envelope> source = runtime.getSource();
     final SmtpServer server;
-    private final EventLoopGroup eventLoops = new MultiThreadIoEventLoopGroup(2, EpollIoHandler.newFactory());
+    final EventLoopGroup eventLoops = new MultiThreadIoEventLoopGroup(2, EpollIoHandler.newFactory());
 
     SmtpFixture(SmtpSettings settings, UserDirectory directory) throws IOException {
         server = new SmtpServer(

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.net.BindException;
 import java.util.Map;
 import java.util.Properties;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -112,6 +113,22 @@ class SmtpServerTest {
         fixture.source.setLoad(0);
         for (int index = 0; index < 20; index++) {
             fixture.openSession().close();
+        }
+    }
+
+    @Test
+    void refusesConnectionsWhileTheEventLoopsAreBlocked() throws IOException {
+        CompletableFuture<Void> release = new CompletableFuture<>();
+        fixture.eventLoops.forEach(eventLoop -> eventLoop.execute(release::join));
+        fixture.source.setLoad(4);
+        try {
+            for (int index = 0; index < 20; index++) {
+                try (TestSmtpClient refused = fixture.connectFrom("127.0.0.2")) {
+                    refused.expectCodes(421).expectEndOfStream();
+                }
+            }
+        } finally {
+            release.complete(null);
         }
     }
 
