@@ -66,6 +66,21 @@ class RaftLogDamageTest {
     }
 
     @Test
+    void recordsWithinThePaddingOfALargeSegmentSurviveAPowerLoss() throws IOException {
+        cluster.startLoad(Duration.ofMillis(20), 1_000);
+        advanceSeconds(12);
+        cluster.stopLoad();
+        assertThat(segment.getSizeBytes() % (256 << 10)).isZero();
+
+        damagedMachine.cutPower();
+        cluster.nodes.getMachine(1).restoreStorage(oldImage);
+        restoreCluster();
+
+        cluster.verifyReplicas();
+        assertThat(cluster.listStates(0)).noneMatch(SequenceStateMachine::hasPossibleLoss);
+    }
+
+    @Test
     void damageOnOneMemberAloneIsNoLoss() {
         damagedMachine.cutPower();
         flipBits();

@@ -25,6 +25,13 @@ final class WalSegments {
     private static final int RECORD_HEADER_SIZE_BYTES = 8;
     private static final int MAX_RECORD_SIZE_BYTES = RaftGroups.MAX_OPERATION_SIZE_BYTES + 1024;
     private static final int MAX_SEGMENT_COUNT = 256;
+
+    /**
+     * A segment beyond this size grows in steps of this size, padded with zeros. A sync within the padding allocates no
+     * block and changes no file size, so it writes no metadata. The segments of a quiet node stay below it.
+     */
+    private static final int GROWTH_STEP_BYTES = 256 << 10;
+
     private static final int MAGIC = 0x53465257;
     private static final int FORMAT_VERSION = 3;
     /** Its records lack checksums of the state, and its terms start without an operation. */
@@ -41,6 +48,7 @@ final class WalSegments {
     private final Disk disk;
     private @Nullable DiskFile currentFile;
     private int currentSegmentId;
+    private int currentSizeBytes;
 
     WalSegments(Disk disk) {
         this.disk = disk;
@@ -89,8 +97,13 @@ final class WalSegments {
             throw new IOException(
                     "%s has formatVersion=%d, expected %d".formatted(getPath(segmentId), version, FORMAT_VERSION));
         }
+        int paddingOffset = content.limit();
+        while (paddingOffset > 0 && content.get(paddingOffset - 1) == 0) {
+            paddingOffset--;
+        }
+
         int skippedBytes = 0;
-        while (content.hasRemaining()) {
+        while (content.position() < paddingOffset) {
             long position = ((long) segmentId << 32) + content.position();
             WalRecord record = decodeRecord(content, position);
             if (record == null) {
@@ -110,7 +123,12 @@ final class WalSegments {
      * byte.
      */
     void writeRecords(long position, List<WalRecord> records, int sizeBytes) throws IOException {
-        ByteBuffer buffer = ByteBuffer.allocate(SEGMENT_HEADER_SIZE_BYTES + sizeBytes);
+        DiskFile file = openForWriting(getSegmentId(position));
+        int endOffset = getOffset(position) + sizeBytes;
+        int paddingBytes = endOffset > Math.max(currentSizeBytes, GROWTH_STEP_BYTES)
+                ? Math.floorMod(-endOffset, GROWTH_STEP_BYTES)
+                : 0;
+        ByteBuffer buffer = ByteBuffer.allocate(SEGMENT_HEADER_SIZE_BYTES + sizeBytes + paddingBytes);
         if (getOffset(position) == SEGMENT_HEADER_SIZE_BYTES) {
             buffer.putInt(MAGIC).putInt(FORMAT_VERSION).putInt(~FORMAT_VERSION);
         }
@@ -120,9 +138,9 @@ final class WalSegments {
             int checksum = computeChecksum(ByteBuffer.wrap(payload), bufferPosition + buffer.position());
             buffer.putInt(payload.length).putInt(checksum).put(payload);
         }
-        DiskFile file = openForWriting(getSegmentId(position));
-        file.write(getOffset(bufferPosition), buffer.flip());
+        file.write(getOffset(bufferPosition), buffer.slice(0, buffer.position() + paddingBytes));
         file.sync();
+        currentSizeBytes = Math.max(currentSizeBytes, endOffset + paddingBytes);
     }
 
     private DiskFile openForWriting(int segmentId) throws IOException {
@@ -133,6 +151,7 @@ final class WalSegments {
             currentFile = disk.openFile(getPath(segmentId));
             disk.syncDirectory(DIRECTORY);
             currentSegmentId = segmentId;
+            currentSizeBytes = 0;
         }
         return currentFile;
     }
