@@ -3,6 +3,7 @@ package io.stageflow.cluster.log.replicated;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.io.MemoryShare;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.log.BodyShares;
 import io.stageflow.cluster.log.LogMethods;
@@ -15,6 +16,7 @@ import io.stageflow.cluster.log.RecordLostException;
 import io.stageflow.cluster.log.StreamId;
 import io.stageflow.cluster.log.StreamRecovery;
 import io.stageflow.cluster.log.append.PairAppender;
+import io.stageflow.cluster.log.append.RecentChunks;
 import io.stageflow.cluster.log.append.StreamOpener;
 import io.stageflow.cluster.log.append.StreamWriter;
 import io.stageflow.cluster.log.proto.InventoryResponse;
@@ -64,6 +66,7 @@ public final class ReplicatedLog implements MessageLog {
     private final CopyFinder copyFinder;
     private final PairAppender appender;
     private final RecordPush recordPush;
+    private final RecentChunks recentChunks;
     private final StreamOpener opener;
     private final StreamScanner scanner;
     private final LogMaintenance maintenance;
@@ -76,6 +79,7 @@ public final class ReplicatedLog implements MessageLog {
         self = context.peers().getPeer(environment.getNodeId());
         self.incarnation = membership.getIncarnation();
         recordPush = new RecordPush(environment, membership);
+        recentChunks = new RecentChunks(MemoryShare.MESSAGE_LOG.getBytes(environment) / 8);
         ReplicaSelector selector = new ReplicaSelector(context, recordPush);
         copyFinder = new CopyFinder(context, selector);
         releases = new ReleaseSender(context);
@@ -205,11 +209,16 @@ public final class ReplicatedLog implements MessageLog {
     public CompletableFuture<BodyReference> appendChunk(byte[] chunk) {
         return CompletableFuture.completedFuture(chunk)
                 .thenCompose(tail -> append(new RecordContent(0, List.of(), null, List.of(), tail))
-                        .durable());
+                        .durable())
+                .thenApply(reference -> {
+                    recentChunks.addChunk(reference, chunk);
+                    return reference;
+                });
     }
 
     @Override
     public void discardChunks(List<BodyReference> chunks) {
+        chunks.forEach(recentChunks::removeChunk);
         chunks.forEach(chunk -> releases.discardCopy(RecordLocation.decode(chunk.encoded())));
     }
 
@@ -257,8 +266,8 @@ public final class ReplicatedLog implements MessageLog {
             if (!chunks.isEmpty() && prefixBytes <= Body.CHUNK_SIZE_BYTES) {
                 return openPrefix(chunks.getFirst(), prefixBytes, priority);
             }
-            return CompletableFuture.completedFuture(
-                    prependChunks(chunks, new StoredBody(record, header.getTailSize()), priority));
+            return CompletableFuture.completedFuture(prependChunks(
+                    chunks, new StoredBody(record, header.getTailSize()), chunk -> openBody(chunk, priority)));
         });
     }
 
@@ -275,11 +284,17 @@ public final class ReplicatedLog implements MessageLog {
 
     @Override
     public Body createBody(RecordContent content, Priority priority) {
-        return prependChunks(content.chunks(), Body.wrap(content.tail()), priority);
+        return prependChunks(content.chunks(), Body.wrap(content.tail()), chunk -> openRecentChunk(chunk, priority));
     }
 
-    private Body prependChunks(List<BodyReference> chunks, Body tail, Priority priority) {
-        return chunks.isEmpty() ? tail : new ChunkedBody(chunks, tail, chunk -> openBody(chunk, priority));
+    private static Body prependChunks(
+            List<BodyReference> chunks, Body tail, Function<BodyReference, CompletableFuture<Body>> reader) {
+        return chunks.isEmpty() ? tail : new ChunkedBody(chunks, tail, reader);
+    }
+
+    private CompletableFuture<Body> openRecentChunk(BodyReference reference, Priority priority) {
+        Body chunk = recentChunks.removeChunk(reference);
+        return chunk == null ? openBody(reference, priority) : CompletableFuture.completedFuture(chunk);
     }
 
     /** Returns a reference for each copy of {@code messageId} in this node's index. Thread-safe. */
