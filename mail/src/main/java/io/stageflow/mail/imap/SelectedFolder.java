@@ -3,7 +3,6 @@ package io.stageflow.mail.imap;
 import com.google.protobuf.ByteString;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
-import io.stageflow.mail.mailbox.FlagIndex;
 import io.stageflow.mail.mailbox.Keywords;
 import io.stageflow.mail.mailbox.MailboxClient;
 import io.stageflow.mail.mailbox.MailboxException;
@@ -13,7 +12,6 @@ import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.mail.proto.MailboxReply;
 import io.stageflow.mail.proto.StateQuery;
 import io.stageflow.mail.proto.StoredMessage;
-import io.stageflow.mail.proto.UidBitmap;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,7 +55,10 @@ final class SelectedFolder {
         announceKeywords(snapshot.getState());
         addMessages(snapshot.getState(), MailboxClient.collectExpungedUids(snapshot));
         state = snapshot.getState();
-        announceFirstUnseen(snapshot.getFlagBitmapsList());
+        if (snapshot.getFirstUnseenUid() != 0) {
+            connection.writeLine(
+                    "* OK [UNSEEN " + view.findNumber(snapshot.getFirstUnseenUid()) + "] First unseen message");
+        }
         connection.writeLine("* OK [UIDVALIDITY " + snapshot.getUidValidity() + "] UIDs are valid");
         connection.writeLine("* OK [UIDNEXT " + (state.getLastUid() + 1) + "] Next UID");
     }
@@ -246,20 +247,6 @@ final class SelectedFolder {
         recentUids.addAll(newUids);
         connection.writeLine("* " + view.getMessageCount() + " EXISTS");
         connection.writeLine("* " + SequenceSets.countSequences(recentUids) + " RECENT");
-    }
-
-    private void announceFirstUnseen(List<UidBitmap> seenBitmaps) throws IOException {
-        if (state.getSeenCount() == state.getMessageCount()) {
-            return;
-        }
-        SequenceSet seenUids = FlagIndex.readFlaggedUids(client, folderId, SystemFlag.SEEN, seenBitmaps);
-        for (SequenceSet.Range range : view.copyUids().listRanges()) {
-            long uid = seenUids.findNextAbsent(range.start());
-            if (uid < range.end()) {
-                connection.writeLine("* OK [UNSEEN " + view.findNumber(uid) + "] First unseen message");
-                return;
-            }
-        }
     }
 
     private void announceKeywords(FolderState folder) throws IOException {

@@ -39,11 +39,19 @@ public final class FlagIndex {
         return readUids(client, folderId, StateQuery.FlagRange.newBuilder().setFlagNumber(getFlagNumber(flag)));
     }
 
-    /** Returns the UIDs that have {@code flag}. It sends no query unless {@code firstBitmaps} fill a reply. */
-    public static SequenceSet readFlaggedUids(
-            MailboxClient client, int folderId, SystemFlag flag, List<UidBitmap> firstBitmaps) {
-        return readUids(
-                client, folderId, StateQuery.FlagRange.newBuilder().setFlagNumber(getFlagNumber(flag)), firstBitmaps);
+    /** Returns the lowest UID that lacks {@code flag} and is not in {@code expungedUids}. */
+    static long findFirstUnflagged(KeyedView state, int folderId, SystemFlag flag, SequenceSet expungedUids) {
+        long uid = expungedUids.findNextAbsent(1);
+        while (true) {
+            long firstUid = uid - uid % BITMAP_UID_COUNT;
+            BitSet bitmap = readBitmap(state, folderId, ((long) getFlagNumber(flag) << UID_BIT_COUNT) + firstUid);
+            while (uid < firstUid + BITMAP_UID_COUNT) {
+                if (!bitmap.get((int) (uid - firstUid))) {
+                    return uid;
+                }
+                uid = expungedUids.findNextAbsent(firstUid + bitmap.nextClearBit((int) (uid - firstUid)));
+            }
+        }
     }
 
     static int getFlagNumber(SystemFlag flag) {
@@ -55,13 +63,10 @@ public final class FlagIndex {
     }
 
     private static SequenceSet readUids(MailboxClient client, int folderId, StateQuery.FlagRange.Builder range) {
-        return readUids(client, folderId, range, queryBitmaps(client, folderId, range));
-    }
 
-    private static SequenceSet readUids(
-            MailboxClient client, int folderId, StateQuery.FlagRange.Builder range, List<UidBitmap> firstBitmaps) {
         SequenceSet uids = new SequenceSet();
-        for (List<UidBitmap> bitmaps = firstBitmaps; ; bitmaps = queryBitmaps(client, folderId, range)) {
+        while (true) {
+            List<UidBitmap> bitmaps = queryBitmaps(client, folderId, range);
             bitmaps.forEach(bitmap -> addUids(bitmap, uids));
             if (bitmaps.size() < MAX_BITMAPS_PER_REPLY) {
                 return uids;
@@ -109,7 +114,8 @@ public final class FlagIndex {
         for (long remainingMask = mask; remainingMask != 0; remainingMask &= remainingMask - 1) {
             long flagNumber = firstFlagNumber + Long.numberOfTrailingZeros(remainingMask);
             changedBitmaps
-                    .computeIfAbsent((flagNumber << UID_BIT_COUNT) + uid - offset, this::readBitmap)
+                    .computeIfAbsent(
+                            (flagNumber << UID_BIT_COUNT) + uid - offset, number -> readBitmap(state, folderId, number))
                     .set(offset, value);
         }
     }
@@ -125,7 +131,7 @@ public final class FlagIndex {
         });
     }
 
-    private BitSet readBitmap(long number) {
+    private static BitSet readBitmap(KeyedView state, int folderId, long number) {
         byte[] value = state.get(MailboxLayout.FLAG_BITMAP.createKey(folderId, number));
         return value == null ? new BitSet() : BitSet.valueOf(value);
     }

@@ -2,9 +2,7 @@ package io.stageflow.mail.mailbox;
 
 import com.google.protobuf.ByteString;
 import io.stageflow.core.graph.Codec;
-import io.stageflow.core.graph.KeyValueReader;
 import io.stageflow.core.graph.KeyedView;
-import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
 import io.stageflow.mail.proto.FolderCatalog;
 import io.stageflow.mail.proto.FolderChange;
@@ -14,7 +12,6 @@ import io.stageflow.mail.proto.MailboxReply;
 import io.stageflow.mail.proto.SequenceBlock;
 import io.stageflow.mail.proto.StateQuery;
 import io.stageflow.mail.proto.StoredMessage;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
@@ -37,6 +34,7 @@ class FolderReader {
 
     final int folderId;
     final FolderState.Builder folder;
+    final MessageTable messageTable;
     /** Whether the folder had no UIDVALIDITY before this call. */
     final boolean lacksUidValidity;
 
@@ -44,13 +42,14 @@ class FolderReader {
 
     FolderReader(KeyedView reader, int folderId, MailboxReply.Status statusIfAbsent) {
         byte[] value = reader.get(MailboxLayout.FOLDER.createKey(folderId, 0));
-        if (value == null && folderId != Folders.INBOX.getFolderId() && folderId != Folders.JUNK.getFolderId()) {
+        if (value == null && !Folders.isPermanent(folderId)) {
             throw new MailboxException(statusIfAbsent);
         }
         this.reader = reader;
         this.folderId = folderId;
         this.lacksUidValidity = value == null && !isMailboxOfVersion1(reader, folderId);
         this.folder = Codec.decodeTrusted(FolderState::parseFrom, value).toBuilder();
+        this.messageTable = new MessageTable(reader, folderId, folder);
         if (folder.getLastUid() + countNewReplays() * REPLAY_UID_GAP > MAX_SKIPPED_UID) {
             folder.setUidValidityOffset(folder.getUidValidityOffset() + countNewReplays())
                     .setReplayCount(reader.getReplayCount());
@@ -77,28 +76,9 @@ class FolderReader {
     }
 
     final void describeFolder(MailboxReply.Builder reply) {
-        reply.setState(folder).setUidValidity(getUidValidity()).setReplayCount(reader.getReplayCount());
-    }
-
-    final List<StoredMessage> readMessages(SequenceSet uids) {
-        List<StoredMessage> messages = new ArrayList<>();
-        KeyValueReader.EntryVisitor visitor =
-                (entryKey, value) -> messages.add(Codec.decodeTrusted(StoredMessage::parseFrom, value).toBuilder()
-                        .setUid(MailboxLayout.getNumber(entryKey))
-                        .build());
-        for (SequenceSet.Range range : uids.listRanges()) {
-            if (range.end() - range.start() > 1) {
-                MailboxLayout.MESSAGE.scanEntries(reader, folderId, range.start(), range.end(), visitor);
-                continue;
-            }
-            // A scan seeks in every level of the store, where a lookup stops at the first that has the key.
-            byte[] entryKey = MailboxLayout.MESSAGE.createKey(folderId, range.start());
-            byte[] value = reader.get(entryKey);
-            if (value != null) {
-                visitor.visitEntry(entryKey, value);
-            }
-        }
-        return messages;
+        reply.setState(folder.clone().clearDeliveries())
+                .setUidValidity(getUidValidity())
+                .setReplayCount(reader.getReplayCount());
     }
 
     final void readSnapshot(MailboxReply.Builder reply) {
@@ -110,8 +90,9 @@ class FolderReader {
 
     final void readSelection(MailboxReply.Builder reply) {
         readSnapshot(reply);
-        if (folder.getSeenCount() > 0 && folder.getSeenCount() < folder.getMessageCount()) {
-            FlagIndex.readBitmaps(reader, folderId, FlagIndex.getFlagNumber(SystemFlag.SEEN), 0, reply);
+        if (folder.getSeenCount() < folder.getMessageCount()) {
+            reply.setFirstUnseenUid(FlagIndex.findFirstUnflagged(
+                    reader, folderId, SystemFlag.SEEN, MailboxClient.collectExpungedUids(reply.build())));
         }
     }
 
@@ -151,7 +132,8 @@ class FolderReader {
     /** Returns the block of the last UID for each kind that has blocks. */
     final Map<MailboxLayout, SequenceBlock> buildLastBlocks() {
         long firstUid = (folder.getLastUid() - 1) / MailboxStage.BATCH_SIZE * MailboxStage.BATCH_SIZE + 1;
-        List<StoredMessage> messages = readMessages(SequenceSets.createRange(firstUid, folder.getLastUid() + 1));
+        List<StoredMessage> messages =
+                messageTable.readMessages(SequenceSets.createRange(firstUid, folder.getLastUid() + 1));
         SequenceBlock.Builder sequences = buildBlock(firstUid, messages, StoredMessage::getSequence);
         messages.forEach(message ->
                 extendBounds(sequences.getReceivedEpochDaysBuilder(), MailboxStage.getReceivedEpochDay(message)));

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 
 /** Changes one folder during one call of the stage, which ends with {@link #saveFolder}. */
 final class FolderWriter extends FolderReader {
@@ -46,11 +47,18 @@ final class FolderWriter extends FolderReader {
         }
     }
 
+    /** Like the constructor, but the folder includes its latest deliveries. */
+    static FolderWriter openFolder(
+            KeyedState state, int folderId, MailboxReply.Status statusIfAbsent, long epochSeconds) {
+        Deliveries.countDeliveries(state, folderId);
+        return new FolderWriter(state, folderId, statusIfAbsent, epochSeconds);
+    }
+
     /** Returns the writer of the folder that this call copies messages to. */
     FolderWriter openTarget(int targetId) {
         return targetId == folderId
                 ? this
-                : new FolderWriter(state, targetId, MailboxReply.Status.NO_SUCH_TARGET, epochSeconds);
+                : openFolder(state, targetId, MailboxReply.Status.NO_SUCH_TARGET, epochSeconds);
     }
 
     /**
@@ -110,10 +118,21 @@ final class FolderWriter extends FolderReader {
         return putAtNextUid(message);
     }
 
+    /** Adds a message that has a {@link MailboxLayout#DELIVERY} entry. */
+    void countDelivery(StoredMessage message) {
+        skipReplayGap();
+        updateTotals(message, 1);
+        assignUid(message, uid -> messageTable.addDelivery(state, uid, message.getSequence()));
+    }
+
     private long putAtNextUid(StoredMessage message) {
+        return assignUid(message, uid -> putMessage(uid, message));
+    }
+
+    private long assignUid(StoredMessage message, LongConsumer storeMessage) {
         long uid = folder.getLastUid() + 1;
         folder.setLastUid(uid).setLastSequence(Math.max(folder.getLastSequence(), message.getSequence()));
-        putMessage(uid, message);
+        storeMessage.accept(uid);
         if (uid % MailboxStage.BATCH_SIZE == 0) {
             saveLastBlocks();
         }
@@ -268,7 +287,7 @@ final class FolderWriter extends FolderReader {
 
     void removeMessage(StoredMessage message) {
         subtractMessage(message);
-        state.delete(MailboxLayout.MESSAGE.createKey(folderId, message.getUid()));
+        state.delete(messageTable.findEntryKey(message.getUid()));
         expungedUids.add(message.getUid());
     }
 
@@ -332,7 +351,7 @@ final class FolderWriter extends FolderReader {
     }
 
     private void putMessage(long uid, StoredMessage message) {
-        state.put(MailboxLayout.MESSAGE.createKey(folderId, uid), message.toByteArray());
+        state.put(messageTable.findEntryKey(uid), message.toByteArray());
 
         flagIndex.assignBits(uid, message, true);
         updateTotals(message, 1);

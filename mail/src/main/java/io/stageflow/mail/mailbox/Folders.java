@@ -62,6 +62,10 @@ public final class Folders {
         return JUNK.getFolderId() + catalog.getCreatedCount();
     }
 
+    static boolean isPermanent(int folderId) {
+        return folderId == INBOX.getFolderId() || folderId == JUNK.getFolderId();
+    }
+
     static boolean isPermanent(String name) {
         return name.equals(INBOX.getName()) || name.equals(JUNK.getName());
     }

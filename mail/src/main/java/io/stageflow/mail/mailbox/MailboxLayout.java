@@ -19,8 +19,12 @@ enum MailboxLayout {
     RETIRED_UID_VALIDITY('V'),
     /** A FolderState. INBOX and Junk have none until they are used. */
     FOLDER('F'),
-    /** A StoredMessage, by UID. */
+    /** A StoredMessage that has no {@link #DELIVERY} entry, by UID. */
     MESSAGE('M'),
+    /** A delivered StoredMessage, by output sequence: see {@link Deliveries}. */
+    DELIVERY('E'),
+    /** A DeliveryBlock other than the folder's last, by its first UID. */
+    DELIVERY_BLOCK('L'),
     /** A PendingDelivery, by output sequence. Number 0 holds the last sequence that is no longer pending (8 bytes). */
     PENDING('P'),
     /** A bitmap of the {@link FlagIndex}. */

@@ -25,7 +25,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongBinaryOperator;
 
-/** The keyed stage that holds mailboxes. A delivery writes one entry and reads none: see {@link PendingDeliveries}. */
+/** The keyed stage that holds mailboxes. A delivery writes one entry and reads none: see {@link Deliveries}. */
 public final class MailboxStage implements KeyedStage<Delivery> {
     /** The most messages that one command or query names. It is also the stored length of a SequenceBlock. */
     public static final int BATCH_SIZE = 256;
@@ -44,11 +44,11 @@ public final class MailboxStage implements KeyedStage<Delivery> {
     @Override
     public void applyItem(KeyedState state, Delivery delivery, BodyReference body) {
         if (delivery.hasMailboxCommand()) {
-            PendingDeliveries.applyDeliveries(state);
+            prepareChange(state);
             applyUpload(state, delivery.getMailboxCommand().toBuilder(), body);
             return;
         }
-        PendingDeliveries.addDelivery(
+        Deliveries.addDelivery(
                 state,
                 delivery.getIsJunk() ? Folders.JUNK : Folders.INBOX,
                 StoredMessage.newBuilder()
@@ -57,14 +57,13 @@ public final class MailboxStage implements KeyedStage<Delivery> {
                         .setHeaderPrefix(delivery.getHeaderPrefix())
                         .addAllAttachmentOffsets(delivery.getAttachmentOffsetsList())
                         .setSizeBytes(delivery.getHeaderPrefix().size() + delivery.getBodySizeBytes())
-                        .setReceivedEpochSeconds(delivery.getReceivedEpochMillis() / 1000)
-                        .build());
+                        .setReceivedEpochSeconds(delivery.getReceivedEpochMillis() / 1000));
     }
 
     @Override
     public byte[] applyCommand(KeyedState state, byte[] encodedCommand) {
         MailboxCommand command = Codec.decodeTrusted(MailboxCommand::parseFrom, encodedCommand);
-        PendingDeliveries.applyDeliveries(state);
+        prepareChange(state);
         return buildReply(reply -> {
             if (command.getFolderId() == 0) {
                 CatalogStore.migrateHeader(state);
@@ -82,13 +81,8 @@ public final class MailboxStage implements KeyedStage<Delivery> {
             switch (query.getSubjectCase()) {
                 case CATALOG -> reply.setCatalog(CatalogStore.readExcerpt(state, NameRange.ALL));
                 case FOLDER_NAME -> reply.setCatalog(CatalogStore.readFolder(state, query.getFolderName()));
-                case USAGE -> reply.setState(sumFolders(PendingDeliveries.createAppliedView(state)));
-                default ->
-                    readFolder(
-                            new FolderReader(
-                                    PendingDeliveries.createAppliedView(state), query.getFolderId(), NO_SUCH_FOLDER),
-                            query,
-                            reply);
+                case USAGE -> reply.setState(sumFolders(DeliveryState.createOverlay(state)));
+                default -> readFolder(DeliveryState.createOverlay(state), query, reply);
             }
         });
     }
@@ -123,7 +117,15 @@ public final class MailboxStage implements KeyedStage<Delivery> {
         return reply.build().toByteArray();
     }
 
-    private static FolderState.Builder sumFolders(KeyedView state) {
+    private static void prepareChange(KeyedState state) {
+        if (state.getStageVersion() == 1) {
+            PendingDeliveries.applyDeliveries(state);
+        }
+    }
+
+    private static FolderState.Builder sumFolders(KeyedState state) {
+        Deliveries.countDeliveries(state, Folders.INBOX.getFolderId());
+        Deliveries.countDeliveries(state, Folders.JUNK.getFolderId());
         FolderState.Builder total = FolderState.newBuilder();
         state.scan(MailboxLayout.FOLDER.createKey(0, 0), MailboxLayout.FOLDER.createKey(-1, 1), (_, value) -> {
             FolderState folder = Codec.decodeTrusted(FolderState::parseFrom, value);
@@ -134,7 +136,9 @@ public final class MailboxStage implements KeyedStage<Delivery> {
         return total;
     }
 
-    private static void readFolder(FolderReader reader, StateQuery query, MailboxReply.Builder reply) {
+    private static void readFolder(KeyedState state, StateQuery query, MailboxReply.Builder reply) {
+        Deliveries.countDeliveries(state, query.getFolderId());
+        FolderReader reader = new FolderReader(state, query.getFolderId(), NO_SUCH_FOLDER);
         reader.describeFolder(reply.setLacksUidValidity(reader.lacksUidValidity));
         switch (query.getSubjectCase()) {
             case STATE -> {}
@@ -143,7 +147,7 @@ public final class MailboxStage implements KeyedStage<Delivery> {
             case SELECTION -> reader.readSelection(reply);
             case CHANGES_AFTER -> reader.readChanges(query.getChangesAfter(), reply);
             case MESSAGES ->
-                reply.addAllMessages(reader.readMessages(
+                reply.addAllMessages(reader.messageTable.readMessages(
                         SequenceSet.fromDeltas(query.getMessages().getDeltasList())));
             case SEQUENCES_FROM_UID ->
                 reader.readSequenceBlocks(MailboxLayout.SEQUENCES, query.getSequencesFromUid(), reply);
@@ -159,14 +163,15 @@ public final class MailboxStage implements KeyedStage<Delivery> {
             addMessages(state, command, /* isReplayed= */ false, reply);
             return;
         }
-        FolderWriter writer = new FolderWriter(state, command.getFolderId(), NO_SUCH_FOLDER, command.getEpochSeconds());
+        FolderWriter writer =
+                FolderWriter.openFolder(state, command.getFolderId(), NO_SUCH_FOLDER, command.getEpochSeconds());
         writer.describeFolder(reply);
         if (command.getUidValidity() != 0 && command.getUidValidity() != reply.getUidValidity()) {
             throw new MailboxException(MailboxReply.Status.UID_VALIDITY_CHANGED);
         }
         SequenceSet uids = new SequenceSet();
         command.getUidsList().forEach(uids::add);
-        List<StoredMessage> messages = writer.readMessages(uids).stream()
+        List<StoredMessage> messages = writer.messageTable.readMessages(uids).stream()
                 .filter(message -> !command.getIsFromImport() || message.getSourceUid() != 0)
                 .toList();
         FlagChange flagChange = new FlagChange(writer, messages, command.getIsFromImport(), reply);
@@ -230,7 +235,7 @@ public final class MailboxStage implements KeyedStage<Delivery> {
     private static void addMessages(
             KeyedState state, MailboxCommand command, boolean isReplayed, MailboxReply.Builder reply) {
         try {
-            FolderWriter writer = new FolderWriter(
+            FolderWriter writer = FolderWriter.openFolder(
                     state, command.getFolderId(), MailboxReply.Status.NO_SUCH_TARGET, command.getEpochSeconds());
             if (command.hasAppend()) {
                 reply.addNewUids(writer.appendMessage(command.getAppend()));

@@ -9,7 +9,7 @@
  * new kind.
  *
  * <p>Version 2 of the stage assigns UIDVALIDITY from the time, stores each folder name in an entry of its own, reuses
- * the bits of keywords, and adds the change number and the source UID to messages. An operation of version 1 writes the
- * bytes that it always has (I14).
+ * the bits of keywords, never moves a delivery, and adds the change number and the source UID to messages. An operation
+ * of version 1 writes the bytes that it always has (I14).
  */
 package io.stageflow.mail.mailbox;

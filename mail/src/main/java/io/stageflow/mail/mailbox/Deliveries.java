@@ -1,0 +1,74 @@
+package io.stageflow.mail.mailbox;
+
+import io.stageflow.core.graph.Codec;
+import io.stageflow.core.graph.KeyedState;
+import io.stageflow.mail.proto.FolderEntry;
+import io.stageflow.mail.proto.FolderState;
+import io.stageflow.mail.proto.MailboxReply;
+import io.stageflow.mail.proto.StoredMessage;
+import io.stageflow.mail.proto.StoredMessageOrBuilder;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The delivered messages of INBOX and Junk.
+ *
+ * <p>Most deliveries go to a mailbox whose state is on disk only, so a delivery reads nothing. It writes one entry
+ * under its output sequence, where the message stays. Its UID is fixed all the same: the stored state of a folder is a
+ * checkpoint, and whoever opens the folder counts the later deliveries in sequence order.
+ */
+final class Deliveries {
+    /** One delivery in this many writes a checkpoint, so over 2,000 follow the last one with probability 2^-45. */
+    private static final int MEAN_CHECKPOINT_INTERVAL = 64;
+
+    private Deliveries() {}
+
+    static void addDelivery(KeyedState state, FolderEntry folder, StoredMessage.Builder message) {
+        if (state.getStageVersion() == 1) {
+            PendingDeliveries.addDelivery(state, folder, message.build());
+            return;
+        }
+        state.put(
+                MailboxLayout.DELIVERY.createKey(folder.getFolderId(), message.getSequence()),
+                message.setReplayCount(state.getReplayCount()).build().toByteArray());
+        if (isCheckpoint(message)) {
+            countDeliveries(state, folder.getFolderId());
+        }
+    }
+
+    static boolean isCheckpoint(StoredMessageOrBuilder message) {
+        return HashCommon.murmurHash3(message.getSequence()) % MEAN_CHECKPOINT_INTERVAL == 0;
+    }
+
+    /** Makes the stored state of a folder include all its deliveries. */
+    static void countDeliveries(KeyedState state, int folderId) {
+        if (!Folders.isPermanent(folderId)) {
+            return;
+        }
+        FolderState checkpoint =
+                Codec.decodeTrusted(FolderState::parseFrom, state.get(MailboxLayout.FOLDER.createKey(folderId, 0)));
+        if (!checkpoint.hasDeliveries()) {
+            PendingDeliveries.applyDeliveries(state);
+        }
+        Map<Long, List<StoredMessage>> messagesByReplayCount = new TreeMap<>();
+        MailboxLayout.DELIVERY.scanEntries(
+                state, folderId, checkpoint.getDeliveries().getLastSequence() + 1, Long.MAX_VALUE, (_, value) -> {
+                    StoredMessage message = Codec.decodeTrusted(StoredMessage::parseFrom, value);
+                    return messagesByReplayCount
+                            .computeIfAbsent(message.getReplayCount(), _ -> new ArrayList<>())
+                            .add(message);
+                });
+        messagesByReplayCount.forEach((replayCount, messages) -> {
+            FolderWriter writer = new FolderWriter(
+                    new DeliveryState(state, state, replayCount, state.getStageVersion()),
+                    folderId,
+                    MailboxReply.Status.NO_SUCH_FOLDER,
+                    messages.getFirst().getReceivedEpochSeconds());
+            messages.forEach(writer::countDelivery);
+            writer.saveFolder();
+        });
+    }
+}
