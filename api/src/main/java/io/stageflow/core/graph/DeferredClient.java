@@ -8,8 +8,9 @@ import java.util.concurrent.CompletableFuture;
 public interface DeferredClient {
     /**
      * Runs {@link DeferredStore#runQuery} on the members of the partition of {@code key}. Completes as soon as the
-     * answers cover every sequence up to {@code lastSequence}, or no further answer is worth waiting for. It never
-     * fails: the caller computes whatever the answers do not cover.
+     * answers cover every sequence up to {@code lastSequence}, or no further answer is worth waiting for. The caller
+     * computes whatever the answers do not cover. Fails with {@link UnavailableException} only if the members are too
+     * busy to answer, because computing all their results again would add to that load.
      */
     CompletableFuture<List<DeferredStore.Answer>> runQuery(String key, byte[] query, long lastSequence);
 

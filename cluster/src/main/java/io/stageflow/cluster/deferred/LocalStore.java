@@ -231,8 +231,12 @@ final class LocalStore {
             throw new UnavailableException("pendingQueryCount=" + pendingQueryCount + " is at its bound");
         }
         pendingQueryCount++;
+        long deadlineNanos = context.getNanoTime() + MemberQuery.TIMEOUT.toNanos();
         return queryExecutor
                 .submit(Priority.INTERACTIVE, () -> {
+                    if (context.getNanoTime() - deadlineNanos > 0) {
+                        throw new UnavailableException("the query has expired in the queue");
+                    }
                     DeferredStore.Answer answer = store.runQuery(
                             partitionId, request.getKey(), request.getQuery().toByteArray());
                     return new Packet<>(

@@ -7,6 +7,7 @@ import io.stageflow.cluster.proto.ResultQueryResponse;
 import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.control.peer.PeerHealth;
 import io.stageflow.core.graph.DeferredStore;
+import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
 import java.time.Duration;
@@ -21,19 +22,22 @@ import java.util.concurrent.CompletableFuture;
  * leave a gap that is too large for the caller to compute quickly.
  */
 final class MemberQuery {
-    private static final Duration TIMEOUT = Duration.ofSeconds(10);
+    static final Duration TIMEOUT = Duration.ofSeconds(10);
     private static final long MIN_GRACE_NANOS = Duration.ofMillis(5).toNanos();
     private static final long GRACE_NANOS_PER_SEQUENCE = 1000;
 
     private final DeferredContext context;
     private final CompletableFuture<List<DeferredStore.Answer>> result;
     private final List<DeferredStore.Answer> answers = new ArrayList<>();
+    private final long startNanos;
     private SequenceSet uncovered;
     private int outstandingCount;
+    private boolean hasTimedOut;
 
     MemberQuery(DeferredContext context, long lastSequence, CompletableFuture<List<DeferredStore.Answer>> result) {
         this.context = context;
         this.result = result;
+        this.startNanos = context.getNanoTime();
         this.uncovered = SequenceSets.createRange(1, Math.min(lastSequence, Long.MAX_VALUE - 1) + 1);
     }
 
@@ -54,7 +58,11 @@ final class MemberQuery {
                         context.environment(),
                         context.rpc().call(nodeId, DeferredMethods.QUERY_RESULTS, request, TIMEOUT),
                         reply -> addAnswer(partitionId, reply),
-                        _ -> finishCall());
+                        _ -> {
+                            hasTimedOut |= context.getNanoTime() - startNanos >= TIMEOUT.toNanos()
+                                    && !context.membership().isSuspected(nodeId);
+                            finishCall();
+                        });
             }
         }
         if (outstandingCount == 0) {
@@ -75,16 +83,24 @@ final class MemberQuery {
     private void finishCall() {
         if (--outstandingCount == 0 || uncovered.isEmpty()) {
             completeQuery();
-        } else if (outstandingCount == 1) {
+        } else if (outstandingCount == 1 && answers.size() >= 2) {
             long gapCount =
                     Math.min(SequenceSets.countSequences(uncovered), TIMEOUT.toNanos() / GRACE_NANOS_PER_SEQUENCE);
             context.environment()
                     .getEventLoop()
-                    .schedule(MIN_GRACE_NANOS + gapCount * GRACE_NANOS_PER_SEQUENCE, this::completeQuery);
+                    .schedule(
+                            Math.max(MIN_GRACE_NANOS, context.getNanoTime() - startNanos)
+                                    + gapCount * GRACE_NANOS_PER_SEQUENCE,
+                            this::completeQuery);
         }
     }
 
     private void completeQuery() {
-        result.complete(List.copyOf(answers));
+        if (hasTimedOut && answers.size() < 2) {
+            result.completeExceptionally(
+                    new UnavailableException("live members did not answer within timeout=" + TIMEOUT));
+        } else {
+            result.complete(List.copyOf(answers));
+        }
     }
 }

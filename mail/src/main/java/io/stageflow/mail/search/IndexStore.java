@@ -15,7 +15,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.lucene.index.DirectoryReader;
-import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.LeafReaderContext;
 
 /**
  * The index of one node: the {@link CommittedIndex} and the ranges received since. Queries read both, so a document is
@@ -27,6 +27,7 @@ final class IndexStore implements DeferredStore {
 
     private final CommittedIndex committed;
     private final long memoryBytes;
+    private final SegmentAnswerCache answerCache;
     private final Object commitLock = new Object();
     private final Map<Integer, SequenceSet> coverage = new TreeMap<>();
     private final Map<Integer, Long> retractionCursors = new ConcurrentHashMap<>();
@@ -40,6 +41,7 @@ final class IndexStore implements DeferredStore {
     IndexStore(Path directory, long memoryBytes) throws IOException {
         this.committed = new CommittedIndex(directory);
         this.memoryBytes = memoryBytes;
+        this.answerCache = new SegmentAnswerCache(memoryBytes / 8);
         for (IndexCoverage.Partition partition : committed.listRecoveredPartitions()) {
             coverage.put(partition.getPartitionId(), SequenceSet.fromDeltas(partition.getCoverageList()));
             retractionCursors.put(partition.getPartitionId(), partition.getRetractionCursor());
@@ -162,32 +164,37 @@ final class IndexStore implements DeferredStore {
     @Override
     public DeferredStore.Answer runQuery(int partitionId, String key, byte[] encodedQuery) throws IOException {
         IndexQuery indexQuery = IndexQuery.parseFrom(encodedQuery);
-        MailboxQuery query = new MailboxQuery(key, indexQuery);
+        QueryHits hits = new QueryHits(indexQuery);
         if (indexQuery.getAnalyzerVersion() != IndexSchema.ANALYZER_VERSION) {
-            return new DeferredStore.Answer(new SequenceSet(), query.encodeAnswer());
+            return new DeferredStore.Answer(
+                    new SequenceSet(), hits.encodeAnswer().toByteArray());
         }
         SequenceSet covered;
         DirectoryReader reader;
-        List<LeafReader> segments;
+        List<RangeReader> ranges;
+        boolean hasEarlyResults;
         synchronized (this) {
             covered = coverage.getOrDefault(partitionId, new SequenceSet()).copy();
-            query.setListsMessages(
-                    !SequenceSets.computeDifference(earlySpans.getOrDefault(partitionId, new SequenceSet()), covered)
-                            .isEmpty());
-            segments = new ArrayList<>(buffered);
+            hasEarlyResults = !SequenceSets.computeDifference(
+                            earlySpans.getOrDefault(partitionId, new SequenceSet()), covered)
+                    .isEmpty();
+            ranges = new ArrayList<>(buffered);
             reader = committed.acquireReader();
         }
         try {
-            reader.leaves().forEach(leaf -> segments.add(leaf.reader()));
-            for (LeafReader segment : segments) {
-                query.searchSegment(segment);
+            MailboxQuery query = new MailboxQuery(key, indexQuery, /* listsMessages= */ hasEarlyResults, hits);
+            for (LeafReaderContext leaf : reader.leaves()) {
+                query.searchSegment(leaf.reader(), answerCache);
+            }
+            for (RangeReader range : ranges) {
+                query.searchRange(range);
             }
         } catch (RuntimeException failure) {
             throw new IOException("the query failed: " + failure, failure);
         } finally {
             reader.decRef();
         }
-        return new DeferredStore.Answer(covered, query.encodeAnswer());
+        return new DeferredStore.Answer(covered, hits.encodeAnswer().toByteArray());
     }
 
     @Override

@@ -60,16 +60,14 @@ public final class IndexedMailSearch implements MailSearch {
         private final String mailbox;
         private final IndexQuery query;
         private final MailSearch.CandidateSource source;
-        private final List<SequenceBitmap> matches;
-        private final SequenceBitmap candidates = new SequenceBitmap();
-        private final SequenceBitmap indexedSequences = new SequenceBitmap();
+        private final QueryHits hits;
         private @Nullable EarlyIndexer indexer;
 
         Search(String mailbox, List<TextCondition> conditions, MailSearch.CandidateSource source) {
             this.mailbox = mailbox;
             this.query = createQuery(conditions);
             this.source = source;
-            this.matches = conditions.stream().map(_ -> new SequenceBitmap()).toList();
+            this.hits = new QueryHits(query);
         }
 
         List<SequenceBitmap> findMatches(long lastSequence) throws IOException {
@@ -78,28 +76,21 @@ public final class IndexedMailSearch implements MailSearch {
                     TimeSlice.awaitResult(index.runQuery(mailbox, query.toByteArray(), lastSequence));
             for (DeferredStore.Answer answer : answers) {
                 unindexed = SequenceSets.computeDifference(unindexed, answer.coverage());
-                addAnswer(answer.value());
+                hits.addAnswer(IndexAnswer.parseFrom(answer.value()));
             }
-            unindexed = SequenceSets.computeDifference(unindexed, indexedSequences.toSequenceSet());
+            unindexed = SequenceSets.computeDifference(
+                    unindexed, hits.indexedSequences().toSequenceSet());
             if (!unindexed.isEmpty()) {
                 searchUnindexed(
                         source.listCandidates(unindexed),
                         answers.isEmpty() ? null : answers.getFirst().partition());
             }
+            SequenceSet candidates = new SequenceSet();
+            hits.candidates().forEach(bitmap -> candidates.addAll(bitmap.toSequenceSet()));
             if (!candidates.isEmpty()) {
-                scanMessages(source.listCandidates(candidates.toSequenceSet()));
+                scanMessages(source.listCandidates(candidates));
             }
-            return matches;
-        }
-
-        private void addAnswer(byte[] encodedAnswer) throws IOException {
-            IndexAnswer answer = IndexAnswer.parseFrom(encodedAnswer);
-            indexedSequences.addEncoded(answer.getIndexedSequences());
-            for (int conditionIndex = 0; conditionIndex < answer.getHitsCount(); conditionIndex++) {
-                matches.get(conditionIndex)
-                        .addEncoded(answer.getHits(conditionIndex).getMatches());
-                candidates.addEncoded(answer.getHits(conditionIndex).getCandidates());
-            }
+            return hits.matches();
         }
 
         /** {@code partition} is null if no index has answered. */
@@ -123,11 +114,10 @@ public final class IndexedMailSearch implements MailSearch {
             if (indexer == null) {
                 indexer = new EarlyIndexer(reader, partition.partitionId(), mailbox, (sequences, results) -> {
                     index.storeEarlyResults(partition, sequences, results);
-                    MailboxQuery rangeQuery = new MailboxQuery(mailbox, query);
+                    MailboxQuery rangeQuery = new MailboxQuery(mailbox, query, /* listsMessages= */ false, hits);
                     for (DeferredStore.Result result : results) {
-                        rangeQuery.searchSegment(new RangeReader(result.value(), new SequenceSet()));
+                        rangeQuery.searchRange(new RangeReader(result.value(), new SequenceSet()));
                     }
-                    addAnswer(rangeQuery.encodeAnswer());
                 });
             }
             return indexer;
@@ -141,7 +131,7 @@ public final class IndexedMailSearch implements MailSearch {
                     messages,
                     (message, body) -> scanMessage(conditions, message, body).stream()
                             .forEach(conditionIndex ->
-                                    matches.get(conditionIndex).add(message.sequence())));
+                                    hits.matches().get(conditionIndex).add(message.sequence())));
         }
 
         private BitSet scanMessage(

@@ -2,8 +2,6 @@ package io.stageflow.mail.search;
 
 import static org.apache.lucene.search.DocIdSetIterator.NO_MORE_DOCS;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import org.apache.lucene.index.CodecReader;
 import org.apache.lucene.index.FilterCodecReader;
@@ -13,58 +11,31 @@ import org.apache.lucene.index.OneMergeWrappingMergePolicy;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.DocIdSetIterator;
-import org.apache.lucene.util.BitSetIterator;
 import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The messages of one mailbox in one segment that share their content. Several recipients of a message in one range get
- * a run of recipient documents, which have only keys. One content document with the words and columns follows the run.
+ * Messages that share their content. Several recipients of a message in one range get a run of recipient documents,
+ * which have only keys. One content document with the words and columns follows the run.
  */
 final class SharedContent {
-    private final IntList recipientDocuments = new IntArrayList();
-    /** By index in {@code recipientDocuments}. */
-    private final IntList contentDocuments = new IntArrayList();
+    private SharedContent() {}
 
-    /** Replaces each recipient document among {@code documents} by its content document. */
-    static SharedContent replaceRecipients(LeafReader segment, FixedBitSet documents) throws IOException {
-        SharedContent shared = new SharedContent();
+    /** Returns the ascending {@code documents} with each recipient document replaced by its content document. */
+    static int[] findContentDocuments(LeafReader segment, int[] documents) throws IOException {
         DocIdSetIterator recipients = findDocuments(segment, IndexSchema.createRecipientTerm());
-        DocIdSetIterator selected = new BitSetIterator(documents, 0);
-        int runEnd = 0;
-        for (int document = selected.nextDoc(); document != NO_MORE_DOCS; ) {
-            if (document >= runEnd) {
-                runEnd = document;
-                int recipient = recipients.docID() < document ? recipients.advance(document) : recipients.docID();
-                for (; recipient == runEnd; recipient = recipients.nextDoc()) {
-                    runEnd++;
-                }
+        int[] contentDocuments = new int[documents.length];
+        for (int index = 0, runEnd = 0; index < documents.length; index++) {
+            runEnd = Math.max(runEnd, documents[index]);
+            int recipient = recipients.docID() < runEnd ? recipients.advance(runEnd) : recipients.docID();
+            for (; recipient == runEnd; recipient = recipients.nextDoc()) {
+                runEnd++;
             }
-            if (document < runEnd) {
-                shared.recipientDocuments.add(document);
-                shared.contentDocuments.add(runEnd);
-                document = selected.nextDoc();
-            } else {
-                document = selected.advance(recipients.docID());
-            }
+            contentDocuments[index] = runEnd;
         }
-        shared.recipientDocuments.intStream().forEach(documents::clear);
-        shared.contentDocuments.intStream().forEach(documents::set);
-        return shared;
-    }
-
-    /** Returns {@code documents} with the mailbox's recipient documents in place of content documents. */
-    FixedBitSet restoreRecipients(FixedBitSet documents) {
-        FixedBitSet restored = contentDocuments.isEmpty() ? documents : documents.clone();
-        for (int index = 0; index < contentDocuments.size(); index++) {
-            if (documents.get(contentDocuments.getInt(index))) {
-                restored.clear(contentDocuments.getInt(index));
-                restored.set(recipientDocuments.getInt(index));
-            }
-        }
-        return restored;
+        return contentDocuments;
     }
 
     /** Makes each content document live exactly if one of its recipient documents is. */
@@ -118,7 +89,7 @@ final class SharedContent {
         };
     }
 
-    private static DocIdSetIterator findDocuments(LeafReader segment, BytesRef key) throws IOException {
+    static DocIdSetIterator findDocuments(LeafReader segment, BytesRef key) throws IOException {
         PostingsEnum postings = segment.postings(new Term(IndexSchema.KEYS, key), PostingsEnum.NONE);
         return postings == null ? DocIdSetIterator.empty() : postings;
     }
