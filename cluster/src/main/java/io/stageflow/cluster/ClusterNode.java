@@ -124,7 +124,7 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
                 log,
                 log.getRecordPush(),
                 log::isDiskExhausted,
-                executor::getRefusedPriority,
+                executor::isOverloaded,
                 attempts,
                 graph.deferredVertices());
         administration =

@@ -109,11 +109,6 @@ public final class GraphExecutor {
         return new VertexSource<>(source, vertex);
     }
 
-    /** See {@link DurableSource#getRefusedPriority}. */
-    public double getRefusedPriority() {
-        return source.getRefusedPriority();
-    }
-
     /** See {@link DurableSource#isOverloaded}. */
     public boolean isOverloaded() {
         return source.isOverloaded();

@@ -61,13 +61,16 @@ public final class ControlSettings {
     public static final double MAX_KEY_SHARE = 0.03;
 
     /**
-     * The CPU time per core that a deferred stage may postpone. With its reads and merges, that drains in 5 minutes at
-     * half of peak. journal/admission-cutoff.md.
+     * The cap of a deferred backlog, as the time in which its nodes could process it with all their CPU. Half of peak
+     * leaves them a third or more, so it then drains within 5 minutes. journal/deferral-pace.md.
      */
-    public static final long MAX_DEFERRED_WORK_NANOS = 40_000_000_000L;
+    public static final long MAX_DEFERRED_WORK_NANOS = 90_000_000_000L;
 
-    /** Requests of low priority fill that backlog no sooner than this. journal/admission-cutoff.md. */
-    public static final long MIN_LOW_PRIORITY_DEFERRAL_NANOS = 900_000_000_000L;
+    /** An overload defers all outputs until the backlog has this age. journal/deferral-pace.md. */
+    public static final long FULL_DEFERRAL_NANOS = 60_000_000_000L;
+
+    /** A longer overload defers a share of them, such that it reaches the cap at this age. journal/deferral-pace.md. */
+    public static final long PACED_DEFERRAL_NANOS = 900_000_000_000L;
 
     // Peer selection.
 

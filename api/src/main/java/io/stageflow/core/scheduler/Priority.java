@@ -7,6 +7,8 @@ public enum Priority {
     /** Stateless stages and takeover: work that has been accepted. */
     ACCEPTED,
     CATCH_UP,
+    /** Deferred work that can wait no longer. */
+    DUE,
     DEFERRED,
     REPAIR
 }

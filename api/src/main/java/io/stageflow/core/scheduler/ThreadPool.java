@@ -26,21 +26,26 @@ public final class ThreadPool implements TaskExecutor {
     private int threadCount;
     private int idleThreadCount;
 
-    @SuppressWarnings("ThreadPriorityCheck") // A thread would otherwise inherit the priority of its creator.
     public ThreadPool(String name, int maxThreadCount, EventLoop eventLoop) {
-        this(Thread.ofPlatform().name(name).priority(Thread.NORM_PRIORITY), maxThreadCount, eventLoop);
+        this(name, Thread.NORM_PRIORITY, maxThreadCount, eventLoop);
     }
 
-    private ThreadPool(Thread.Builder.OfPlatform threadBuilder, int maxThreadCount, EventLoop eventLoop) {
-        this.threadFactory = threadBuilder.daemon().factory();
+    @SuppressWarnings("ThreadPriorityCheck") // A thread would otherwise inherit the priority of its creator.
+    private ThreadPool(String name, int threadPriority, int maxThreadCount, EventLoop eventLoop) {
+        this.threadFactory =
+                Thread.ofPlatform().name(name).priority(threadPriority).daemon().factory();
         this.maxThreadCount = maxThreadCount;
         this.eventLoop = eventLoop;
     }
 
-    /** Creates a pool whose threads have the lowest operating-system priority. */
-    @SuppressWarnings("ThreadPriorityCheck") // The priority affects latency only.
+    /** Creates a pool whose threads get less of a saturated core than ordinary ones, but still a substantial share. */
     public static ThreadPool createLowPriorityPool(String name, int maxThreadCount, EventLoop eventLoop) {
-        return new ThreadPool(Thread.ofPlatform().name(name).priority(Thread.MIN_PRIORITY), maxThreadCount, eventLoop);
+        return new ThreadPool(name, Thread.MIN_PRIORITY + 1, maxThreadCount, eventLoop);
+    }
+
+    /** Creates a pool whose threads get little more than the idle time of a core. */
+    static ThreadPool createLowestPriorityPool(String name, int maxThreadCount, EventLoop eventLoop) {
+        return new ThreadPool(name, Thread.MIN_PRIORITY, maxThreadCount, eventLoop);
     }
 
     @Override

@@ -19,13 +19,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.DoubleSupplier;
 
 /** The deferred stages of one node. Owned by the event loop; {@link #getClient} is thread-safe. */
 public final class DeferredRunner {
+    /** The share of the cap by which ranges that linger or are in progress may exceed it. */
+    private static final double CAP_TOLERANCE = 0.1;
+
     private final Map<String, StageDriver> drivers = new LinkedHashMap<>();
 
-    /** {@code refusedPriority} is the highest priority that the node lacks capacity for, or 0 without overload. */
+    /** {@code isOverloaded} says whether the node refuses requests for lack of capacity. */
     public DeferredRunner(
             NodeEnvironment environment,
             Rpc rpc,
@@ -35,19 +37,19 @@ public final class DeferredRunner {
             BodyReader bodyReader,
             RecordPush recordPush,
             BooleanSupplier isDiskExhausted,
-            DoubleSupplier refusedPriority,
+            BooleanSupplier isOverloaded,
             AttemptJournal attempts,
             List<Graph.DeferredVertex> vertices) {
         for (Graph.DeferredVertex vertex : vertices) {
             DeferredContext context = new DeferredContext(
                     environment, rpc, membership, outputs, recordPush, isDiskExhausted, attempts, vertex);
             long memoryBytes = MemoryShare.DEFERRED_STAGES.getBytes(environment) / vertices.size();
-            drivers.put(vertex.name(), new StageDriver(context, groups, bodyReader, refusedPriority, memoryBytes));
+            drivers.put(vertex.name(), new StageDriver(context, groups, bodyReader, isOverloaded, memoryBytes));
         }
         rpc.registerHandler(
                 DeferredMethods.GET_COVERAGE,
                 (_, request) -> CompletableFuture.completedFuture(
-                        Packet.of(findDriver(request.message()).store.getStatus(request.message()))));
+                        Packet.of(findDriver(request.message()).getStatus(request.message()))));
         rpc.registerHandler(
                 DeferredMethods.PROCESS_RANGE,
                 (_, request) -> findDriver(request.message().getTarget())
@@ -88,14 +90,15 @@ public final class DeferredRunner {
     }
 
     /**
-     * Returns the backlog of the partitions that this node leads, divided by its cap. Under sustained overload it
-     * settles at 1; above 1 the stages cannot keep up at any share, and intake must slow.
+     * Returns 0 while the stages keep their backlogs within the cap, and 1 or more when admission must stop because a
+     * stage does not keep up with its due outputs.
      */
-    public double getBacklogPressure() {
-        return drivers.values().stream()
-                .mapToDouble(driver -> driver.deferral.getPressure())
+    public double getAdmissionPressure() {
+        double fillRatio = drivers.values().stream()
+                .mapToDouble(StageDriver::getFillRatio)
                 .max()
                 .orElse(0);
+        return Math.max(0, (fillRatio - 1) / CAP_TOLERANCE - 1);
     }
 
     /** Returns the age of the oldest output that the partitions led by this node have not processed. */

@@ -97,7 +97,6 @@ final class LocalStore {
                 .addAllCommittedCoverage(session.committedCoverage
                         .getOrDefault(partitionId, new SequenceSet())
                         .toDeltas())
-                .setCreditCount(context.getCreditCount())
                 .setHasEarlyResults(session.earlySequences.hasSequences(partitionId))
                 .build();
     }
@@ -112,10 +111,11 @@ final class LocalStore {
                 () -> session.findMissing(partitionId, omitted).isEmpty();
         sweeper.skipOutputs(request.getTarget(), SequenceSet.fromDeltas(request.getOrdinarySequencesList()));
 
+        long sizeBytes = computeSizeBytes(request, values);
         // Results hold memory, so storing them precedes producing more.
         Priority priority =
                 request.getUrgency() == ProcessRangeRequest.Urgency.CAPPED ? Priority.ACCEPTED : Priority.CATCH_UP;
-        return submitResults(session, partitionId, range, computeSizeBytes(request, values), priority, store -> {
+        return submitResults(session, partitionId, range, sizeBytes, priority, store -> {
                     if (hasOmittedResults.getAsBoolean()) {
                         store.addResults(partitionId, range, results);
                     }
@@ -130,8 +130,7 @@ final class LocalStore {
                             .addRange(range.start(), range.end());
                     return StoreResultsResponse.newBuilder()
                             .setStatus(getStatus(request.getTarget()))
-                            .setCostNanos(
-                                    elapsedNanos / environment.getWorkers().getThreadCount())
+                            .setCostNanos(elapsedNanos + updater.estimateCommitNanos(sizeBytes))
                             .build();
                 });
     }

@@ -2,6 +2,7 @@ package io.stageflow.cluster.deferred;
 
 import io.stageflow.cluster.proto.CoverageStatus;
 import io.stageflow.cluster.proto.HolderOutcome;
+import io.stageflow.cluster.proto.MemberCapacity;
 import io.stageflow.core.util.SequenceSet;
 
 /** What a scheduler knows about one member of its partition. Owned by the event loop. */
@@ -10,6 +11,7 @@ final class MemberView {
     final int nodeId;
     SequenceSet coverage = new SequenceSet();
     CoverageStatus status = CoverageStatus.getDefaultInstance();
+    MemberCapacity capacity = MemberCapacity.getDefaultInstance();
     /** Whether the last request for its coverage or to its store succeeded. */
     boolean isReachable;
 
@@ -28,6 +30,7 @@ final class MemberView {
     /** Ignores a status that a newer one has overtaken. The next poll corrects one from an earlier incarnation. */
     void recordStatus(CoverageStatus newStatus) {
         isReachable = true;
+        capacity = newStatus.hasCapacity() ? newStatus.getCapacity() : capacity;
         if (newStatus.getIncarnation() != status.getIncarnation() || newStatus.getVersion() >= status.getVersion()) {
             status = newStatus;
             coverage = SequenceSet.fromDeltas(newStatus.getCoverageList());
@@ -47,6 +50,6 @@ final class MemberView {
     }
 
     boolean hasCredit() {
-        return !hasFailed && outstandingCount < status.getCreditCount();
+        return !hasFailed && outstandingCount < capacity.getCreditCount();
     }
 }

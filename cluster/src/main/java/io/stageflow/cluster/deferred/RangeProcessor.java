@@ -4,6 +4,7 @@ import io.stageflow.cluster.io.AttemptJournal;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.proto.HolderOutcome;
+import io.stageflow.cluster.proto.MemberCapacity;
 import io.stageflow.cluster.proto.ProcessRangeRequest;
 import io.stageflow.cluster.proto.ProcessRangeResponse;
 import io.stageflow.cluster.proto.StoreResultsRequest;
@@ -19,7 +20,6 @@ import io.stageflow.core.graph.KeyedOutput;
 import io.stageflow.core.graph.StageFailureException;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.Priority;
-import io.stageflow.core.scheduler.PriorityTaskQueue;
 import io.stageflow.core.scheduler.TaskExecutor;
 import io.stageflow.core.util.SequenceSet;
 import java.io.IOException;
@@ -27,8 +27,9 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
+import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
@@ -53,12 +54,16 @@ final class RangeProcessor {
     /** A range ends early after this time, or when its batch is full; the scheduler assigns the remainder again. */
     private static final long MAX_JOB_NANOS = Duration.ofSeconds(5).toNanos();
 
-    private static final int MAX_READ_BATCH_SIZE = 256;
-
-    /** A body that is read occupies its record, its decoded form and its part of the batch. */
-    private static final int MEMORY_BYTES_PER_BODY_BYTE = 4;
-
     private static final int MAX_WAITING_JOB_COUNT = 1024;
+
+    /** A waiting range precedes those of the next lower urgency that arrived up to this much earlier. */
+    private static final long URGENCY_STEP_NANOS = Duration.ofSeconds(5).toNanos();
+
+    /**
+     * The full cost of an output divided by the measured one, which lacks body reads, transport, garbage collection and
+     * the store's background work. journal/deferral-pace.md.
+     */
+    private static final double COST_FACTOR = 1.6;
 
     private final DeferredContext context;
     private final NodeEnvironment environment;
@@ -66,7 +71,9 @@ final class RangeProcessor {
     private final BodyReader bodyReader;
     private final TaskExecutor blockingExecutor;
     private final long maxReadBatchBytes;
-    private final PriorityTaskQueue<Job> waitingJobs = new PriorityTaskQueue<>();
+    private final PriorityQueue<Job> waitingJobs = new PriorityQueue<>(Comparator.comparingLong(Job::getRankNanos));
+    private final CostEstimate outputCost = new CostEstimate(/* windowSize= */ 4000, /* initialNanos= */ 100e3);
+    private int partitionCount = 1;
     private int runningJobCount;
     private long processedCount;
     private long failedCount;
@@ -95,6 +102,34 @@ final class RangeProcessor {
                         () -> (double) failedCount,
                         "stage",
                         name);
+        environment
+                .getMetrics()
+                .registerGauge(
+                        "deferred_item_cost_seconds",
+                        "The estimated CPU time of one output on all nodes, from which the backlog's cap follows.",
+                        this::getOutputCostSeconds,
+                        "stage",
+                        name);
+    }
+
+    /** Sets the number of partitions that share this node. */
+    void setPartitionCount(int partitionCount) {
+        this.partitionCount = Math.max(1, partitionCount);
+    }
+
+    /** The credits shrink as ranges queue, so that a backlog waits at its scheduler for the first free member. */
+    MemberCapacity getCapacity() {
+        double cores = Math.min(
+                environment.getWorkers().getThreadCount(),
+                environment.getLoadMonitor().getAvailableCores());
+        return MemberCapacity.newBuilder()
+                .setCreditCount(Math.max(1, context.getCreditCount() - waitingJobs.size()))
+                .setOutputsPerSecond(cores / getOutputCostSeconds() / partitionCount)
+                .build();
+    }
+
+    private double getOutputCostSeconds() {
+        return COST_FACTOR * Math.max(1, outputCost.getNanosPerUnit()) / 1e9;
     }
 
     CompletableFuture<ProcessRangeResponse> processRange(ProcessRangeRequest request) {
@@ -121,7 +156,7 @@ final class RangeProcessor {
     /** Queues {@code job} once the local replica, which may lag behind the leader, has its outputs. */
     private void awaitReplica(Job job) {
         if (context.outputs().getLastSequence(job.partitionId) >= job.request.getEndSequence() - 1) {
-            waitingJobs.add(job.priority, job);
+            waitingJobs.add(job);
             startJobs();
         } else if (context.getNanoTime() - job.arrivalNanos < REPLICA_TIMEOUT_NANOS) {
             environment.getEventLoop().schedule(REPLICA_POLL_NANOS, () -> awaitReplica(job));
@@ -132,8 +167,8 @@ final class RangeProcessor {
     }
 
     private void startJobs() {
-        while (runningJobCount < context.getCreditCount() && waitingJobs.size() > 0) {
-            Job job = Objects.requireNonNull(waitingJobs.poll());
+        while (runningJobCount < context.getCreditCount() && !waitingJobs.isEmpty()) {
+            Job job = waitingJobs.remove();
             runningJobCount++;
             // A job that waits for a holder must not keep the workers idle. The schedulers' credits bound its results.
             CompletableFuture<ProcessRangeResponse> result = job.start()
@@ -168,7 +203,7 @@ final class RangeProcessor {
         private long endSequence;
         private boolean isFatal;
         private long deadlineNanos;
-        private long workerNanos;
+        private long costNanos;
 
         Job(ProcessRangeRequest request) {
             this.request = request;
@@ -176,11 +211,23 @@ final class RangeProcessor {
             this.priority = switch (request.getUrgency()) {
                 case CAPPED -> Priority.ACCEPTED;
                 case REPAIR -> Priority.REPAIR;
+                case DUE -> Priority.DUE;
                 case NORMAL, UNRECOGNIZED -> Priority.DEFERRED;
             };
         }
 
+        /** Waiting jobs start in the order of this time. */
+        long getRankNanos() {
+            double urgency = switch (request.getUrgency()) {
+                case CAPPED, DUE -> 3;
+                case NORMAL, UNRECOGNIZED -> 2 * Math.min(1, request.getFillRatio());
+                case REPAIR -> -1;
+            };
+            return arrivalNanos - (long) (urgency * URGENCY_STEP_NANOS);
+        }
+
         CompletableFuture<List<DeferredStore.Result>> start() {
+            long startCostNanos = readCostClock();
             List<KeyedOutput> range =
                     context.outputs().readOutputs(partitionId, request.getStartSequence(), request.getEndSequence());
             if (!context.hasLocalGeneration(request.getTarget())
@@ -203,6 +250,7 @@ final class RangeProcessor {
                     outputs.add(output);
                 }
             }
+            costNanos += readCostClock() - startCostNanos;
             // A process that ends while it waits for a suspect output's body was not killed by the stage.
             CompletableFuture<?> prefetch = !outputs.isEmpty() && attempts.isSuspect(scope, startSequence)
                     ? readItem(outputs.getFirst())
@@ -228,7 +276,7 @@ final class RangeProcessor {
                 return selectExecutor(stage.isBlocking()).submit(priority, () -> {
                     long startNanos = readCostClock();
                     List<DeferredStore.Result> results = batch.finishBatch();
-                    workerNanos += readCostClock() - startNanos;
+                    costNanos += readCostClock() - startNanos;
                     return results;
                 });
             }
@@ -248,7 +296,7 @@ final class RangeProcessor {
             return selectExecutor(isBlocking)
                     .submit(priority, () -> processItems(batch, isBlocking))
                     .thenCompose(elapsedNanos -> {
-                        workerNanos += elapsedNanos;
+                        costNanos += elapsedNanos;
                         return runNextStep(batch);
                     });
         }
@@ -257,15 +305,17 @@ final class RangeProcessor {
             return batch.getFillRatio() < maxFillRatio || batch.repeatsLastOutput(output);
         }
 
+        /** The more bodies one step reads, the more of them share a request. They stay compressed until their turn. */
         private int selectReadBatchSize() {
             int count = 0;
             long memoryBytes = 0;
-            while (count < Math.min(MAX_READ_BATCH_SIZE, outputs.size() - addedCount)
-                    && memoryBytes + Body.CHUNK_SIZE_BYTES <= maxReadBatchBytes) {
-                long sizeBytes = stage.findBodySizeBytes(outputs.get(addedCount + count++));
-                memoryBytes += sizeBytes == 0
-                        ? Body.CHUNK_SIZE_BYTES
-                        : Math.min(Body.CHUNK_SIZE_BYTES, MEMORY_BYTES_PER_BODY_BYTE * sizeBytes);
+            while (count < outputs.size() - addedCount
+                    && memoryBytes + 2L * Body.CHUNK_SIZE_BYTES <= maxReadBatchBytes) {
+                KeyedOutput output = outputs.get(addedCount + count++);
+                long sizeBytes = stage.findBodySizeBytes(output);
+                memoryBytes += Math.min(
+                        Math.min(Body.CHUNK_SIZE_BYTES, stage.findPrefixSizeBytes(output)),
+                        sizeBytes == 0 ? Long.MAX_VALUE : sizeBytes);
             }
             return Math.max(1, count);
         }
@@ -367,12 +417,14 @@ final class RangeProcessor {
                     builder.build(),
                     results.stream().map(DeferredStore.Result::value).toList());
             ProcessRangeResponse.Builder summary = ProcessRangeResponse.newBuilder()
-                    .setOutputCount((int) (builder.getEndSequence() - builder.getStartSequence()))
-                    .setCostNanos(workerNanos / environment.getWorkers().getThreadCount());
+                    .setOutputCount((int) (builder.getEndSequence() - builder.getStartSequence()));
             return Futures.awaitAll(request.getHolderNodeIdsList().stream()
                             .map(nodeId -> sendToHolder(nodeId, packet, summary))
                             .toList())
-                    .thenApply(_ -> summary.build());
+                    .thenApply(_ -> {
+                        outputCost.recordCost(summary.getOutputCount(), costNanos);
+                        return summary.setCapacity(getCapacity()).build();
+                    });
         }
 
         private CompletableFuture<?> sendToHolder(
@@ -386,8 +438,7 @@ final class RangeProcessor {
                                 .setLatencyNanos(context.getNanoTime() - startNanos);
                         if (reply != null) {
                             outcome.setStatus(reply.message().getStatus());
-                            summary.setCostNanos(
-                                    summary.getCostNanos() + reply.message().getCostNanos());
+                            costNanos += reply.message().getCostNanos();
                         }
                         return summary.addOutcomes(outcome);
                     });

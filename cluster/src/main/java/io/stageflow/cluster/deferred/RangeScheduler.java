@@ -26,14 +26,24 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A range goes to the member with a credit and the lowest cost, and to one more member when it is late. Its results
  * go to the two preferred holders, which keeps their coverage contiguous; the spare member stands in for a holder that
- * is down, slow or busy. Recent outputs come first. Old uncovered ones, those with one copy and gaps in a fragmented
- * coverage are repaired one range at a time, and not under overload.
+ * is down, slow or busy. Due outputs come first, then the recent backlog. Old uncovered ones, those with one copy and
+ * gaps in a fragmented coverage are repaired one range at a time, and not under overload.
  */
 final class RangeScheduler {
     static final int MIN_RANGE_LENGTH = 64;
 
     static final Duration PROCESS_TIMEOUT = Duration.ofSeconds(30);
     private static final int MAX_COVERAGE_RANGE_COUNT = 256;
+
+    private static final double MIN_CAP_COUNT = 1000;
+
+    /**
+     * A short range waits this long for more outputs. Merging ranges of 32 messages costs three times as much per
+     * message as ranges of 512.
+     */
+    private static final long RANGE_LINGER_NANOS = Duration.ofSeconds(2).toNanos();
+    /** While outputs are due, older ones have waited for minutes anyway. */
+    private static final long DUE_RANGE_LINGER_NANOS = Duration.ofSeconds(6).toNanos();
 
     /** A range in progress. */
     private static final class Assignment {
@@ -60,54 +70,54 @@ final class RangeScheduler {
     private int rangeLength;
     private boolean isStopped;
 
-    /** The last sequence that was emitted while the backlog was below its cap. */
-    private long lastDeferredSequence;
+    private boolean isOverloaded;
+    private double fillRatio;
 
-    RangeScheduler(
-            DeferredContext context,
-            int partitionId,
-            List<Integer> memberIds,
-            OutputHistory history,
-            DeferralController deferral) {
+    /** Gaps up to this sequence are lost results, whose repair must not slow intake. Later ones are the backlog. */
+    private long lastOldSequence;
+
+    RangeScheduler(DeferredContext context, int partitionId, List<Integer> memberIds, OutputHistory history) {
         this.context = context;
         this.health = context.membership().getPeerHealth();
         this.coverage = new PartitionCoverage(context, partitionId, memberIds);
         this.history = history;
         this.rangeLength = context.vertex().stage().getMaxBatchLength();
-        this.deferral = deferral;
+        this.deferral =
+                new DeferralController(context.getNanoTime(), context.outputs().getLastSequence(partitionId));
+        this.lastOldSequence = history.getOldestSequence();
     }
 
     void stop() {
         isStopped = true;
     }
 
-    /** Returns the uncovered sequences that were emitted within the {@link OutputHistory}. */
-    SequenceSet findRecentBacklog() {
-        SequenceSet backlog = coverage.findUncovered();
-        backlog.removeRange(1, history.getOldestSequence() + 1);
-        return backlog;
+    /** Returns the backlog divided by its cap. Only due outputs raise it above 1. */
+    double getFillRatio() {
+        return fillRatio;
     }
 
-    /** Returns the part of the recent backlog that was emitted after the cap was reached. */
-    SequenceSet findExcessBacklog() {
-        SequenceSet backlog = findRecentBacklog();
-        backlog.removeRange(1, lastDeferredSequence + 1);
-        return backlog;
+    /** Returns the age of the oldest output that no live member covers, or 0 if that is unknown. */
+    long getBacklogAgeNanos() {
+        return coverage.isReady() ? getAgeNanos(coverage.findUncovered()) : 0;
     }
 
-    /** Returns the age of the oldest of {@code sequences}, or 0 if there is none. */
-    long getAgeNanos(SequenceSet sequences) {
-        return sequences.isEmpty()
-                ? 0
-                : history.getAgeNanos(
-                        context.getNanoTime(), sequences.listRanges().getFirst().start());
-    }
-
-    void setLastSequence(long lastSequence) {
-        if (coverage.getLastSequence() == 0 || !deferral.isAtCap()) {
-            lastDeferredSequence = lastSequence;
-        }
+    void updateBacklog(long lastSequence, boolean isOverloaded) {
+        this.isOverloaded = isOverloaded;
         coverage.setLastSequence(lastSequence);
+        fillRatio = 0;
+        if (!coverage.isReady()) {
+            return;
+        }
+        SequenceSet backlog = findRecentBacklog();
+        // An overload that outlasts the history must not turn its backlog into old gaps.
+        lastOldSequence = Math.min(
+                history.getOldestSequence(),
+                backlog.isEmpty() ? lastSequence : backlog.getRange(0).start() - 1);
+        double capCount = computeCapCount();
+        SequenceSet unassigned = removeAssigned(backlog.copy());
+        deferral.updateState(context.getNanoTime(), isOverloaded, unassigned, getAgeNanos(unassigned), capCount);
+        double dueCount = (double) SequenceSets.countSequences(deferral.selectDueOutputs(backlog));
+        fillRatio = Math.min((double) SequenceSets.countSequences(backlog), capCount + dueCount) / capCount;
     }
 
     void onTick() {
@@ -119,6 +129,29 @@ final class RangeScheduler {
             reassignLateRanges(nowNanos);
             assignRanges();
         }
+    }
+
+    /** A slow member does not count, because it may still be slow when the backlog drains. */
+    private double computeCapCount() {
+        double outputsPerSecond = coverage.listLiveMembers().stream()
+                .filter(member -> !isAvoided(member))
+                .mapToDouble(member -> member.capacity.getOutputsPerSecond())
+                .sum();
+        return Math.max(MIN_CAP_COUNT, outputsPerSecond * ControlSettings.MAX_DEFERRED_WORK_NANOS / 1e9);
+    }
+
+    private SequenceSet findRecentBacklog() {
+        SequenceSet backlog = coverage.findUncovered();
+        backlog.removeRange(1, lastOldSequence + 1);
+        return backlog;
+    }
+
+    /** Returns the age of the oldest of {@code sequences}, or 0 if there is none. */
+    private long getAgeNanos(SequenceSet sequences) {
+        return sequences.isEmpty()
+                ? 0
+                : history.getAgeNanos(
+                        context.getNanoTime(), sequences.getRange(0).start());
     }
 
     private boolean isAvoided(MemberView member) {
@@ -144,11 +177,13 @@ final class RangeScheduler {
     }
 
     private void assignRanges() {
-        Urgency urgency = context.environment().isEnabled(Mechanism.DEFERRAL) ? Urgency.NORMAL : Urgency.CAPPED;
-        if (!assignSequences(findExcessBacklog(), urgency) || deferral.isOverloaded()) {
+        boolean defers = context.environment().isEnabled(Mechanism.DEFERRAL);
+        SequenceSet backlog = findRecentBacklog();
+        if (!assignSequences(deferral.selectDueOutputs(backlog), defers ? Urgency.DUE : Urgency.CAPPED)
+                || isOverloaded) {
             return;
         }
-        if (assignSequences(findRecentBacklog(), urgency)
+        if (assignSequences(backlog, defers ? Urgency.NORMAL : Urgency.CAPPED)
                 && assignments.stream()
                         .noneMatch(assignment ->
                                 assignment.urgency == Urgency.REPAIR && assignment.outstandingCount > 0)) {
@@ -193,7 +228,8 @@ final class RangeScheduler {
 
     /** Returns the last sequence that has waited long enough for its range to fill. */
     private long findLastDueSequence() {
-        return history.findSequenceAtAge(context.getNanoTime(), deferral.getRangeLingerNanos());
+        return history.findSequenceAtAge(
+                context.getNanoTime(), deferral.isLimited() ? DUE_RANGE_LINGER_NANOS : RANGE_LINGER_NANOS);
     }
 
     private SequenceSet removeNewest(SequenceSet sequences) {
@@ -201,13 +237,17 @@ final class RangeScheduler {
         return sequences;
     }
 
+    private SequenceSet removeAssigned(SequenceSet sequences) {
+        assignments.forEach(assignment -> sequences.removeRange(assignment.range.start(), assignment.range.end()));
+        return sequences;
+    }
+
     /** Removes the assigned ranges from {@code sequences}, and returns the first range that remains. */
     private @Nullable Range findNextRange(SequenceSet sequences) {
-        assignments.forEach(assignment -> sequences.removeRange(assignment.range.start(), assignment.range.end()));
-        if (sequences.isEmpty()) {
+        if (removeAssigned(sequences).isEmpty()) {
             return null;
         }
-        Range first = sequences.listRanges().getFirst();
+        Range first = sequences.getRange(0);
         return new Range(first.start(), Math.min(first.end(), first.start() + rangeLength));
     }
 
@@ -242,14 +282,11 @@ final class RangeScheduler {
 
     /** Returns null if the range must wait for a credit. */
     private @Nullable MemberView selectProcessor(Assignment assignment, List<MemberView> holders) {
-        List<MemberView> candidates = coverage.listLiveMembers().stream()
-                .filter(member -> !member.hasFailed && !isAvoided(member) && !assignment.processors.contains(member))
-                .toList();
         // Under a CPU quota, a range finishes quickly at the expense of accepted work, so its latency says too little.
-        return candidates.stream()
-                .filter(member -> member.hasCredit()
-                        && candidates.stream().noneMatch(other -> health.isBusier(member.nodeId, other.nodeId)))
-                .min(Comparator.comparingDouble(member -> getCostNanos(member, holders.contains(member))))
+        return coverage.listLiveMembers().stream()
+                .filter(member -> member.hasCredit() && !isAvoided(member) && !assignment.processors.contains(member))
+                .min(Comparator.comparing((MemberView member) -> health.getCondition(member.nodeId))
+                        .thenComparingDouble(member -> getCostNanos(member, holders.contains(member))))
                 .orElse(null);
     }
 
@@ -269,7 +306,8 @@ final class RangeScheduler {
                 .setTarget(coverage.target)
                 .setStartSequence(assignment.range.start())
                 .setEndSequence(assignment.range.end())
-                .setUrgency(assignment.urgency);
+                .setUrgency(assignment.urgency)
+                .setFillRatio(fillRatio);
         holders.forEach(holder -> request.addHolderNodeIds(holder.nodeId));
         request.setHasEarlyResults(holders.stream().allMatch(holder -> holder.status.getHasEarlyResults()));
         if (assignment.urgency != Urgency.REPAIR
@@ -324,7 +362,7 @@ final class RangeScheduler {
             storeNanos = Math.max(storeNanos, outcome.getLatencyNanos());
         }
         health.recordLatency(processor.nodeId, Resource.RANGE, (double) (latencyNanos - storeNanos));
-        deferral.recordCost(response.getOutputCount(), response.getCostNanos());
+        processor.capacity = response.getCapacity();
         assignments.remove(assignment);
         if (!isStopped && coverage.isReady()) {
             assignRanges();

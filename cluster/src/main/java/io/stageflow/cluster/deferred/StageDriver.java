@@ -3,7 +3,8 @@ package io.stageflow.cluster.deferred;
 import io.stageflow.cluster.io.Mechanism;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.membership.ClusterMap;
-import io.stageflow.cluster.membership.Placement;
+import io.stageflow.cluster.proto.CoverageStatus;
+import io.stageflow.cluster.proto.DeferredTarget;
 import io.stageflow.cluster.raft.RaftGroups;
 import io.stageflow.core.graph.BodyReader;
 import io.stageflow.core.graph.DeferredClient;
@@ -19,7 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.DoubleSupplier;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /**
@@ -31,27 +32,27 @@ final class StageDriver implements DeferredClient {
 
     final LocalStore store;
     final RangeProcessor processor;
-    final DeferralController deferral = new DeferralController();
     private final DeferredContext context;
     private final NodeEnvironment environment;
     private final RaftGroups groups;
-    private final DoubleSupplier refusedPriority;
+    private final BooleanSupplier isOverloaded;
     private final Map<Integer, OutputHistory> histories = new TreeMap<>();
     private final Map<Integer, RangeScheduler> schedulers = new TreeMap<>();
     private List<List<Integer>> holderOrders = List.of();
     private long holderOrderEpoch = -1;
     private long backlogAgeNanos;
+    private double fillRatio;
 
     StageDriver(
             DeferredContext context,
             RaftGroups groups,
             BodyReader bodyReader,
-            DoubleSupplier refusedPriority,
+            BooleanSupplier isOverloaded,
             long memoryBytes) {
         this.context = context;
         this.environment = context.environment();
         this.groups = groups;
-        this.refusedPriority = refusedPriority;
+        this.isOverloaded = isOverloaded;
         this.store = new LocalStore(context, memoryBytes / 5);
         this.processor = new RangeProcessor(context, bodyReader, memoryBytes * 3 / 5);
         String[] labels = {"stage", context.vertex().name()};
@@ -72,7 +73,18 @@ final class StageDriver implements DeferredClient {
                 () -> backlogAgeNanos / 1e9,
                 labels);
         metrics.registerGauge(
-                "deferred_backlog_pressure_ratio", "The backlog divided by its cap.", deferral::getPressure, labels);
+                "deferred_backlog_pressure_ratio", "The backlog divided by its cap.", this::getFillRatio, labels);
+    }
+
+    /** Returns the mean of {@link RangeScheduler#getFillRatio} over the led partitions. */
+    double getFillRatio() {
+        return fillRatio;
+    }
+
+    CoverageStatus getStatus(DeferredTarget target) {
+        return store.getStatus(target).toBuilder()
+                .setCapacity(processor.getCapacity())
+                .build();
     }
 
     long getBacklogAgeNanos() {
@@ -160,9 +172,7 @@ final class StageDriver implements DeferredClient {
             }
         }
         long nowNanos = context.getNanoTime();
-        long totalCount = 0;
-        long recentCount = 0;
-        long excessCount = 0;
+        boolean mustDefer = environment.isEnabled(Mechanism.DEFERRAL) && isOverloaded.getAsBoolean();
         backlogAgeNanos = 0;
         for (int partitionId : partitionIds) {
             long lastSequence = context.outputs().getLastSequence(partitionId);
@@ -172,38 +182,16 @@ final class StageDriver implements DeferredClient {
                 continue;
             }
             RangeScheduler scheduler = schedulers.computeIfAbsent(
-                    partitionId,
-                    _ -> new RangeScheduler(context, partitionId, holderOrders.get(partitionId), history, deferral));
-            scheduler.setLastSequence(lastSequence);
-            if (scheduler.coverage.isReady()) {
-                SequenceSet excess = scheduler.findExcessBacklog();
-                excessCount += SequenceSets.countSequences(excess);
-
-                SequenceSet uncovered = scheduler.coverage.findUncovered();
-                totalCount += SequenceSets.countSequences(uncovered);
-                recentCount += SequenceSets.countSequences(scheduler.findRecentBacklog());
-                backlogAgeNanos = Math.max(backlogAgeNanos, scheduler.getAgeNanos(uncovered));
-            }
+                    partitionId, _ -> new RangeScheduler(context, partitionId, holderOrders.get(partitionId), history));
+            scheduler.updateBacklog(lastSequence, mustDefer);
+            backlogAgeNanos = Math.max(backlogAgeNanos, scheduler.getBacklogAgeNanos());
         }
-        deferral.advanceTime(nowNanos, environment.getProcessCpuNanos());
-        // All members process a backlog, so leading more than a third of its partitions must not lower this node's cap.
-        double ownShare = Math.max(1, (double) partitionIds.size() / Placement.COPYSET_SIZE)
-                / (double) Math.max(
-                        1, partitionIds.stream().filter(groups::isLocalLeader).count());
-        deferral.updateState(
-                environment.isEnabled(Mechanism.DEFERRAL) ? refusedPriority.getAsDouble() : 0,
-                new DeferralController.Backlog(
-                        Math.round(ownShare * (double) totalCount),
-                        Math.round(ownShare * (double) recentCount),
-                        Math.round(ownShare * (double) excessCount)));
-        // The partition with the oldest backlog uses the members' credits first.
-        schedulers.values().stream()
-                .map(scheduler -> Map.entry(-scheduler.getAgeNanos(scheduler.findRecentBacklog()), scheduler))
-                .sorted(Map.Entry.comparingByKey())
-                .forEach(entry -> {
-                    entry.getValue().onTick();
-                    deferral.endSample();
-                });
+        processor.setPartitionCount(partitionIds.size());
+        fillRatio = schedulers.values().stream()
+                .mapToDouble(RangeScheduler::getFillRatio)
+                .average()
+                .orElse(0);
+        schedulers.values().forEach(RangeScheduler::onTick);
     }
 
     /**

@@ -39,6 +39,7 @@ final class StoreUpdater {
     private final long maxPendingBytes;
     private final TaskExecutor commitExecutor;
     private final ArrayDeque<Runnable> pendingUpdates = new ArrayDeque<>();
+    private final CostEstimate commitCost = new CostEstimate(/* windowSize= */ 64 << 20, /* initialNanos= */ 0);
     private @Nullable StoreSession currentSession;
     private boolean isUpdating;
 
@@ -62,6 +63,11 @@ final class StoreUpdater {
     @Nullable
     StoreSession getSession() {
         return currentSession;
+    }
+
+    /** Returns the CPU time that results of {@code sizeBytes} add to a commit. */
+    long estimateCommitNanos(long sizeBytes) {
+        return (long) (commitCost.getNanosPerUnit() * (double) sizeBytes);
     }
 
     /** Removes the partitions that {@code filter} selects. */
@@ -185,6 +191,7 @@ final class StoreUpdater {
             return;
         }
         session.isCommitting = true;
+        long sizeBytes = session.bytesSinceCommitStart;
         session.bytesSinceCommitStart = 0;
         session.committedVersion = session.version;
         long incarnation = session.incarnation;
@@ -192,10 +199,12 @@ final class StoreUpdater {
         Futures.handleResult(
                 environment,
                 commitExecutor.submit(Priority.DEFERRED, () -> {
+                    long startNanos = environment.getThreadCpuNanos();
                     session.store.commit();
-                    return true;
+                    return environment.getThreadCpuNanos() - startNanos;
                 }),
-                _ -> {
+                costNanos -> {
+                    commitCost.recordCost(sizeBytes, costNanos);
                     session.isCommitting = false;
                     if (session.incarnation == incarnation
                             && context.vertex().stage().needsReleasedBodies()) {

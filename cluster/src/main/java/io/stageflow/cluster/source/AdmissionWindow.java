@@ -98,11 +98,6 @@ final class AdmissionWindow {
     }
 
     /** Thread-safe. */
-    double getMarginalPriority() {
-        return controller.getMarginalPriority();
-    }
-
-    /** Thread-safe. */
     boolean isOverloaded() {
         return controller.isOverloaded();
     }

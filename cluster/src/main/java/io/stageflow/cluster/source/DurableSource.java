@@ -112,7 +112,7 @@ public final class DurableSource {
                 + context.environment().getRandom().nextLong(ControlSettings.LOAD_TICK_NANOS);
         long dueNanos = eventLoop.getNanoTime() + intervalNanos;
         eventLoop.schedule(intervalNanos, () -> {
-            endTick(eventLoop.getNanoTime() - dueNanos, Math.max(0, deferredRunner.getBacklogPressure() - 1));
+            endTick(eventLoop.getNanoTime() - dueNanos, deferredRunner.getAdmissionPressure());
             start(deferredRunner);
         });
     }
@@ -141,11 +141,6 @@ public final class DurableSource {
     /** Whether new requests need all of the node's capacity, so that deferred work must yield. */
     public boolean isOverloaded() {
         return isAdmissionControlEnabled && window.isOverloaded();
-    }
-
-    /** Returns the highest priority that the node lacks capacity for, or 0 without overload. */
-    public double getRefusedPriority() {
-        return isOverloaded() ? window.getMarginalPriority() : 0;
     }
 
     boolean isCpuStarved() {

@@ -3,83 +3,70 @@ package io.stageflow.cluster.deferred;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import io.stageflow.control.ControlSettings;
-import java.util.stream.IntStream;
+import io.stageflow.core.util.SequenceSet;
+import io.stageflow.core.util.SequenceSets;
 import org.junit.jupiter.api.Test;
 
 class DeferralControllerTest {
-    private static final int OUTPUTS_PER_TICK = 200;
-    private final DeferralController controller = new DeferralController();
-    private long deferredCount;
-    private long excessCount;
+    private static final int OUTPUTS_PER_SECOND = 500;
+    private final DeferralController controller = new DeferralController(0, 0);
+    private SequenceSet backlog = new SequenceSet();
+    private long lastSequence;
     private long nowNanos;
-    private double refusedPriority = 1;
+    private long capCount = 100_000;
+    private boolean isOverloaded = true;
 
-    DeferralControllerTest() {
-        IntStream.range(0, 200).forEach(_ -> controller.recordCost(1000, 1000 * 500_000L));
+    @Test
+    void defersAllOutputsOfAShortOverload() {
+        assertThat(emitOutputs(60)).isEqualTo(60 * OUTPUTS_PER_SECOND);
+        assertThat(controller.isLimited()).isFalse();
     }
 
     @Test
-    void holdsTheBacklogWhenContentionChangesTheMeasuredCost() {
-        runOverload(400, 500_000, true);
-        long cappedCount = deferredCount;
-        runOverload(200, 5_000_000, true);
-        runOverload(200, 50_000, true);
-        assertThat(deferredCount)
-                .isEqualTo(cappedCount)
-                .isCloseTo(ControlSettings.MAX_DEFERRED_WORK_NANOS / 500_000, withinPercentage(1));
-        assertThat(controller.getPressure()).isEqualTo(1);
+    void spreadsTheRestOfTheCapEvenlyOverFifteenMinutes() {
+        emitOutputs(60);
+        for (int minute = 1; minute < 15; minute++) {
+            assertThat(emitOutputs(60)).as("minute=%d", minute).isCloseTo(70_000L / 14, withinPercentage(20));
+        }
+        emitOutputs(3600);
+        assertThat(SequenceSets.countSequences(backlog)).isBetween(99_000L, capCount);
+        assertThat(backlog.getRangeCount()).isLessThan(100);
     }
 
     @Test
-    void raisesThePressureAboveOneWhenTheStageFallsBehind() {
-        runOverload(400, 500_000, true);
-        runOverload((int) (ControlSettings.MAX_DEFERRED_WORK_NANOS / 2e9), 500_000, false);
-        assertThat(controller.getPressure()).isBetween(1.4, 1.6);
+    void holdsTheBacklogWhenTheCapFalls() {
+        emitOutputs(120);
+        capCount = 10_000;
+        assertThat(emitOutputs(120)).isZero();
     }
 
     @Test
-    void defersAgainOnceHalfOfTheBacklogIsGone() {
-        runOverload(400, 500_000, true);
-        deferredCount = 20_000;
-        runOverload(10, 500_000, true);
-        assertThat(deferredCount).isEqualTo(30_000);
+    void usesARaisedCapGradually() {
+        emitOutputs(300);
+        capCount += 100_000;
+        assertThat(emitOutputs(60)).isCloseTo(15_000L, withinPercentage(20));
     }
 
     @Test
-    void samplesTheCostOfAGrowingBacklog() {
-        runOverload(15, 500_000, true);
-        assertThat(controller.isOverloaded()).isTrue();
-        controller.updateState(refusedPriority, new DeferralController.Backlog(17_000, 17_000, 0));
-        assertThat(controller.isOverloaded()).isFalse();
-        controller.endSample();
-        assertThat(controller.isOverloaded()).isTrue();
+    void defersUpToTheCapWithoutOverload() {
+        isOverloaded = false;
+        assertThat(emitOutputs(400)).isEqualTo(capCount);
+        assertThat(controller.isLimited()).isTrue();
+        backlog.removeRange(1, 20_001);
+        assertThat(emitOutputs(60)).isEqualTo(20_000);
     }
 
-    @Test
-    void pacesTheBacklogUntilOrdinaryRequestsAreRefused() {
-        refusedPriority = 0.75;
-        runOverload(450, 500_000, true);
-        assertThat(deferredCount).as("half of the cap").isBetween(38_000L, 46_000L);
-        refusedPriority = 1;
-        runOverload(60, 500_000, true);
-        assertThat(deferredCount).isGreaterThan(79_000);
-    }
-
-    private void runOverload(int seconds, long costNanos, boolean isProcessing) {
+    /** Processes each output as soon as it is due, and returns the growth of the backlog. */
+    private long emitOutputs(int seconds) {
+        long initialCount = SequenceSets.countSequences(backlog);
         for (int tick = 0; tick < 5 * seconds; tick++) {
             nowNanos += 200_000_000;
-            controller.advanceTime(nowNanos, nowNanos);
-            long totalCount = deferredCount + excessCount;
-            controller.updateState(
-                    refusedPriority, new DeferralController.Backlog(totalCount, totalCount, excessCount));
-            if (!controller.isAtCap()) {
-                deferredCount += OUTPUTS_PER_TICK;
-            } else if (isProcessing) {
-                controller.recordCost(OUTPUTS_PER_TICK, OUTPUTS_PER_TICK * costNanos);
-            } else {
-                excessCount += OUTPUTS_PER_TICK;
-            }
+            backlog.addRange(lastSequence + 1, lastSequence + 1 + OUTPUTS_PER_SECOND / 5);
+            lastSequence += OUTPUTS_PER_SECOND / 5;
+            long ageNanos = (lastSequence - backlog.getRange(0).start()) * 1_000_000_000 / OUTPUTS_PER_SECOND;
+            controller.updateState(nowNanos, isOverloaded, backlog, ageNanos, (double) capCount);
+            backlog = SequenceSets.computeDifference(backlog, controller.selectDueOutputs(backlog));
         }
+        return SequenceSets.countSequences(backlog) - initialCount;
     }
 }

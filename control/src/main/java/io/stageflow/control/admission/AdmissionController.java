@@ -84,11 +84,6 @@ public final class AdmissionController {
         return isAdmitted;
     }
 
-    /** Returns the priority that fills the window. */
-    public double getMarginalPriority() {
-        return baseCutoff + PRIORITY_STEP;
-    }
-
     /** Whether the window has been full for longer than a burst, so that deferred work must yield. */
     public boolean isOverloaded() {
         return baseCutoff > PRIORITY_STEP / 4;

@@ -17,6 +17,7 @@ public final class LoadMonitor {
     private volatile NodeLoad load = NodeLoad.IDLE;
     private long logDelayNanos;
     private double cpuUtilization;
+    private double availableCores = Double.POSITIVE_INFINITY;
     private double sustainedDelayNanos;
     private long starvationNanosLeft;
 
@@ -33,6 +34,17 @@ public final class LoadMonitor {
     /** Sets the age of the oldest batch that did not fit into the message log's current write, or 0. */
     public void setLogDelay(long delayNanos) {
         logDelayNanos = delayNanos;
+    }
+
+    /** Returns the mean of {@link #recordAvailableCores}, or infinity before its first call. */
+    public double getAvailableCores() {
+        return availableCores;
+    }
+
+    /** Records the CPU that the node's quota, its affinity and other processes have left it since the last call. */
+    public void recordAvailableCores(double cores) {
+        availableCores =
+                Double.isInfinite(availableCores) ? cores : availableCores + LOAD_SMOOTHING * (cores - availableCores);
     }
 
     /** Sets {@link NodeLoad#cpuUtilization}, once per {@link #CPU_SAMPLE_NANOS}. */

@@ -46,7 +46,8 @@ public final class IndexStage implements BatchedDeferredStage {
         this.directory = directory;
         this.memoryBytes = memoryBytes;
         int concurrentBatchCount = Runtime.getRuntime().availableProcessors() + 2;
-        this.batchBytes = Math.clamp(memoryBytes / 2 / concurrentBatchCount, MIN_BATCH_BYTES, MAX_BATCH_BYTES);
+        // A batch takes the bodies that are already read up to twice this size.
+        this.batchBytes = Math.clamp(memoryBytes / 4 / concurrentBatchCount, MIN_BATCH_BYTES, MAX_BATCH_BYTES);
     }
 
     @Override
@@ -76,7 +77,7 @@ public final class IndexStage implements BatchedDeferredStage {
 
             @Override
             public List<DeferredStore.Result> finishBatch() throws IOException {
-                boolean isReusable = getFillRatio() < 2;
+                boolean isReusable = getFillRatio() < 2.25;
                 List<DeferredStore.Result> results = builder.finishRange();
                 if (isReusable) {
                     idleBuilders.addFirst(builder);

@@ -29,6 +29,7 @@ final class CpuMeter {
     private final CpuLimits limits;
     private @Nullable Sample lastSample;
     private double utilization;
+    private double availableCores = Runtime.getRuntime().availableProcessors();
     private long failureCount;
 
     /** {@code rootDirectory} contains {@code proc} and {@code sys}. */
@@ -61,6 +62,8 @@ final class CpuMeter {
                             * ThreadStatus.TICKS_PER_SECOND
                             * (double) (nowNanos - previous.timeNanos())
                             / 1e9);
+            availableCores =
+                    availableTicks / ThreadStatus.TICKS_PER_SECOND * 1e9 / (double) (nowNanos - previous.timeNanos());
             utilization = Math.clamp(
                     (double) countTicks(previous, sample, process.niceValue()) / Math.max(1, availableTicks), 0, 1);
         }
@@ -74,6 +77,7 @@ final class CpuMeter {
                         LOGGER.warn("The CPU utilization is unknown, so only delays move work: {}", failure.toString());
                     }
                     environment.getLoadMonitor().setCpuUtilization(failure == null ? result : 0);
+                    environment.getLoadMonitor().recordAvailableCores(availableCores);
                     environment
                             .getEventLoop()
                             .schedule(LoadMonitor.CPU_SAMPLE_NANOS, () -> reportRepeatedly(environment, executor));

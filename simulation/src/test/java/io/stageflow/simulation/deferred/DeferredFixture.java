@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Three nodes that run one deferred stage over one partition. The test sets the partition's outputs and its leader. */
 final class DeferredFixture {
-    /** The CPU time per output, so a node processes 1,000 outputs per second and the backlog's cap is 60,000. */
+    /** The CPU time per output, so a node processes 1,000 outputs per second. */
     private static final long COST_NANOS = 1_000_000;
 
     final SimulatedCluster<DeferredRunner> cluster;
@@ -119,7 +119,7 @@ final class DeferredFixture {
                 replica,
                 new RecordPush(environment, membership),
                 () -> environment.getNodeId() == fullDiskNodeId,
-                () -> isOverloaded ? 1 : 0,
+                () -> isOverloaded,
                 new AttemptJournal(environment),
                 List.of(new Graph.DeferredVertex("export", replica, "")));
         runner.start();

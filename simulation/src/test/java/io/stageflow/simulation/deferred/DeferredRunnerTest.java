@@ -3,6 +3,7 @@ package io.stageflow.simulation.deferred;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.cluster.deferred.DeferredRunner;
+import io.stageflow.control.ControlSettings;
 import io.stageflow.core.graph.BodyReclaimedException;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.util.SequenceSet;
@@ -102,18 +103,52 @@ class DeferredRunnerTest {
         fixture.emitOutputs(500, 3);
         long processedCount = fixture.sumProcessedCounts();
         fixture.emitOutputs(500, 45);
-        assertThat(fixture.sumProcessedCounts() - processedCount)
-                .as("samples of the cost")
-                .isLessThan(500 * 45 / 10);
-        fixture.emitOutputs(500, 150);
+        assertThat(fixture.sumProcessedCounts()).isEqualTo(processedCount);
+        fixture.emitOutputs(500, 420);
+        assertThat(fixture.getLeaderMetric("deferred_backlog_pressure_ratio")).isBetween(0.5, 0.65);
+        fixture.emitOutputs(500, 450);
         for (int second = 0; second < 10; second++) {
             processedCount = fixture.sumProcessedCounts();
             fixture.emitOutputs(500, 2);
             assertThat(fixture.sumProcessedCounts() - processedCount).isBetween(850L, 1150L);
-            assertThat(fixture.cluster.getNode(0).getBacklogPressure()).isBetween(0.95, 1.05);
+            assertThat(fixture.getLeaderMetric("deferred_backlog_pressure_ratio"))
+                    .isBetween(0.95, 1.05);
+            assertThat(fixture.cluster.getNode(0).getAdmissionPressure()).isZero();
         }
         fixture.isOverloaded = false;
-        fixture.awaitTwoCopies(Duration.ofSeconds(30));
+        fixture.awaitTwoCopies(Duration.ofNanos(ControlSettings.MAX_DEFERRED_WORK_NANOS));
+    }
+
+    @Test
+    void drainsAFullBacklogInTheSameTimeWithUnequalMembers() {
+        fixture.cluster.getMachine(1).setCpuSlowdown(3);
+        fixture.cluster.getMachine(2).setCpuSlowdown(3);
+        fixture.emitOutputs(1500, 30);
+        fixture.isOverloaded = true;
+        fixture.emitOutputs(300, 920);
+        assertThat(fixture.getLeaderMetric("deferred_backlog_pressure_ratio")).isBetween(0.95, 1.05);
+        fixture.isOverloaded = false;
+        fixture.awaitTwoCopies(Duration.ofNanos(ControlSettings.MAX_DEFERRED_WORK_NANOS));
+    }
+
+    @Test
+    void keepsTheCapInAnOverloadThatOutlastsTheHistory() {
+        fixture.cluster.listMachines().forEach(machine -> machine.setCpuSlowdown(5));
+        fixture.emitOutputs(500, 60);
+        fixture.isOverloaded = true;
+        fixture.emitOutputs(100, 920);
+        double cappedCount = fixture.getLeaderMetric("deferred_backlog_items");
+        fixture.emitOutputs(100, 1100);
+        assertThat(fixture.getLeaderMetric("deferred_backlog_items")).isLessThan(1.05 * cappedCount);
+    }
+
+    @Test
+    void stopsAdmissionWhenDueOutputsExceedTheCapacity() {
+        fixture.cluster.listMachines().forEach(machine -> machine.setCpuSlowdown(5));
+        fixture.emitOutputs(1000, 60);
+        assertThat(fixture.cluster.getNode(0).getAdmissionPressure()).isZero();
+        fixture.emitOutputs(1000, 60);
+        assertThat(fixture.cluster.getNode(0).getAdmissionPressure()).isGreaterThan(1);
     }
 
     @Test

@@ -99,7 +99,7 @@ public final class ReplicaSelector {
     /** The replica may {@linkplain RecordCodec#truncateRecord truncate} the record to {@code prefixBytes}. */
     CompletableFuture<byte[]> readRecord(RecordLocation location, int prefixBytes, Priority priority) {
         // Deferred stages read at these priorities. Repair and the search for lost bodies must see the disks.
-        return priority == Priority.DEFERRED || priority == Priority.ACCEPTED
+        return priority == Priority.DEFERRED || priority == Priority.DUE || priority == Priority.ACCEPTED
                 ? recordPush.takeReceivedRecord(location, () -> readStoredRecord(location, prefixBytes, priority))
                 : readStoredRecord(location, prefixBytes, priority);
     }
