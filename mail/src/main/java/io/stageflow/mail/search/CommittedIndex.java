@@ -40,7 +40,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The Lucene index of a node. Each commit has an {@code IndexCoverage} as its user data (I12). Queries may run
+ * One of the {@link IndexVolumes}. Each commit has an {@code IndexCoverage} as its user data (I12). Queries may run
  * concurrently with one commit.
  */
 final class CommittedIndex implements Closeable {
@@ -97,7 +97,7 @@ final class CommittedIndex implements Closeable {
 
     private final IndexDirectory directory;
     private final BackgroundMergeScheduler mergeScheduler = new BackgroundMergeScheduler();
-    private final IndexCoverage recoveredCoverage;
+    private volatile IndexCoverage committedCoverage;
     private final ErasureMergePolicy erasurePolicy;
     private final ScheduledExecutorService erasureTimer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("index-erasure").daemon().factory());
@@ -108,7 +108,7 @@ final class CommittedIndex implements Closeable {
     CommittedIndex(Path path) throws IOException {
         // Damage that the recovery finds must not mark the new index as failed.
         try (Directory recovered = new IndexDirectory(path)) {
-            recoveredCoverage = recoverCoverage(recovered);
+            committedCoverage = recoverCoverage(recovered);
         }
         directory = new IndexDirectory(path);
         erasurePolicy = new ErasureMergePolicy(createMergePolicy(path), path);
@@ -128,8 +128,8 @@ final class CommittedIndex implements Closeable {
         }
     }
 
-    List<IndexCoverage.Partition> listRecoveredPartitions() {
-        return recoveredCoverage.getPartitionsList();
+    List<IndexCoverage.Partition> listCommittedPartitions() {
+        return committedCoverage.getPartitionsList();
     }
 
     /** Returns the reader of the last commit. The caller must call {@code decRef} on it. */
@@ -168,6 +168,7 @@ final class CommittedIndex implements Closeable {
             writer.setLiveCommitData(
                     List.of(Map.entry(COVERAGE_KEY, Base64.getEncoder().encodeToString(coverage.toByteArray()))));
             writer.commit();
+            committedCoverage = coverage;
             readers.maybeRefreshBlocking();
             writer.maybeMerge();
         } catch (IOException | RuntimeException failure) {
@@ -213,7 +214,7 @@ final class CommittedIndex implements Closeable {
     @Override
     public synchronized void close() throws IOException {
         erasureTimer.shutdown();
-        IOUtils.close(readers, writer, directory);
+        IOUtils.close(readers, writer, directory::deleteCorruptFile, directory);
     }
 
     /** Verifies the newest segments of the last commit and returns its coverage. Deletes an index that is unusable. */

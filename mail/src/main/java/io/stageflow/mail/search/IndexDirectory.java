@@ -1,15 +1,21 @@
 package io.stageflow.mail.search;
 
+import java.io.EOFException;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.CRC32C;
+import org.apache.lucene.codecs.CodecUtil;
+import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.store.IOContext;
 import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.store.NIOFSDirectory;
 import org.apache.lucene.store.NoLockFactory;
 import org.apache.lucene.store.OutputStreamIndexOutput;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stores files in pages with checksums, which each read verifies. Lucene has one checksum per file, which no query can
@@ -22,7 +28,7 @@ final class IndexDirectory extends NIOFSDirectory {
     static final int PAGE_DATA_BYTES = PAGE_BYTES - Integer.BYTES;
 
     private final AtomicLong temporaryFileCount = new AtomicLong();
-    private volatile boolean isDamaged;
+    private volatile @Nullable String damagedName;
 
     IndexDirectory(Path path) throws IOException {
         // The node holds the lock of its data directory.
@@ -38,7 +44,32 @@ final class IndexDirectory extends NIOFSDirectory {
 
     /** Whether a read has failed. */
     boolean isDamaged() {
-        return isDamaged;
+        return damagedName != null;
+    }
+
+    /**
+     * Deletes the file whose read has failed if it fails again. The next start, which verifies only small segments,
+     * then discards the index.
+     */
+    void deleteCorruptFile() throws IOException {
+        String name = damagedName;
+        if (name != null) {
+            try (IndexInput input = openInput(name, IOContext.READONCE)) {
+                CodecUtil.checksumEntireFile(input);
+            } catch (CorruptIndexException | EOFException _) {
+                deleteFile(name);
+            } catch (NoSuchFileException _) {
+                // A merge has replaced it.
+            }
+            damagedName = null;
+        }
+    }
+
+    @Override
+    public String[] listAll() throws IOException {
+        return Arrays.stream(super.listAll())
+                .filter(name -> !name.startsWith(IndexVolumes.NAME_PREFIX))
+                .toArray(String[]::new);
     }
 
     @Override
@@ -64,6 +95,6 @@ final class IndexDirectory extends NIOFSDirectory {
     @Override
     public IndexInput openInput(String name, IOContext context) throws IOException {
         IndexInput file = super.openInput(name, context);
-        return new PageInput(file, () -> isDamaged = true);
+        return new PageInput(file, () -> damagedName = name);
     }
 }

@@ -14,18 +14,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.LeafReaderContext;
 
 /**
- * The index of one node: the {@link CommittedIndex} and the ranges received since. Queries read both, so a document is
+ * The index of one node: the {@link IndexVolumes} and the ranges received since. Queries read both, so a document is
  * searchable at once and no query causes a flush. This object's monitor guards the coverage and the buffer.
  */
 final class IndexStore implements DeferredStore {
     /** Each buffered range costs a query one term lookup, and a flush one read window. */
     private static final int MAX_BUFFERED_COUNT = 256;
 
-    private final CommittedIndex committed;
+    private final IndexVolumes committed;
     private final long memoryBytes;
     private final SegmentAnswerCache answerCache;
     private final Object commitLock = new Object();
@@ -39,10 +38,14 @@ final class IndexStore implements DeferredStore {
     private volatile boolean isCommitNeeded;
 
     IndexStore(Path directory, long memoryBytes) throws IOException {
-        this.committed = new CommittedIndex(directory);
+        this(new IndexVolumes(directory, IndexVolumes.FULL_DOCUMENT_COUNT), memoryBytes);
+    }
+
+    IndexStore(IndexVolumes committed, long memoryBytes) {
+        this.committed = committed;
         this.memoryBytes = memoryBytes;
         this.answerCache = new SegmentAnswerCache(memoryBytes / 8);
-        for (IndexCoverage.Partition partition : committed.listRecoveredPartitions()) {
+        for (IndexCoverage.Partition partition : committed.listCommittedPartitions()) {
             coverage.put(partition.getPartitionId(), SequenceSet.fromDeltas(partition.getCoverageList()));
             retractionCursors.put(partition.getPartitionId(), partition.getRetractionCursor());
         }
@@ -170,7 +173,7 @@ final class IndexStore implements DeferredStore {
                     new SequenceSet(), hits.encodeAnswer().toByteArray());
         }
         SequenceSet covered;
-        DirectoryReader reader;
+        IndexVolumes.Readers readers;
         List<RangeReader> ranges;
         boolean hasEarlyResults;
         synchronized (this) {
@@ -179,11 +182,11 @@ final class IndexStore implements DeferredStore {
                             earlySpans.getOrDefault(partitionId, new SequenceSet()), covered)
                     .isEmpty();
             ranges = new ArrayList<>(buffered);
-            reader = committed.acquireReader();
+            readers = committed.acquireReaders();
         }
         try {
             MailboxQuery query = new MailboxQuery(key, indexQuery, /* listsMessages= */ hasEarlyResults, hits);
-            for (LeafReaderContext leaf : reader.leaves()) {
+            for (LeafReaderContext leaf : readers.listLeaves()) {
                 query.searchSegment(leaf.reader(), answerCache);
             }
             for (RangeReader range : ranges) {
@@ -192,7 +195,7 @@ final class IndexStore implements DeferredStore {
         } catch (RuntimeException failure) {
             throw new IOException("the query failed: " + failure, failure);
         } finally {
-            reader.decRef();
+            readers.close();
         }
         return new DeferredStore.Answer(covered, hits.encodeAnswer().toByteArray());
     }

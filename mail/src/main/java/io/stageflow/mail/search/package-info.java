@@ -5,7 +5,7 @@
  * the message as a candidate for a scan, and so does missing coverage. Every index query starts from one mailbox's
  * documents.
  *
- * <p>A node has one Lucene index, with one document per stored message and mailbox, and one per {@code SharedContent}.
+ * <p>A node's {@code IndexVolumes} have one document per stored message and mailbox, and one per {@code SharedContent}.
  * {@code IndexDirectory} stores all files in pages with checksums. The user data of each commit is an
  * {@code IndexCoverage}. An index of another version, or a corrupt one, is discarded and rebuilt.
  *

@@ -29,6 +29,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.lucene.index.CorruptIndexException;
+import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,6 +56,32 @@ class IndexStoreTest {
         try (DeferredStore store = openStore()) {
             assertThat(store.getCoverage()).isEqualTo(Map.of(0, SequenceSets.createRange(1, 2)));
             assertThat(decodeSequences(findHits(store, 0).getMatches())).containsExactly(1L);
+        }
+    }
+
+    @Test
+    void continuesInANewVolumeAndLosesOnlyADamagedOne() throws IOException {
+        try (DeferredStore store = openSmallVolumes()) {
+            for (long sequence = 1; sequence <= 7; sequence++) {
+                addMessage(store, 0, sequence);
+                store.commit();
+            }
+            store.removeResults(0, List.of(new DeferredStore.Retraction(5, "user0")));
+            store.commit();
+            assertThat(decodeSequences(findHits(store, 0).getMatches())).containsExactly(1, 2, 3, 4, 6, 7);
+        }
+        Files.write(directory.resolve("_0.pst"), new byte[100]);
+        IOUtils.rm(directory.resolve("volume-1"));
+        try (DeferredStore store = openSmallVolumes()) {
+            assertThat(store.getCoverage()).isEqualTo(Map.of(0, SequenceSets.createRange(5, 8)));
+            assertThat(decodeSequences(findHits(store, 0).getMatches())).containsExactly(6, 7);
+            store.removePartition(0);
+            addMessage(store, 0, 5);
+            store.commit();
+        }
+        try (DeferredStore store = openSmallVolumes()) {
+            assertThat(store.getCoverage()).isEqualTo(Map.of(0, SequenceSets.createRange(5, 6)));
+            assertThat(decodeSequences(findHits(store, 0).getMatches())).containsExactly(5);
         }
     }
 
@@ -156,6 +183,10 @@ class IndexStoreTest {
                 assertThatIOException().isThrownBy(() -> findHits(store, 0));
                 assertThat(store.isCommitNeeded()).isTrue();
                 assertThatIOException().isThrownBy(store::commit);
+            }
+            // A start does not read a large segment.
+            try (var files = Files.newDirectoryStream(directory, glob)) {
+                assertThat(files.iterator()).isExhausted();
             }
         }
     }
@@ -291,6 +322,10 @@ class IndexStoreTest {
                 Files.readString(file, StandardCharsets.ISO_8859_1).replace("invoice", "invoica"),
                 StandardCharsets.ISO_8859_1,
                 StandardOpenOption.WRITE);
+    }
+
+    private DeferredStore openSmallVolumes() throws IOException {
+        return new IndexStore(new IndexVolumes(directory, 2), 8 << 20);
     }
 
     private DeferredStore openStore() throws IOException {
