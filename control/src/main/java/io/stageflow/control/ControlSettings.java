@@ -39,6 +39,12 @@ public final class ControlSettings {
     /** Admission closes when most accepted requests wait longer for their partitions. journal/admission-cutoff.md. */
     public static final long MAX_BACKLOG_AGE_NANOS = 4_000_000_000L;
 
+    /**
+     * A partition that is this much later than its limit raises the cutoff for its keys by 1.
+     * journal/admission-cutoff.md.
+     */
+    public static final long PARTITION_LATENESS_PER_PRIORITY_NANOS = 3_000_000_000L;
+
     /** The smallest admission window, in requests. journal/admission-cutoff.md. */
     public static final int MIN_WINDOW_SIZE = 32;
 

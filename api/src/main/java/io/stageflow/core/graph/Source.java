@@ -32,6 +32,14 @@ public interface Source<I> {
     @Nullable
     OverloadReason checkKey(String key);
 
+    /**
+     * Like {@link #checkKey(String)}, which assumes priority 1. The further {@code priority} is above that and above
+     * the cutoff, the later the key's partition may be.
+     */
+    default @Nullable OverloadReason checkKey(String key, double priority) {
+        return checkKey(key);
+    }
+
     /** Opens an ordering key, such as one client connection. A session needs no closing. */
     SourceSession<I> openSession();
 }

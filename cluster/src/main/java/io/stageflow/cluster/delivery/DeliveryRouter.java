@@ -20,7 +20,6 @@ import io.stageflow.core.scheduler.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -86,7 +85,9 @@ public final class DeliveryRouter {
     /** The newest floor of each node, by the count of floors that had been announced when it was. */
     private final TreeMap<Integer, StreamKey> floors = new TreeMap<>();
 
-    private volatile Set<Integer> behindPartitionIds = Set.of();
+    /** The partitions that are behind; see {@link #getLatenessNanos}. */
+    private volatile Map<Integer, Long> latenessNanosByPartition = Map.of();
+
     private boolean isRoundScheduled;
 
     public DeliveryRouter(NodeEnvironment environment, Membership membership, DeliveryForwarder forwarder) {
@@ -103,7 +104,7 @@ public final class DeliveryRouter {
         metrics.registerGauge(
                 "delivery_behind_partitions",
                 "Partitions for which this node refuses new requests",
-                () -> behindPartitionIds.size());
+                () -> latenessNanosByPartition.size());
     }
 
     /** Returns the route of a record that this node has just appended. The watermarks of its partitions wait for it. */
@@ -160,21 +161,25 @@ public final class DeliveryRouter {
         floors.put(floorCount, PartitionLayout.encodeStreamId(floor));
     }
 
-    /** Thread-safe. */
-    public boolean isPartitionBehind(String key) {
-        Set<Integer> partitionIds = behindPartitionIds;
-        return !partitionIds.isEmpty()
-                && partitionIds.contains(membership.getMap().findPartitionId(key));
+    /**
+     * Returns by how much the oldest delivery to the partition of {@code key} exceeds its age limit: 0 if the partition
+     * is not behind, and {@code Long.MAX_VALUE} if its queue is full. Thread-safe.
+     */
+    public long getLatenessNanos(String key) {
+        Map<Integer, Long> latenessNanos = latenessNanosByPartition;
+        return latenessNanos.isEmpty()
+                ? 0
+                : latenessNanos.getOrDefault(membership.getMap().findPartitionId(key), 0L);
     }
 
     public boolean isPartitionBehind(int partitionId) {
-        return behindPartitionIds.contains(partitionId);
+        return latenessNanosByPartition.containsKey(partitionId);
     }
 
     /** Returns up to {@code maxCount} partitions to which this node's deliveries make no progress. */
     public List<Integer> listStalledPartitions(int maxCount) {
         long nowNanos = eventLoop.getNanoTime();
-        return behindPartitionIds.stream()
+        return latenessNanosByPartition.keySet().stream()
                 .sorted()
                 .filter(partitionId -> getQueue(partitionId).getOldestAgeNanos(nowNanos) > STALLED_PARTITION_AGE_NANOS)
                 .limit(maxCount)
@@ -184,14 +189,17 @@ public final class DeliveryRouter {
     /** Marks the partitions whose oldest delivery is late, or that hold more than {@code maxQueuedCount} deliveries. */
     public void updateBehindPartitions(int maxQueuedCount) {
         long nowNanos = eventLoop.getNanoTime();
-        Set<Integer> partitionIds = new HashSet<>();
+        Map<Integer, Long> latenessNanos = new HashMap<>();
         for (PartitionQueue queue : nonEmptyQueues) {
             long maxAgeNanos = queue.isSlow() ? SLOW_PARTITION_AGE_NANOS : STALLED_PARTITION_AGE_NANOS;
-            if (queue.getOldestAgeNanos(nowNanos) > maxAgeNanos || queue.getReadyCount() > maxQueuedCount) {
-                partitionIds.add(queue.partitionId);
+            long excessNanos = queue.getReadyCount() > maxQueuedCount
+                    ? Long.MAX_VALUE
+                    : queue.getOldestAgeNanos(nowNanos) - maxAgeNanos;
+            if (excessNanos > 0) {
+                latenessNanos.put(queue.partitionId, excessNanos);
             }
         }
-        behindPartitionIds = partitionIds;
+        latenessNanosByPartition = latenessNanos;
     }
 
     private PartitionQueue getQueue(int partitionId) {
@@ -273,9 +281,9 @@ public final class DeliveryRouter {
         ClusterMap map = membership.getMap();
         List<Integer> partitionIds =
                 keys.stream().map(map::findPartitionId).distinct().toList();
-        boolean isBehind = partitionIds.stream().anyMatch(behindPartitionIds::contains);
+        boolean isBehind = partitionIds.stream().anyMatch(this::isPartitionBehind);
         return partitionIds.stream()
-                .filter(partitionId -> !isBehind || behindPartitionIds.contains(partitionId))
+                .filter(partitionId -> !isBehind || isPartitionBehind(partitionId))
                 .map(partitionId -> "partition " + partitionId + " on nodes "
                         + map.getGroupCopyset(partitionId).nodeIds())
                 .collect(Collectors.joining(

@@ -36,6 +36,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides which requests a node admits. Thread-safe: the event loop publishes its state once per update interval. */
 public final class DurableSource {
+    static final double ORDINARY_PRIORITY = 1;
+
     /** The deliveries that may wait for one partition, in windows. That covers their linger and an election. */
     private static final int MAX_PARTITION_WINDOW_COUNT = 16;
 
@@ -172,11 +174,13 @@ public final class DurableSource {
     }
 
     @Nullable
-    OverloadReason checkKey(String key) {
+    OverloadReason checkKey(String key, double priority) {
         if (!isPartitionRefusalEnabled) {
             return null;
         }
-        if (context.router().isPartitionBehind(key)) {
+        double lateness =
+                (double) context.router().getLatenessNanos(key) / ControlSettings.PARTITION_LATENESS_PER_PRIORITY_NANOS;
+        if (lateness > 0 && priority <= Math.max(ORDINARY_PRIORITY, getLoad()) + lateness) {
             return countRefusal(OverloadReason.PARTITION_BEHIND);
         }
         return window.admitKey(key) ? null : countRefusal(OverloadReason.KEY_FLOODED);

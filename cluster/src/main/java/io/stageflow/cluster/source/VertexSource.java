@@ -30,7 +30,12 @@ public record VertexSource<I>(DurableSource shared, Graph.SourceVertex<I> vertex
 
     @Override
     public @Nullable OverloadReason checkKey(String key) {
-        return shared.checkKey(key);
+        return checkKey(key, DurableSource.ORDINARY_PRIORITY);
+    }
+
+    @Override
+    public @Nullable OverloadReason checkKey(String key, double priority) {
+        return shared.checkKey(key, priority);
     }
 
     @Override

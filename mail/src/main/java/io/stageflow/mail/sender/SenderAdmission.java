@@ -191,6 +191,7 @@ public final class SenderAdmission {
         private final long addressLow;
         private final long senderKey;
         private final double connectionPriority;
+        private double messagePriority;
         private boolean hasRequestedMessage;
         private boolean hasFailedCommand;
         private long committedCount;
@@ -207,7 +208,10 @@ public final class SenderAdmission {
         public <I> Admission<I> admitMessage(SourceSession<I> session, long declaredSizeBytes) {
             synchronized (SenderAdmission.this) {
                 SenderClass senderClass = classifySender(addressHigh, addressLow);
-                Admission<I> admission = session.admitRequest(declaredSizeBytes, computeMessagePriority(senderClass));
+                messagePriority = computeMessagePriority(senderClass);
+                double bonus = hasRequestedMessage ? OPEN_CONNECTION_BONUS : FIRST_MESSAGE_BONUS;
+                Admission<I> admission = session.admitRequest(
+                        declaredSizeBytes, senderClass == SenderClass.BLOCKED ? 0 : messagePriority + bonus);
                 hasRequestedMessage = true;
                 boolean isAdmitted = admission instanceof Admission.Admitted;
                 hasAdmittedSinceClose |= isAdmitted;
@@ -220,6 +224,11 @@ public final class SenderAdmission {
                 }
                 return admission;
             }
+        }
+
+        /** Returns the priority of the last message, without the bonus for its open connection. */
+        public double getPriority() {
+            return messagePriority;
         }
 
         /**
@@ -309,14 +318,10 @@ public final class SenderAdmission {
 
         /** A connection keeps the priority with which it was admitted, unless its sender turns out to send spam. */
         private double computeMessagePriority(SenderClass senderClass) {
-            if (senderClass == SenderClass.BLOCKED) {
-                return 0;
-            }
             double priority = senderClass.compareTo(SenderClass.UNKNOWN) < 0
                     ? senderClass.priority
                     : Math.max(senderClass.priority, connectionPriority);
-            return applyFairShare(priority, isOverShare(senderClass))
-                    + (hasRequestedMessage ? OPEN_CONNECTION_BONUS : FIRST_MESSAGE_BONUS);
+            return applyFairShare(priority, isOverShare(senderClass));
         }
 
         private boolean isOverShare(SenderClass senderClass) {

@@ -29,7 +29,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class ConnectionGroup implements Acceptor.SocketHandler {
     /** Most messages arrive in one read. Few reads per event keep a large message from delaying other connections. */
     private static final RecvByteBufAllocator RECEIVE_BUFFERS =
-            new FixedRecvByteBufAllocator(32 * 1024).maxMessagesPerRead(8);
+            new FixedRecvByteBufAllocator(64 * 1024).maxMessagesPerRead(4);
 
     private static final int MAX_UNIDENTIFIED_CHANNEL_COUNT = 2048;
     /** PROXY headers are read on the event loop, so a starved node refuses most clients without reading theirs. */

@@ -28,11 +28,11 @@ final class RecipientResolver {
     }
 
     /** The future fails if the usage of a mailbox with a quota cannot be read. */
-    CompletableFuture<Resolution> resolveRecipient(String address, long declaredSizeBytes) {
+    CompletableFuture<Resolution> resolveRecipient(String address, long declaredSizeBytes, double priority) {
         return directory
                 .resolveRecipient(address)
                 .handle((accounts, failure) -> failure == null
-                        ? new Resolution(accounts, checkAccounts(accounts))
+                        ? new Resolution(accounts, checkAccounts(accounts, priority))
                         : new Resolution(List.of(), Reply.DIRECTORY_UNAVAILABLE))
                 .thenCompose(resolution -> checkQuotas(resolution, declaredSizeBytes));
     }
@@ -49,9 +49,9 @@ final class RecipientResolver {
                 .thenApply(hasSpace -> hasSpace ? resolution : new Resolution(List.of(), Reply.OVER_QUOTA));
     }
 
-    private @Nullable Reply checkAccounts(List<Account> accounts) {
+    private @Nullable Reply checkAccounts(List<Account> accounts, double priority) {
         for (Account account : accounts) {
-            OverloadReason reason = runtime.getSource().checkKey(account.mailbox());
+            OverloadReason reason = runtime.getSource().checkKey(account.mailbox(), priority);
             if (reason != null) {
                 return Reply.fromOverloadReason(reason);
             }

@@ -218,7 +218,8 @@ final class SmtpSession {
             return;
         }
         connection.awaitResult(
-                context.recipientResolver().resolveRecipient(address, message.getDeclaredSizeBytes()),
+                context.recipientResolver()
+                        .resolveRecipient(address, message.getDeclaredSizeBytes(), permit.getPriority()),
                 resolution -> {
                     Reply refusal = resolution.refusal();
                     sendRecipientReply(

@@ -151,7 +151,7 @@ final class SimulatedSenders {
             String key = isFlood ? "flooded" : "user" + random.nextInt(100_000);
             if (!(granted.admitMessage(session, 0) instanceof Admission.Admitted<Integer>(var upload))) {
                 refuseMessage(granted.countOverloadRefusal());
-            } else if (node.source().checkKey(key) != null) {
+            } else if (node.source().checkKey(key, granted.getPriority()) != null) {
                 upload.abort();
                 refuseMessage(granted.countFloodRefusal());
             } else {

@@ -79,7 +79,9 @@ class RecipientResolverTest {
     }
 
     private Reply getRefusal(long declaredSizeBytes) {
-        return resolver.resolveRecipient("ann@a.test", declaredSizeBytes).join().refusal();
+        return resolver.resolveRecipient("ann@a.test", declaredSizeBytes, 1)
+                .join()
+                .refusal();
     }
 
     private void deliverMessage(int sizeBytes) {
