@@ -40,8 +40,11 @@ public final class BenchMain implements Callable<Integer> {
         CORPUS
     }
 
-    @Parameters(paramLabel = "SCENARIO", arity = "0..1", description = "One of: ${COMPLETION-CANDIDATES}.")
-    private @Nullable Scenario scenario;
+    @Parameters(
+            paramLabel = "SCENARIO",
+            arity = "0..*",
+            description = "One of: ${COMPLETION-CANDIDATES}. Several run in turn, between one pair of peaks.")
+    private List<Scenario> scenarios = new ArrayList<>();
 
     @CommandLine.Mixin
     private final ClusterOptions clusterOptions = new ClusterOptions();
@@ -103,27 +106,36 @@ public final class BenchMain implements Callable<Integer> {
         if (!mergedFiles.isEmpty()) {
             return publishReport(ReportMerger.mergeFiles(mergedFiles, loadOptions));
         }
-        if (scenario == null) {
+        if (scenarios.isEmpty()) {
             throw new IOException("Name a scenario: " + List.of(Scenario.values()));
+        }
+        for (Scenario scenario : scenarios) {
+            checkScenario(scenario);
         }
         MessageMix mix = createMix();
         if (clusterFile == null) {
-            return runOnLocalCluster(scenario, mix);
-        }
-        if (scenario.injectsFaults()) {
-            throw new IOException(
-                    "scenario=" + scenario + " injects faults, so it starts its own cluster: omit --cluster");
+            return runOnLocalCluster(mix);
         }
         try (BenchRun run = new BenchRun(
-                scenario, null, ClusterMonitor.open(clusterFile), new GeneratorGroup(), mix, loadOptions)) {
-            return publishReport(scenario.runScenario(run));
+                scenarios, null, ClusterMonitor.open(clusterFile), new GeneratorGroup(), mix, loadOptions)) {
+            return publishReport(Scenario.runScenarios(scenarios, run));
         }
     }
 
-    private int runOnLocalCluster(Scenario selected, MessageMix mix) throws IOException, InterruptedException {
-        if (clusterOptions.hasHosts() && !selected.supportsHosts()) {
-            throw new IOException("scenario=" + selected + " runs on one machine: omit --hosts");
+    private void checkScenario(Scenario scenario) throws IOException {
+        if (clusterFile != null && scenario.injectsFaults()) {
+            throw new IOException(
+                    "scenario=" + scenario + " injects faults, so it starts its own cluster: omit --cluster");
         }
+        if (clusterOptions.hasHosts() && !scenario.supportsHosts()) {
+            throw new IOException("scenario=" + scenario + " runs on one machine: omit --hosts");
+        }
+        if (scenarios.size() > 1 && !scenario.sharesPeaks()) {
+            throw new IOException("scenario=" + scenario + " cannot be combined with another");
+        }
+    }
+
+    private int runOnLocalCluster(MessageMix mix) throws IOException, InterruptedException {
         try (GeneratorGroup group = clusterOptions.joinGroup(loadOptions.getGeneratorIndex());
                 LocalCluster cluster = new LocalCluster(clusterOptions, loadOptions.getGeneratorIndex())) {
             int exitCode = 1;
@@ -132,8 +144,8 @@ public final class BenchMain implements Callable<Integer> {
                 group.awaitMembers();
                 cluster.startNodes();
                 group.awaitMembers();
-                try (BenchRun run = new BenchRun(selected, cluster, cluster.openMonitor(), group, mix, loadOptions)) {
-                    exitCode = publishReport(selected.runScenario(run));
+                try (BenchRun run = new BenchRun(scenarios, cluster, cluster.openMonitor(), group, mix, loadOptions)) {
+                    exitCode = publishReport(Scenario.runScenarios(scenarios, run));
                 }
                 return exitCode;
             } finally {

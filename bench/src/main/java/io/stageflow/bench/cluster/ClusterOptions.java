@@ -89,7 +89,11 @@ public final class ClusterOptions {
             throw new IOException("--generator=%d must be below hostCount=%d, and --nodes=%d a multiple of it"
                     .formatted(hostIndex, hosts.size(), getNodeCount()));
         }
-        return new GeneratorGroup(new InetSocketAddress(hosts.getFirst(), getHostBasePort()), hostIndex, hosts.size());
+        return new GeneratorGroup(
+                hosts.stream()
+                        .map(host -> new InetSocketAddress(host, getHostBasePort()))
+                        .toList(),
+                hostIndex);
     }
 
     int getHostBasePort() {

@@ -2,7 +2,9 @@ package io.stageflow.bench.cluster;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -10,12 +12,17 @@ import org.jspecify.annotations.Nullable;
 public final class CpuAllowance {
     private static final int MAX_PIN_ATTEMPT_COUNT = 5;
 
+    private record CompilerSample(double timeSeconds, double cpuSeconds) {}
+
     private final LocalCluster cluster;
     private final ClusterOptions options;
     private final @Nullable CpuQuotas quotas;
     private final List<String> allowedCpus = ProcFiles.listAllowedCpus();
     private final int hostCount;
     private final int nodeCpuCount;
+    /** Empty unless the compilers are exempt from the limits. */
+    private final Map<Integer, CompilerSample> compilerSamplesByNodeId = new HashMap<>();
+
     private boolean isApplied;
 
     CpuAllowance(LocalCluster cluster, ClusterOptions options) throws IOException {
@@ -54,6 +61,7 @@ public final class CpuAllowance {
 
     public void applyLimits() throws IOException {
         isApplied = true;
+        compilerSamplesByNodeId.clear();
         for (ClusterFile.Node node : cluster.listNodes()) {
             limitNode(node, 1);
         }
@@ -63,6 +71,7 @@ public final class CpuAllowance {
     /** Gives every node all CPUs again, for work that is not measured. */
     public void removeLimits() throws IOException {
         isApplied = false;
+        compilerSamplesByNodeId.clear();
         for (ClusterFile.Node node : cluster.listNodes()) {
             pinProcess(node.pid(), allowedCpus);
             setQuota(node, allowedCpus.size());
@@ -78,21 +87,32 @@ public final class CpuAllowance {
         }
     }
 
-    /** Lets the JIT compilers of nodes that are pinned to whole CPUs use the spare CPUs, outside the quota. */
+    /**
+     * Lets the JIT compilers of pinned nodes use the spare CPUs. Each quota grows by the cores that the node's
+     * compilers have used since the previous call, so call it about once a second.
+     */
     public void limitAllButCompilers() throws IOException {
-        if (!options.pinsCpus || options.coresPerNode % 1 != 0 || options.oddNodeSpeed != 1) {
+        if (!options.pinsCpus) {
             return;
         }
-        applyLimits();
-        for (ClusterFile.Node node : cluster.listNodes()) {
-            setQuota(node, allowedCpus.size());
+        if (compilerSamplesByNodeId.isEmpty()) {
+            applyLimits();
+            for (Path thread : new ProcFiles(cluster.listNodes()).listCompilerThreads()) {
+                Commands.runCommand(List.of(
+                        "taskset",
+                        "-pc",
+                        String.join(",", getSpareCpus()),
+                        thread.getFileName().toString()));
+            }
         }
-        for (Path thread : new ProcFiles(cluster.openMonitor().cluster()).listCompilerThreads()) {
-            Commands.runCommand(List.of(
-                    "taskset",
-                    "-pc",
-                    String.join(",", getSpareCpus()),
-                    thread.getFileName().toString()));
+        for (ClusterFile.Node node : cluster.listNodes()) {
+            CompilerSample sample =
+                    new CompilerSample(System.nanoTime() / 1e9, new ProcFiles(List.of(node)).sumCompilerSeconds());
+            CompilerSample previous = compilerSamplesByNodeId.put(node.id(), sample);
+            double compilerCores = previous == null
+                    ? 1
+                    : (sample.cpuSeconds - previous.cpuSeconds) / (sample.timeSeconds - previous.timeSeconds);
+            setQuota(node, options.coresPerNode * getNodeSpeed(node.id()) + Math.max(0, compilerCores));
         }
     }
 

@@ -12,7 +12,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import jdk.net.ExtendedSocketOptions;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The benchmark processes of one run, one per machine. All run the same scenario, and each measurement is combined over
@@ -22,33 +24,30 @@ public final class GeneratorGroup implements AutoCloseable {
     private static final Duration JOIN_TIMEOUT = Duration.ofMinutes(5);
     private static final int KEEPALIVE_INTERVAL_SECONDS = 10;
 
-    private final int index;
+    /** The members form a tree, so that none decodes more than this many measurements per step. */
+    private static final int MAX_CHILD_COUNT = 7;
+
     private final int size;
-    /** Member 0 has a socket to each other member, and those have one to member 0. */
-    private final List<Socket> sockets = new ArrayList<>();
+    private final @Nullable Socket parent;
+    private final List<Socket> children = new ArrayList<>();
 
     /** Creates a group of this process alone. */
     public GeneratorGroup() {
-        index = 0;
         size = 1;
+        parent = null;
     }
 
-    /** Returns when this member is connected. Member 0 listens on the port of {@code coordinatorAddress}. */
-    public GeneratorGroup(InetSocketAddress coordinatorAddress, int index, int size)
-            throws IOException, InterruptedException {
-        this.index = index;
-        this.size = size;
-        if (index > 0) {
-            sockets.add(connectSocket(coordinatorAddress));
-        } else {
-            try (ServerSocket listener = new ServerSocket(coordinatorAddress.getPort(), size)) {
-                listener.setSoTimeout((int) JOIN_TIMEOUT.toMillis());
-                while (sockets.size() < size - 1) {
-                    sockets.add(listener.accept());
-                }
+    /** Returns when this member is connected. It listens on the port of the address at {@code index}. */
+    public GeneratorGroup(List<InetSocketAddress> addresses, int index) throws IOException, InterruptedException {
+        size = addresses.size();
+        try (ServerSocket listener = new ServerSocket(addresses.get(index).getPort())) {
+            listener.setSoTimeout((int) JOIN_TIMEOUT.toMillis());
+            parent = index == 0 ? null : connectSocket(addresses.get((index - 1) / MAX_CHILD_COUNT));
+            while (children.size() < Math.min(MAX_CHILD_COUNT, size - 1 - index * MAX_CHILD_COUNT)) {
+                children.add(listener.accept());
             }
         }
-        for (Socket socket : sockets) {
+        for (Socket socket : listSockets()) {
             socket.setTcpNoDelay(true);
             socket.setKeepAlive(true);
             socket.setOption(ExtendedSocketOptions.TCP_KEEPIDLE, KEEPALIVE_INTERVAL_SECONDS);
@@ -60,21 +59,22 @@ public final class GeneratorGroup implements AutoCloseable {
         return size;
     }
 
-    /** Waits for the value of every member, and returns the same result of {@code combiner} to all. */
+    /**
+     * Waits for the value of every member, and returns the same result to all. {@code combiner} must be associative.
+     */
     public <T> T combineValues(T value, Class<T> type, Function<List<T>, T> combiner) throws IOException {
-        if (index > 0) {
-            sendValue(value);
-            return receiveValue(sockets.getFirst(), type);
-        }
-        if (size == 1) {
-            return value;
-        }
         List<T> values = new ArrayList<>(List.of(value));
-        for (Socket socket : sockets) {
-            values.add(receiveValue(socket, type));
+        for (Socket child : children) {
+            values.add(receiveValue(child, type));
         }
-        T result = combiner.apply(values);
-        sendValue(result);
+        T result = children.isEmpty() ? value : combiner.apply(values);
+        if (parent != null) {
+            sendValue(result, List.of(parent));
+            result = receiveValue(parent, type);
+        }
+        if (!children.isEmpty()) {
+            sendValue(result, children);
+        }
         return result;
     }
 
@@ -89,12 +89,16 @@ public final class GeneratorGroup implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        for (Socket socket : sockets) {
+        for (Socket socket : listSockets()) {
             socket.close();
         }
     }
 
-    private void sendValue(Object value) throws IOException {
+    private List<Socket> listSockets() {
+        return Stream.concat(Stream.ofNullable(parent), children.stream()).toList();
+    }
+
+    private static void sendValue(Object value, List<Socket> sockets) throws IOException {
         byte[] json = ClusterMonitor.JSON.writeValueAsBytes(value);
         byte[] frame = ByteBuffer.allocate(Integer.BYTES + json.length)
                 .putInt(json.length)

@@ -114,7 +114,7 @@ public final class LocalCluster implements AutoCloseable {
         stopNodes();
     }
 
-    List<ClusterFile.Node> listNodes() throws IOException {
+    public List<ClusterFile.Node> listNodes() throws IOException {
         return openMonitor().cluster().nodes().stream()
                 .filter(node -> !lostNodeIds.contains(node.id()))
                 .toList();

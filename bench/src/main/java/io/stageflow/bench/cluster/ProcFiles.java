@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Reads {@code /proc} for this process and for the nodes of a cluster on this machine. */
-public record ProcFiles(ClusterFile cluster) {
+public record ProcFiles(List<ClusterFile.Node> nodes) {
     static List<String> listAllowedCpus() throws IOException {
         String mask =
                 Files.readString(Path.of("/proc/self/status")).replaceAll("(?s).*Cpus_allowed:\\s*(\\S+).*", "$1");
@@ -24,7 +24,7 @@ public record ProcFiles(ClusterFile cluster) {
     public long sumWrittenBytes() throws IOException {
         String prefix = "write_bytes: ";
         long totalBytes = 0;
-        for (ClusterFile.Node node : cluster.nodes()) {
+        for (ClusterFile.Node node : nodes) {
             totalBytes += Files.readAllLines(Path.of("/proc/" + node.pid() + "/io")).stream()
                     .filter(line -> line.startsWith(prefix))
                     .mapToLong(line -> Long.parseLong(line.substring(prefix.length())))
@@ -45,7 +45,7 @@ public record ProcFiles(ClusterFile cluster) {
 
     List<Path> listCompilerThreads() throws IOException {
         List<Path> compilerThreads = new ArrayList<>();
-        for (ClusterFile.Node node : cluster.nodes()) {
+        for (ClusterFile.Node node : nodes) {
             try (Stream<Path> threads = Files.list(Path.of("/proc/" + node.pid() + "/task"))) {
                 threads.filter(ProcFiles::isCompilerThread).forEach(compilerThreads::add);
             }

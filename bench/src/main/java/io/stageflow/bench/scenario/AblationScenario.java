@@ -19,8 +19,7 @@ final class AblationScenario {
     private AblationScenario() {}
 
     static void runScenario(BenchRun run, Duration duration) throws IOException, InterruptedException {
-        PeakSearch.Measurement firstPeak = PeakScenario.measureFirstPeak(run);
-        double peak = firstPeak.messagesPerSecond();
+        double peak = PeakScenario.measureFirstPeak(run).messagesPerSecond();
         List<ClusterFile.Node> nodes = run.monitor.cluster().nodes();
         List<Integer> slowNodeIds = List.of(run.listNodeIds().getLast());
         Traffic unevenTraffic = run.traffic.withEntryNodes(nodes.subList(0, Math.ceilDiv(nodes.size(), 4)));
@@ -35,7 +34,6 @@ final class AblationScenario {
         var _ = run.waitUntilDrained();
         runPhase(run, "slow_node", duration, run.traffic, HIGH_LOAD_FACTOR * peak, slowNodeIds);
         runPhase(run, "slow_node_surge", duration, run.traffic, run.options.overloadFactor * peak, slowNodeIds);
-        PeakScenario.measureSecondPeak(run, firstPeak);
     }
 
     private static void runPhase(

@@ -20,10 +20,13 @@ import io.stageflow.bench.report.Report;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +49,11 @@ public final class BenchRun implements AutoCloseable {
     final Traffic traffic;
     final History history;
     final Report report;
+    /** Measurements that would disturb the second peak, and therefore follow it. */
+    final List<Activity> finalMeasurements = new ArrayList<>();
+
+    PeakSearch.@Nullable Measurement firstPeak;
+    private final Map<String, Integer> useCountsByName = new HashMap<>();
     private final List<PhaseReport> reportedPhases = new ArrayList<>();
     private final @Nullable LocalCluster localCluster;
     private final PhaseObserver observer;
@@ -54,7 +62,7 @@ public final class BenchRun implements AutoCloseable {
 
     /** {@code localCluster} is null when the benchmark did not start the cluster. */
     public BenchRun(
-            Scenario scenario,
+            List<Scenario> scenarios,
             @Nullable LocalCluster localCluster,
             ClusterMonitor monitor,
             GeneratorGroup group,
@@ -73,7 +81,8 @@ public final class BenchRun implements AutoCloseable {
                 1.0 / group.getSize());
         this.history = new History(
                 (System.currentTimeMillis() << 16) + options.generatorIndex, Math.max(1, options.mailboxCheckInterval));
-        this.report = Report.createEmpty(scenario.toString(), listNodeIds());
+        this.report = Report.createEmpty(
+                scenarios.stream().map(Scenario::toString).collect(Collectors.joining(",")), listNodeIds());
         this.observer = new PhaseObserver(monitor.cluster(), options.secondsPerLine);
         this.random = new SplittableRandom((options.seed << 16) + options.generatorIndex);
     }
@@ -102,16 +111,12 @@ public final class BenchRun implements AutoCloseable {
 
     /** Returns the bytes that the nodes have written to disk, or NaN for a cluster that this process did not start. */
     double sumWrittenBytes() throws IOException {
-        return localCluster == null
-                ? Double.NaN
-                : (double) new ProcFiles(localCluster.openMonitor().cluster()).sumWrittenBytes();
+        return localCluster == null ? Double.NaN : (double) new ProcFiles(localCluster.listNodes()).sumWrittenBytes();
     }
 
     /** Returns NaN for a cluster that this process did not start. */
     double sumCompilerSeconds() throws IOException {
-        return localCluster == null
-                ? Double.NaN
-                : new ProcFiles(localCluster.openMonitor().cluster()).sumCompilerSeconds();
+        return localCluster == null ? Double.NaN : new ProcFiles(localCluster.listNodes()).sumCompilerSeconds();
     }
 
     /** Returns the cores of all nodes, or NaN unless the benchmark limits them. */
@@ -194,12 +199,23 @@ public final class BenchRun implements AutoCloseable {
     }
 
     /** Has {@link #finishReport} add the figures of {@code phase} and check its promises. Prints them meanwhile. */
-    Phase reportPhase(Phase phase, PhaseReport.GoodputRule rule) {
+    Phase reportPhase(Phase observed, PhaseReport.GoodputRule rule) {
+        Phase phase = new Phase(createUniqueName(observed.name()), observed.points(), observed.totals());
         reportedPhases.add(new PhaseReport(phase, phase.getTotal(), rule));
         Report preliminary = Report.createEmpty(report.scenario(), List.of());
         reportedPhases.getLast().addFigures(preliminary);
-        preliminary.formatFigures().lines().forEach(line -> System.out.println("preliminary: " + line));
+        preliminary.formatFigures().lines().forEach(BenchRun::printPreliminaryFigure);
         return phase;
+    }
+
+    private static void printPreliminaryFigure(String line) {
+        System.out.println("preliminary: " + line);
+    }
+
+    /** Appends a number to a {@code name} that an earlier scenario of this run has used. */
+    String createUniqueName(String name) {
+        int useCount = useCountsByName.merge(name, 1, Integer::sum);
+        return useCount == 1 ? name : name + "_" + useCount;
     }
 
     /** Call it after all generators are closed and the peak is known. */
@@ -226,6 +242,7 @@ public final class BenchRun implements AutoCloseable {
 
     void addFigure(String name, double value) {
         report.addFigure(name, value);
+        printPreliminaryFigure(name + " " + value);
     }
 
     void requireThat(boolean condition, String failure) {

@@ -15,16 +15,13 @@ final class CarabaoDayScenario {
     private CarabaoDayScenario() {}
 
     static void runScenario(BenchRun run, Duration duration) throws IOException, InterruptedException {
-        // Measuring a peak would warm the nodes up, so both peaks follow a cold run.
-        if (run.options.startsCold) {
-            run.limitCpu();
-            applyLoad(run, duration);
-        }
-        PeakSearch.Measurement peak = PeakScenario.measureFirstPeak(run);
         if (!run.options.startsCold) {
-            applyLoad(run, duration);
+            var _ = PeakScenario.measureFirstPeak(run);
         }
-        PeakScenario.measureSecondPeak(run, peak);
+        run.limitCpu();
+        applyLoad(run, duration);
+        // Measuring a peak would warm the nodes up, so both peaks follow a cold run.
+        var _ = PeakScenario.measureFirstPeak(run);
     }
 
     private static void applyLoad(BenchRun run, Duration duration) throws IOException, InterruptedException {

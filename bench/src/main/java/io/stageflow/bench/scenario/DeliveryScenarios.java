@@ -116,7 +116,6 @@ final class DeliveryScenarios {
                 run.reportPhase(observeFault(run, generator, NodeFaults.Kind.KILL, nodeId, outage));
             }
         }
-        PeakScenario.measureSecondPeak(run, peak);
     }
 
     /** Kills the last node and declares it lost. The cost of the repair is relative to the phase before it. */

@@ -38,8 +38,7 @@ final class OverloadScenarios {
     }
 
     static void runSurge(BenchRun run, Duration duration) throws IOException, InterruptedException {
-        PeakSearch.Measurement firstPeak = PeakScenario.measureFirstPeak(run);
-        double peak = firstPeak.messagesPerSecond();
+        double peak = PeakScenario.measureFirstPeak(run).messagesPerSecond();
         try (LoadGenerator generator = run.startLoad(run.traffic, peak / 2)) {
             run.observePhase("before", NORMAL_DURATION, generator);
             for (int cycle = 1; cycle <= run.options.cycleCount; cycle++) {
@@ -54,7 +53,6 @@ final class OverloadScenarios {
             }
             observeRecovery(run, generator);
         }
-        PeakScenario.measureSecondPeak(run, firstPeak);
     }
 
     /** Observes the ordinary load that follows an overload, until all mail of the overload is indexed. */
@@ -65,8 +63,9 @@ final class OverloadScenarios {
             steps.add(run.observePhase("recovery", RECOVERY_STEP_DURATION, generator));
             recovery = Phase.concatenate(steps);
         }
-        run.reportPhase(recovery);
-        run.addFigure("recovery.seconds", recovery.getTotal().seconds());
+        run.addFigure(
+                run.reportPhase(recovery).name() + ".seconds",
+                recovery.getTotal().seconds());
         run.requireThat(!hasOlderBacklog(recovery), "Indexing is incomplete 5 minutes after the overload");
     }
 
@@ -104,8 +103,7 @@ final class OverloadScenarios {
             Traffic excessTraffic,
             PhaseReport.GoodputRule rule)
             throws IOException, InterruptedException {
-        PeakSearch.Measurement firstPeak = PeakScenario.measureFirstPeak(run);
-        double peak = firstPeak.messagesPerSecond();
+        double peak = PeakScenario.measureFirstPeak(run).messagesPerSecond();
         try (LoadGenerator ordinary = run.startLoad(ordinaryTraffic, peak / 2);
                 LoadGenerator excess = run.createGenerator(excessTraffic, Long.MAX_VALUE)) {
             run.observePhase("before", NORMAL_DURATION, ordinary, excess);
@@ -115,7 +113,6 @@ final class OverloadScenarios {
         try (LoadGenerator generator = run.startLoad(run.traffic, peak / 2)) {
             observeRecovery(run, generator);
         }
-        PeakScenario.measureSecondPeak(run, firstPeak);
     }
 
     static Traffic createInboundTraffic(BenchRun run, double spamShare) {

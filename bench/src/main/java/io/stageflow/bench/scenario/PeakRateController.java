@@ -4,6 +4,7 @@ import io.stageflow.bench.mix.Recipients;
 import io.stageflow.bench.report.TimelinePoint;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToDoubleFunction;
 
 /**
  * Finds the offered rate at which a cluster is busy but not overloaded. Overload would not do: the nodes then refuse
@@ -42,10 +43,7 @@ final class PeakRateController {
         if (points.size() <= INDEX_WINDOW_SECONDS) {
             return;
         }
-        double acceptedRate = getLastPoints(ACCEPTANCE_WINDOW_SECONDS).stream()
-                .mapToDouble(TimelinePoint::accepted)
-                .average()
-                .orElseThrow();
+        double acceptedRate = computeRecentMean(TimelinePoint::accepted);
         if (point.indexBacklog() / Recipients.MEAN_COUNT < IDLE_BACKLOG_SECONDS * acceptedRate
                 && point.refused() < MAX_IDLE_REFUSED_SHARE * rate) {
             rate = Math.max(rate, IDLE_GROWTH_FACTOR * acceptedRate);
@@ -54,9 +52,18 @@ final class PeakRateController {
         double missingBacklog = TARGET_BACKLOG_SECONDS * acceptedRate - point.indexBacklog() / Recipients.MEAN_COUNT;
         double proposedRate =
                 Phase.computeIndexRate(getLastPoints(INDEX_WINDOW_SECONDS)) + missingBacklog / CORRECTION_SECONDS;
+        // The accepted rate itself would lower the rate after every second that had few arrivals by chance.
+        double acceptedShare = acceptedRate / Math.max(1, computeRecentMean(TimelinePoint::offered));
         rate = Math.max(
                 (1 - MAX_CHANGE / 2) * rate,
-                Math.min(rate + GAIN * (proposedRate - rate), (1 + MAX_CHANGE) * acceptedRate));
+                Math.min(rate + GAIN * (proposedRate - rate), (1 + MAX_CHANGE) * acceptedShare * rate));
+    }
+
+    private double computeRecentMean(ToDoubleFunction<TimelinePoint> value) {
+        return getLastPoints(ACCEPTANCE_WINDOW_SECONDS).stream()
+                .mapToDouble(value)
+                .average()
+                .orElseThrow();
     }
 
     private List<TimelinePoint> getLastPoints(int count) {

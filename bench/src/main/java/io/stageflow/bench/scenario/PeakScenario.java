@@ -12,7 +12,7 @@ import java.util.List;
 final class PeakScenario {
     static final String ASSUMED_PEAK_REASON = "The peak was assumed, not measured";
 
-    private static final Duration MEASUREMENT_DURATION = Duration.ofSeconds(40);
+    private static final Duration MEASUREMENT_DURATION = Duration.ofSeconds(60);
     private static final double MAX_PEAK_DIFFERENCE = 0.1;
 
     private PeakScenario() {}
@@ -37,8 +37,11 @@ final class PeakScenario {
                 1e6 * (peak.cpuSecondsPerMessage() + PostponedWrites.measureSecondsPerMessage(run)));
     }
 
-    /** Warms the nodes up and measures the first peak. The timeline starts afterwards. */
+    /** Warms the nodes up and measures the first peak, once per run. The timeline has neither. */
     static PeakSearch.Measurement measureFirstPeak(BenchRun run) throws IOException, InterruptedException {
+        if (run.firstPeak != null) {
+            return run.firstPeak;
+        }
         List<TimelinePoint> timeline = List.copyOf(run.report.timeline());
         PeakSearch.warmUpNodes(run);
         PeakSearch.Measurement peak = run.options.assumedPeak == null
@@ -46,12 +49,14 @@ final class PeakScenario {
                 : new PeakSearch.Measurement(run.options.assumedPeak, Double.NaN, Double.NaN);
         run.report.requireValid(run.options.assumedPeak == null, ASSUMED_PEAK_REASON);
         restoreTimeline(run, timeline);
+        run.firstPeak = peak;
         return peak;
     }
 
     /** Measures the peak again, once the load and the faults have ended, and reports the mean of both. */
-    static void measureSecondPeak(BenchRun run, PeakSearch.Measurement first) throws IOException, InterruptedException {
-        if (run.options.assumedPeak != null) {
+    static void measureSecondPeak(BenchRun run) throws IOException, InterruptedException {
+        PeakSearch.Measurement first = run.firstPeak;
+        if (first == null || run.options.assumedPeak != null) {
             return;
         }
         List<TimelinePoint> timeline = List.copyOf(run.report.timeline());

@@ -17,12 +17,13 @@ final class PeakSearch {
     static final Duration SETTLING_DURATION = Duration.ofSeconds(5);
 
     private static final Duration SEARCH_ROUND_DURATION = Duration.ofSeconds(10);
-    private static final int MIN_SEARCH_ROUND_COUNT = 2;
+    private static final int MIN_SEARCH_ROUND_COUNT = 3;
     private static final double MAX_COMPILER_SHARE = 0.04;
     private static final int SATURATED_STEP_COUNT = 3;
     /** The JIT compiler counts calls, so a higher rate would only fill the disk. */
     private static final double WARM_UP_RATE_PER_NODE = 1_000;
 
+    private static final double UNLIMITED_WARM_UP_SHARE = 0.6;
     private static final double WARM_UP_SIZE_FACTOR = 0.2;
     private static final int WARM_UP_BURST_INTERVAL_SECONDS = 10;
     private static final double WARM_UP_BURST_FACTOR = 6;
@@ -86,7 +87,12 @@ final class PeakSearch {
             throws IOException, InterruptedException {
         ResourceUsage usage = ResourceUsage.measure(run, generator);
         for (int round = 1; ; round++) {
-            followController(run, "peak_search", SEARCH_ROUND_DURATION, controller, generator);
+            for (double seconds = 0.5; seconds < SEARCH_ROUND_DURATION.toSeconds(); ) {
+                run.limitAllButCompilers();
+                seconds += followController(run, "peak_search", STEP_DURATION, controller, generator)
+                        .getTotal()
+                        .seconds();
+            }
             ResourceUsage previous = usage;
             usage = ResourceUsage.measure(run, generator);
             boolean isCompiling = usage.subtract(previous).getCompilerShare() > MAX_COMPILER_SHARE;
@@ -121,6 +127,7 @@ final class PeakSearch {
         LoadGenerator generator = run.createGenerator(createEvenTraffic(run), Long.MAX_VALUE);
         try (generator) {
             for (int saturatedStepCount = 0; saturatedStepCount < SATURATED_STEP_COUNT; ) {
+                run.limitAllButCompilers();
                 generator.setOrdinaryRate(2 * bestRate);
                 double acceptedRate = observeAcceptedRate(run, "ramp", generator);
                 saturatedStepCount += acceptedRate < 1.2 * bestRate ? 1 : 0;
@@ -148,7 +155,7 @@ final class PeakSearch {
             double maxRate = WARM_UP_RATE_PER_NODE * run.listNodeIds().size();
             double rate = Math.min(maxRate, run.getModerateRate());
             for (int second = 1; second <= run.options.warmUp.toSeconds(); second++) {
-                if (second == run.options.warmUp.toSeconds() / 2) {
+                if (second >= UNLIMITED_WARM_UP_SHARE * run.options.warmUp.toSeconds()) {
                     run.limitAllButCompilers();
                 }
                 generator.setOrdinaryRate(rate);

@@ -5,6 +5,7 @@ import io.stageflow.bench.load.LoadStatistics;
 import io.stageflow.bench.report.Report;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
@@ -53,8 +54,12 @@ public enum Scenario {
                 .contains(this);
     }
 
-    /** Applies the load and the faults, and then checks the whole history. */
-    public Report runScenario(BenchRun run) throws IOException, InterruptedException {
+    /** Whether the scenario can share one cluster and one pair of peaks with others. */
+    public boolean sharesPeaks() {
+        return Set.of(SURGE, STORM, FLOOD, STRAGGLERS, BAD_DAY, CARABAO_DAY).contains(this);
+    }
+
+    private void applyLoadAndFaults(BenchRun run) throws IOException, InterruptedException {
         Duration duration = Objects.requireNonNullElse(run.options.duration, defaultDuration);
         // The other scenarios limit the CPU after their warm-up.
         if (Set.of(DEMO, LOAD, FAULTS, ROUND_TRIP, SWEEP, KILL_ALL, KILL_ONE).contains(this)) {
@@ -79,7 +84,24 @@ public enum Scenario {
             case KILL_ALL -> DeliveryScenarios.runKillAll(run, duration);
             case KILL_ONE -> DeliveryScenarios.runKillOne(run, duration);
         }
+    }
+
+    /** Applies the load and the faults of {@code scenarios} in turn, and then checks the whole history. */
+    public static Report runScenarios(List<Scenario> scenarios, BenchRun run) throws IOException, InterruptedException {
+        for (Scenario scenario : scenarios) {
+            scenario.applyLoadAndFaults(run);
+        }
+        if (scenarios.getLast() != REPAIR) { // It ends with a node less.
+            PeakScenario.measureSecondPeak(run);
+        }
+        for (BenchRun.Activity measurement : run.finalMeasurements) {
+            measurement.run();
+        }
         run.finishReport();
+        return scenarios.getLast().checkHistory(run);
+    }
+
+    private Report checkHistory(BenchRun run) throws IOException, InterruptedException {
         run.removeCpuLimits();
         // In `load`, a fault from elsewhere may have destroyed nodes.
         run.monitor.waitUntilZero(

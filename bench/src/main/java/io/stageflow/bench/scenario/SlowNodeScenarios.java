@@ -51,7 +51,6 @@ final class SlowNodeScenarios {
             generator.setOrdinaryRate(peak.messagesPerSecond() / 2);
             OverloadScenarios.observeRecovery(run, generator);
         }
-        PeakScenario.measureSecondPeak(run, peak);
     }
 
     static void runBadDay(BenchRun run, Duration duration) throws IOException, InterruptedException {
@@ -70,8 +69,7 @@ final class SlowNodeScenarios {
             generator.setRate(peak.messagesPerSecond() / 2);
             OverloadScenarios.observeRecovery(run, generator);
         }
-        PeakScenario.measureSecondPeak(run, peak);
-        reportGoodputPerCore(run, phase, peak);
+        run.finalMeasurements.add(() -> reportGoodputPerCore(run, phase, peak));
     }
 
     /** Charges the index backlog and the postponed mailbox writes at the CPU cost of completing them. */
@@ -133,7 +131,7 @@ final class SlowNodeScenarios {
             nodeIds.addAll(0, run.monitor.fetchFirstCopyset().subList(0, sharedCount));
         }
         List<Integer> slowNodeIds = nodeIds.stream().distinct().limit(slowCount).toList();
-        run.report.figures().put("slow_node_ids", slowNodeIds);
+        run.report.figures().put(run.createUniqueName("slow_node_ids"), slowNodeIds);
         System.out.println("slow_node_ids " + slowNodeIds);
         return slowNodeIds;
     }

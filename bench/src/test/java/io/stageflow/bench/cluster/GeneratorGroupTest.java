@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -16,19 +18,21 @@ import org.junit.jupiter.api.Test;
 class GeneratorGroupTest {
     @Test
     void everyMemberGetsTheSum() throws Exception {
-        InetSocketAddress address;
-        try (ServerSocket socket = new ServerSocket(0)) {
-            address = new InetSocketAddress(InetAddress.getLoopbackAddress(), socket.getLocalPort());
+        Set<InetSocketAddress> addresses = new HashSet<>();
+        while (addresses.size() < 10) {
+            try (ServerSocket socket = new ServerSocket(0)) {
+                addresses.add(new InetSocketAddress(InetAddress.getLoopbackAddress(), socket.getLocalPort()));
+            }
         }
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-            List<Future<Double>> sums = threads.invokeAll(IntStream.range(0, 3)
+            List<Future<Double>> sums = threads.invokeAll(IntStream.range(0, addresses.size())
                     .<Callable<Double>>mapToObj(index -> () -> {
-                        try (GeneratorGroup group = new GeneratorGroup(address, index, 3)) {
+                        try (GeneratorGroup group = new GeneratorGroup(List.copyOf(addresses), index)) {
                             return group.reduceNumbers(Math.pow(10, index), Double::sum);
                         }
                     })
                     .toList());
-            assertThat(sums).extracting(Future::resultNow).containsExactly(111.0, 111.0, 111.0);
+            assertThat(sums).extracting(Future::resultNow).hasSize(10).containsOnly(1_111_111_111.0);
         }
     }
 }
