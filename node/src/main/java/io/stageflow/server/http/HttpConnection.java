@@ -22,6 +22,8 @@ import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.LoggerFactory;
 
 /** Answers the requests of one connection in their order. Owned by the channel's event loop. */
@@ -30,11 +32,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
 
     private static final int MAX_PENDING_RESPONSE_COUNT = 256;
 
+    /** The requests that arrive this soon after a refusal share one read and one write. journal/kafka-comparison.md. */
+    private static final int REFUSAL_PAUSE_MILLIS = 100;
+
     private final HttpListener listener;
     private final Map<String, HttpFrontEnd.SessionRoute> routes;
     private final HttpFrontEnd.Sessions sessions = new HttpFrontEnd.Sessions();
     private final Queue<PendingResponse> pendingResponses = new ArrayDeque<>();
     private boolean isClosing;
+    private boolean isPaused;
 
     HttpConnection(HttpListener listener, Map<String, HttpFrontEnd.SessionRoute> routes) {
         this.listener = listener;
@@ -103,12 +109,26 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     private void addResponse(ChannelHandlerContext context, CompletableFuture<Response> future, boolean keepsAlive) {
         isClosing |= !keepsAlive;
         pendingResponses.add(new PendingResponse(future, keepsAlive));
+        if (!isPaused
+                && future.state() == Future.State.SUCCESS
+                && future.resultNow().statusCode() == 429) {
+            pauseReading(context);
+        }
         updateAutoRead(context);
         if (future.isDone()) {
             writeResponses(context);
         } else {
             future.whenCompleteAsync((_, _) -> writeResponses(context), context.executor());
         }
+    }
+
+    private void pauseReading(ChannelHandlerContext context) {
+        isPaused = true;
+        Runnable resumeReading = () -> {
+            isPaused = false;
+            updateAutoRead(context);
+        };
+        context.executor().schedule(resumeReading, REFUSAL_PAUSE_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     private void writeResponses(ChannelHandlerContext context) {
@@ -132,7 +152,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     private void updateAutoRead(ChannelHandlerContext context) {
         context.channel()
                 .config()
-                .setAutoRead(context.channel().isWritable() && pendingResponses.size() < MAX_PENDING_RESPONSE_COUNT);
+                .setAutoRead(!isPaused
+                        && context.channel().isWritable()
+                        && pendingResponses.size() < MAX_PENDING_RESPONSE_COUNT);
     }
 
     private static DefaultFullHttpResponse encodeResponse(Response response, boolean keepsAlive) {

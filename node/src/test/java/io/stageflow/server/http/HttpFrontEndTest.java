@@ -32,6 +32,7 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -135,6 +136,19 @@ class HttpFrontEndTest {
         assertThat(exchangeText(formatPost("1"))).startsWith("HTTP/1.1 429").contains("KEY_FLOODED");
         assertThat(runtime.listRequests()).isEmpty();
         assertThat(runtime.getSource().getOpenUploadCount()).isZero();
+    }
+
+    @Test
+    void pausesReadingBrieflyAfterARefusal() {
+        channel.freezeTime();
+        exchangeText(formatPost("1"));
+        assertThat(channel.config().isAutoRead()).isTrue();
+        runtime.getSource().setLoad(1);
+        assertThat(exchangeText(formatPost("1"))).startsWith("HTTP/1.1 429");
+        assertThat(channel.config().isAutoRead()).isFalse();
+        channel.advanceTimeBy(100, TimeUnit.MILLISECONDS);
+        channel.runPendingTasks();
+        assertThat(channel.config().isAutoRead()).isTrue();
     }
 
     @Test
