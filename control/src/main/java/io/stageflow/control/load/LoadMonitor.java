@@ -13,13 +13,15 @@ public final class LoadMonitor {
     /** The interval between samples of the CPU utilization. The kernel counts each thread's time in steps of 10 ms. */
     public static final long CPU_SAMPLE_NANOS = 2_000_000_000L;
 
+    private static final int STARVATION_HOLD_TICKS = (int) (STARVATION_HOLD_NANOS / LOAD_TICK_NANOS);
+
+    private final Hysteresis starvedFlag = new Hysteresis(1, STARVATION_HOLD_TICKS, STARVATION_HOLD_TICKS);
     private final AtomicLong frontEndDelayNanos = new AtomicLong();
     private volatile NodeLoad load = NodeLoad.IDLE;
     private long logDelayNanos;
     private double cpuUtilization;
     private double availableCores = Double.POSITIVE_INFINITY;
     private double sustainedDelayNanos;
-    private long starvationNanosLeft;
 
     /** Thread-safe. */
     public NodeLoad getLoad() {
@@ -63,7 +65,7 @@ public final class LoadMonitor {
         boolean isStarved = load.isStarved()
                 ? Math.min(sustainedDelayNanos, (double) timerDelayNanos) > STARVATION_DELAY_NANOS / 2.0
                 : sustainedDelayNanos > STARVATION_DELAY_NANOS && inFlightCount <= 2 * MIN_WINDOW_SIZE;
-        starvationNanosLeft = isStarved ? STARVATION_HOLD_NANOS : Math.max(0, starvationNanosLeft - LOAD_TICK_NANOS);
+        starvedFlag.recordTick(isStarved, 1);
         NodeLoad previous = load;
         load = new NodeLoad(
                 addSample(
@@ -74,7 +76,7 @@ public final class LoadMonitor {
                 backlogAgeNanos,
                 memoryShare,
                 cpuUtilization,
-                starvationNanosLeft > 0);
+                starvedFlag.isSet());
         return load;
     }
 

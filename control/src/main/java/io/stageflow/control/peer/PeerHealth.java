@@ -9,6 +9,7 @@ import static io.stageflow.control.ControlSettings.SLOW_DELAY_FACTOR;
 import static io.stageflow.control.ControlSettings.STARVATION_DELAY_NANOS;
 import static io.stageflow.control.ControlSettings.UNRESPONSIVE_LATENCY_NANOS;
 
+import io.stageflow.control.load.Hysteresis;
 import io.stageflow.control.load.NodeLoad;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -36,8 +37,10 @@ public final class PeerHealth {
     private final LongSupplier clock;
     private final Map<Resource, Map<Integer, LatencyEstimate>> estimates = new EnumMap<>(Resource.class);
     private final Map<Integer, HealthReport> partnerReports = new HashMap<>();
-    private final Hysteresis busyFlag = new Hysteresis(CONDITION_HOLD_TICKS << MAX_HOLD_DOUBLING_COUNT);
-    private final Hysteresis slowFlag = new Hysteresis(CONDITION_HOLD_TICKS);
+    private final Hysteresis busyFlag = new Hysteresis(
+            CONDITION_ONSET_TICKS, CONDITION_HOLD_TICKS, CONDITION_HOLD_TICKS << MAX_HOLD_DOUBLING_COUNT);
+    private final Hysteresis slowFlag =
+            new Hysteresis(CONDITION_ONSET_TICKS, CONDITION_HOLD_TICKS, CONDITION_HOLD_TICKS);
     private BooleanSupplier isOverloaded = () -> false;
     private HealthReport localReport = HealthReport.UNKNOWN;
     /** The reports of the live partners. A node that has lost them all still compares itself with the last ones. */
