@@ -3,7 +3,6 @@ package io.stageflow.simulation;
 import io.stageflow.cluster.io.Disk;
 import io.stageflow.cluster.io.KeyValueStore;
 import io.stageflow.cluster.io.Mechanism;
-import io.stageflow.cluster.io.MemoryShare;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.io.Transport;
 import io.stageflow.cluster.io.WriteBackStore;
@@ -69,9 +68,9 @@ public final class SimulatedProcess implements NodeEnvironment, EventLoop {
         this.simulation = machine.simulation;
         this.random = simulation.getRandom().split();
         this.nanoTimeOrigin = random.nextLong(-1L << 50, 1L << 50);
-        this.store = new WriteBackStore(machine.getKeyValueStore(), MemoryShare.STORE_CACHE.getBytes(this));
         this.sharedCores = machine.sharesCores ? new SharedCores(simulation, this, machine.coreCount) : null;
         executors.add(new SimulatedExecutor(simulation, this, machine.coreCount, () -> 0, () -> isPaused));
+        this.store = WriteBackStore.create(machine.getKeyValueStore(), this);
     }
 
     /**

@@ -6,7 +6,7 @@ import java.util.List;
  * A deterministic state machine per key, replicated on three nodes. Each item is applied exactly once to each of its
  * keys, in the order of its {@link SourceSession}.
  *
- * <p>The methods run on the node's event loop: each call does a bounded amount of work (about 1 ms), and its result
+ * <p>The methods may run on the node's event loop: each call does a bounded amount of work (about 1 ms), and its result
  * depends on its arguments alone. A call that throws changes nothing. Its item is kept for an operator to retry, and
  * later items of the key proceed; its command or query fails with {@link StageFailureException}.
  */
@@ -22,6 +22,14 @@ public interface KeyedStage<I> {
     /** Answers a query of {@link KeyedClient#runQuery}. */
     default byte[] runQuery(KeyedView state, byte[] query) {
         return CallEncoding.runCall(listCalls(), state, query, false);
+    }
+
+    /**
+     * Whether calls may overlap, which is safe unless the stage or its codec changes its own fields. A node with
+     * several cores then runs its partitions in parallel, outside the event loop.
+     */
+    default boolean isThreadSafe() {
+        return false;
     }
 
     /** Returns the typed calls that {@link #applyCommand} and {@link #runQuery} serve, unless they are overridden. */

@@ -10,7 +10,7 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Buffers writes over a reader. Reads merge both, and only the last write of a key reaches the store. */
-public final class OverlayTransaction implements KeyValueTransaction {
+public class OverlayTransaction implements KeyValueTransaction {
     private static final Comparator<byte[]> KEY_ORDER = Arrays::compareUnsigned;
 
     private final KeyValueReader base;

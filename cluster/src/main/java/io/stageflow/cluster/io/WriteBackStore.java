@@ -1,15 +1,20 @@
 package io.stageflow.cluster.io;
 
 import io.stageflow.core.graph.OverlayTransaction;
+import io.stageflow.core.scheduler.Priority;
+import io.stageflow.core.scheduler.TaskExecutor;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenCustomHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,9 +24,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>All dirty entries go to the target in one batch, so a crash still leaves a prefix of the batches. A read never
  * writes, so it works on a full disk. Callers do not modify the arrays that they pass or receive.
+ *
+ * <p>A write-back blocks no read. With several cores it has its own thread, and blocks a write only when half of the
+ * memory is dirty.
  */
 public final class WriteBackStore implements KeyValueStore {
-    /** The event loop writes this much back in about a millisecond. */
+    /** This much is written back in about a millisecond. */
     private static final int MAX_DIRTY_BYTES = 256 * 1024;
 
     private static final int ENTRY_OVERHEAD_BYTES = 64;
@@ -30,22 +38,57 @@ public final class WriteBackStore implements KeyValueStore {
     private final long maxDirtyBytes;
     private final long memoryBytes;
 
+    private final @Nullable Executor writeBackExecutor;
+
+    /** Orders the writes to the target. It is taken before the monitor, never inside it. */
+    private final Object writeBackLock = new Object();
+
     /** A null value is a deletion. */
-    private final NavigableMap<byte[], byte @Nullable []> dirtyEntries = new TreeMap<>(Arrays::compareUnsigned);
+    private NavigableMap<byte[], byte @Nullable []> dirtyEntries = new TreeMap<>(Arrays::compareUnsigned);
+
+    /** The entries of the running write-back, which are older than {@link #dirtyEntries}. */
+    private NavigableMap<byte[], byte @Nullable []> outgoingEntries = new TreeMap<>(Arrays::compareUnsigned);
 
     /** The current values of the keys that were read, least recently used first. A null value is an absent key. */
     private final Object2ObjectLinkedOpenCustomHashMap<byte[], Mutation> cachedEntries =
             new Object2ObjectLinkedOpenCustomHashMap<>(ByteArrays.HASH_STRATEGY);
 
     private final ScanCache scanCache = new ScanCache();
+    private boolean isWriteBackScheduled;
+
+    /** Includes {@link #outgoingEntries}. */
     private long dirtyBytes;
+
     private long cachedBytes;
     private long changeCount;
 
     public WriteBackStore(KeyValueStore target, long memoryBytes) {
+        this(target, memoryBytes, null);
+    }
+
+    WriteBackStore(KeyValueStore target, long memoryBytes, @Nullable Executor writeBackExecutor) {
         this.target = target;
+        this.writeBackExecutor = writeBackExecutor;
         this.maxDirtyBytes = Math.min(MAX_DIRTY_BYTES, memoryBytes / 2);
         this.memoryBytes = memoryBytes;
+    }
+
+    /** Creates the store of a node. */
+    public static WriteBackStore create(KeyValueStore target, NodeEnvironment environment) {
+        long memoryBytes = MemoryShare.STORE_CACHE.getBytes(environment);
+        if (environment.getWorkers().getThreadCount() == 1) {
+            return new WriteBackStore(target, memoryBytes);
+        }
+        TaskExecutor writer = environment.createBlockingExecutor("store-write", 1);
+        // After an I/O error the entries stay dirty, and probeWrite reports the cause.
+        return new WriteBackStore(
+                target,
+                memoryBytes,
+                task -> Futures.handleResult(
+                        environment,
+                        writer.submit(Priority.ACCEPTED, Executors.callable(task, true)),
+                        _ -> {},
+                        _ -> {}));
     }
 
     @Override
@@ -58,6 +101,9 @@ public final class WriteBackStore implements KeyValueStore {
             }
             if (dirtyEntries.containsKey(entryKey)) {
                 return dirtyEntries.get(entryKey);
+            }
+            if (outgoingEntries.containsKey(entryKey)) {
+                return outgoingEntries.get(entryKey);
             }
             Mutation scanned = scanCache.findEntry(entryKey);
             if (scanned != null) {
@@ -116,17 +162,44 @@ public final class WriteBackStore implements KeyValueStore {
             target.scan(startKey, endKey, visitor);
             return;
         }
-        try (Snapshot snapshot = openOverlay(dirtyEntries.subMap(startKey, endKey))) {
+        try (Snapshot snapshot = openOverlay(entries -> entries.subMap(startKey, endKey))) {
             snapshot.scan(startKey, endKey, visitor);
         }
     }
 
     @Override
-    public synchronized void write(List<Mutation> batch) {
+    public void write(List<Mutation> batch) {
         // Before the batch, so that a failed call has applied none of it.
-        if (dirtyBytes >= maxDirtyBytes && (dirtyBytes >= memoryBytes || target.probeWrite() != WriteStatus.STALLED)) {
+        long sizeBytes = getDirtyBytes();
+        if (sizeBytes >= (writeBackExecutor == null ? maxDirtyBytes : memoryBytes / 2)
+                && (sizeBytes >= memoryBytes || target.probeWrite() != WriteStatus.STALLED)) {
             writeBack();
         }
+        addDirtyEntries(batch);
+        scheduleWriteBack();
+    }
+
+    private synchronized long getDirtyBytes() {
+        return dirtyBytes;
+    }
+
+    private synchronized void scheduleWriteBack() {
+        if (writeBackExecutor != null && !isWriteBackScheduled && dirtyBytes >= maxDirtyBytes) {
+            isWriteBackScheduled = true;
+            writeBackExecutor.execute(() -> {
+                try {
+                    writeBack();
+                } finally {
+                    synchronized (this) {
+                        isWriteBackScheduled = false;
+                    }
+                }
+                scheduleWriteBack();
+            });
+        }
+    }
+
+    private synchronized void addDirtyEntries(List<Mutation> batch) {
         changeCount++;
         for (Mutation mutation : batch) {
             dirtyEntries.put(mutation.key(), mutation.value());
@@ -140,18 +213,22 @@ public final class WriteBackStore implements KeyValueStore {
     }
 
     @Override
-    public synchronized void deleteRange(byte[] startKey, byte[] endKey) {
-        writeBack();
-        changeCount++;
-        cachedEntries.clear();
-        cachedBytes = 0;
-        scanCache.evictRanges(0);
-        target.deleteRange(startKey, endKey);
+    public void deleteRange(byte[] startKey, byte[] endKey) {
+        synchronized (writeBackLock) {
+            synchronized (this) {
+                writeBack();
+                changeCount++;
+                cachedEntries.clear();
+                cachedBytes = 0;
+                scanCache.evictRanges(0);
+                target.deleteRange(startKey, endKey);
+            }
+        }
     }
 
     @Override
     public Snapshot openSnapshot() {
-        return openOverlay(dirtyEntries);
+        return openOverlay(entries -> entries);
     }
 
     @Override
@@ -186,20 +263,22 @@ public final class WriteBackStore implements KeyValueStore {
     }
 
     private synchronized boolean isDirty(byte[] startKey, byte[] endKey) {
-        byte[] dirtyKey = dirtyEntries.ceilingKey(startKey);
-        return dirtyKey != null && Arrays.compareUnsigned(dirtyKey, endKey) < 0;
+        return !dirtyEntries.subMap(startKey, endKey).isEmpty()
+                || !outgoingEntries.subMap(startKey, endKey).isEmpty();
     }
 
-    private synchronized Snapshot openOverlay(Map<byte[], byte @Nullable []> entries) {
+    private synchronized Snapshot openOverlay(UnaryOperator<SortedMap<byte[], byte @Nullable []>> selectRange) {
         Snapshot base = target.openSnapshot();
         OverlayTransaction overlay = new OverlayTransaction(base);
-        entries.forEach((key, value) -> {
-            if (value == null) {
-                overlay.delete(key);
-            } else {
-                overlay.put(key, value);
-            }
-        });
+        for (SortedMap<byte[], byte @Nullable []> entries : List.of(outgoingEntries, dirtyEntries)) {
+            selectRange.apply(entries).forEach((key, value) -> {
+                if (value == null) {
+                    overlay.delete(key);
+                } else {
+                    overlay.put(key, value);
+                }
+            });
+        }
         return new Snapshot() {
             @Override
             public byte @Nullable [] get(byte[] entryKey) {
@@ -218,14 +297,38 @@ public final class WriteBackStore implements KeyValueStore {
         };
     }
 
-    private synchronized void writeBack() {
-        if (!dirtyEntries.isEmpty()) {
-            List<Mutation> batch = new ArrayList<>(dirtyEntries.size());
-            dirtyEntries.forEach((key, value) -> batch.add(new Mutation(key, value)));
-            target.write(batch);
-            dirtyEntries.clear();
-            dirtyBytes = 0;
+    private void writeBack() {
+        synchronized (writeBackLock) {
+            long sizeBytes = swapDirtyAndOutgoingEntries();
+            List<Mutation> batch = new ArrayList<>(outgoingEntries.size());
+            outgoingEntries.forEach((key, value) -> batch.add(new Mutation(key, value)));
+            try {
+                if (!batch.isEmpty()) {
+                    target.write(batch);
+                }
+            } catch (RuntimeException | Error failure) {
+                restoreOutgoingEntries();
+                throw failure;
+            }
+            synchronized (this) {
+                outgoingEntries.clear();
+                dirtyBytes -= sizeBytes;
+            }
         }
+    }
+
+    /** Returns the size of both in bytes. */
+    private synchronized long swapDirtyAndOutgoingEntries() {
+        NavigableMap<byte[], byte @Nullable []> entries = dirtyEntries;
+        dirtyEntries = outgoingEntries;
+        outgoingEntries = entries;
+        return dirtyBytes;
+    }
+
+    private synchronized void restoreOutgoingEntries() {
+        outgoingEntries.putAll(dirtyEntries);
+        dirtyEntries.clear();
+        swapDirtyAndOutgoingEntries();
     }
 
     static long computeSizeBytes(Mutation entry) {

@@ -36,8 +36,8 @@ import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 
 /**
- * Applies the items that keep their key to its keyed stages, and adds the others to the outbox. Owned by the event
- * loop.
+ * Applies the items that keep their key to its keyed stages, and adds the others to the outbox. As thread-safe as the
+ * stages; the listeners run on the event loop.
  *
  * <p>Nothing here reads the graph's edges, so replicas with different edges still agree (I14).
  */
@@ -48,7 +48,6 @@ final class ItemApplier {
     private final Map<String, StageCalls<?>> stages = new HashMap<>();
     private final StageVersions versions;
     private final ToIntFunction<String> partitioner;
-    private long forwardedCount;
 
     ItemApplier(Graph<?> graph, StageVersions versions, ToIntFunction<String> partitioner, Metrics metrics) {
         this.versions = versions;
@@ -205,7 +204,7 @@ final class ItemApplier {
         String stageName = pending.getItem().getPosition().getVertexName();
         StageTransaction.KeyState state =
                 transaction.openState(stageName, pending.getItem().getKey());
-        String exceptionClass = getStage(stageName).applyItem(transaction.invoker, state, pending);
+        String exceptionClass = getStage(stageName).applyItem(transaction, state, pending);
         if (exceptionClass != null) {
             return Optional.of(FailedItemTable.addItem(transaction.partition, pending, exceptionClass));
         }
@@ -215,7 +214,8 @@ final class ItemApplier {
 
     private void commitCall(StageTransaction transaction, StageTransaction.KeyState state, ItemLineage lineage) {
         state.commitChanges();
-        changeListener.accept(state.getKey());
+        String key = state.getKey();
+        transaction.partition.addEffect(() -> changeListener.accept(key));
         ItemLineage nextLineage = lineage;
         if (state.result != null && !lineage.getResultToken().isEmpty()) {
             passResult(transaction, state.getKey(), state.result, lineage);
@@ -259,7 +259,7 @@ final class ItemApplier {
                 key,
                 tracking,
                 PartitionLayout.decodeMessageId(lineage).toString());
-        long earlierForwardedCount = forwardedCount;
+        int earlierForwardedCount = transaction.forwardedCount;
         applyItems(
                 transaction,
                 key,
@@ -271,7 +271,7 @@ final class ItemApplier {
                                 .setResultToken(tracking.getToken())
                                 .build()
                         : lineage);
-        if (tracking.getAwaitsResult() && forwardedCount != earlierForwardedCount) {
+        if (tracking.getAwaitsResult() && transaction.forwardedCount != earlierForwardedCount) {
             OutcomeTable.updateOutcome(
                     transaction.partition, key, tracking.getToken(), outcome -> outcome.setHasForwardedItems(true));
         }
@@ -280,8 +280,9 @@ final class ItemApplier {
     private void addToOutbox(StageTransaction transaction, PendingItem pending) {
         int targetPartitionId = partitioner.applyAsInt(pending.getItem().getKey());
         OutboxTable.addItem(transaction.partition, pending, targetPartitionId);
-        forwardedCount++;
-        outboxListener.onItemAdded(transaction.partitionId, pending.getItem().getPosition(), targetPartitionId);
+        transaction.forwardedCount++;
+        transaction.partition.addEffect(() -> outboxListener.onItemAdded(
+                transaction.partitionId, pending.getItem().getPosition(), targetPartitionId));
     }
 
     private StageCalls<?> getStage(String stageName) {

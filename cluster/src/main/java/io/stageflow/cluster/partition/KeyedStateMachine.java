@@ -27,6 +27,7 @@ import io.stageflow.cluster.keyed.proto.Restore;
 import io.stageflow.cluster.keyed.proto.StreamDeliveries;
 import io.stageflow.cluster.keyed.proto.StreamKey;
 import io.stageflow.cluster.raft.GroupStateMachine;
+import io.stageflow.cluster.raft.GroupTransaction;
 import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.Graph;
 import io.stageflow.core.graph.KeyValueReader;
@@ -43,19 +44,25 @@ import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 
-/** Runs the keyed stages in a partition, and makes every operation idempotent. Owned by the event loop. */
+/**
+ * Runs the keyed stages in a partition, and makes every operation idempotent. Its counters and listeners are owned by
+ * the event loop.
+ */
 public final class KeyedStateMachine implements GroupStateMachine {
     private static final byte[] NO_RESULT = {};
 
     final StageVersions versions;
 
     private final ItemApplier applier;
+    private final boolean isThreadSafe;
     private long duplicateCount;
     private volatile long copyEpochMicros;
 
     /** {@code partitioner} maps a key to its partition. */
     public KeyedStateMachine(Graph<?> graph, ToIntFunction<String> partitioner, Metrics metrics) {
         this.versions = new StageVersions(graph);
+        this.isThreadSafe =
+                graph.keyedVertices().stream().allMatch(vertex -> vertex.stage().isThreadSafe());
         this.applier = new ItemApplier(graph, versions, partitioner, metrics);
         metrics.registerCounter(
                 "keyed_duplicate_items", "Repeated deliveries that the replicas on this node ignored", () ->
@@ -67,7 +74,7 @@ public final class KeyedStateMachine implements GroupStateMachine {
     }
 
     /**
-     * Sets the receiver of the keys that an operation may have changed. It is called before the operation is written.
+     * Sets the receiver of the keys that an operation may have changed. It is called after the operation is written.
      */
     void setChangeListener(Consumer<String> changeListener) {
         applier.changeListener = changeListener;
@@ -122,7 +129,12 @@ public final class KeyedStateMachine implements GroupStateMachine {
     }
 
     @Override
-    public byte[] applyOperation(int groupId, KeyValueTransaction state, byte[] encodedOperation) {
+    public boolean isThreadSafe() {
+        return isThreadSafe;
+    }
+
+    @Override
+    public byte[] applyOperation(int groupId, GroupTransaction state, byte[] encodedOperation) {
         PartitionOperation operation = Codec.decodeTrusted(PartitionOperation::parseFrom, encodedOperation);
         if (operation.hasRestore()) {
             applyRestore(groupId, state, operation.getRestore());
@@ -205,7 +217,7 @@ public final class KeyedStateMachine implements GroupStateMachine {
         writeNumber(state, PartitionLayout.REPLAY_ID_KEY, generation);
     }
 
-    private StageTransaction openTransaction(int groupId, KeyValueTransaction state) {
+    private StageTransaction openTransaction(int groupId, GroupTransaction state) {
         return new StageTransaction(groupId, state, versions.requireApplicableVersion(groupId, state));
     }
 
@@ -234,7 +246,7 @@ public final class KeyedStateMachine implements GroupStateMachine {
         return NO_RESULT;
     }
 
-    private byte[] applyBatches(int groupId, KeyValueTransaction state, MergedBatches merged) {
+    private byte[] applyBatches(int groupId, GroupTransaction state, MergedBatches merged) {
         long replayId = getReplayId(state);
         StageTransaction transaction = openTransaction(groupId, state);
         BatchOutcomes.Builder outcomes = BatchOutcomes.newBuilder();
@@ -249,7 +261,7 @@ public final class KeyedStateMachine implements GroupStateMachine {
         return outcomes.build().toByteArray();
     }
 
-    private BatchOutcome applyBatch(KeyValueTransaction state, StageTransaction transaction, DeliveryBatch batch) {
+    private BatchOutcome applyBatch(GroupTransaction state, StageTransaction transaction, DeliveryBatch batch) {
         boolean hasDuplicates = false;
         Map<StreamKey, SequenceSet> appliedByStream = new LinkedHashMap<>();
         Function<StreamKey, SequenceSet> loader = stream -> readAppliedSequences(state, stream);
@@ -267,7 +279,7 @@ public final class KeyedStateMachine implements GroupStateMachine {
             }
             for (DeliveryRecord record : deliveries.getRecordsList()) {
                 if (applied.contains(record.getSequence())) {
-                    duplicateCount++;
+                    state.addEffect(() -> duplicateCount++);
                     hasDuplicates = true;
                 } else {
                     if (batch.getWereFinished()) {
@@ -291,7 +303,8 @@ public final class KeyedStateMachine implements GroupStateMachine {
         });
         if (batch.hasForwarded()) {
             List<ForwardedRecord> records = OutboxTable.takeNewRecords(state, batch.getForwarded());
-            duplicateCount += batch.getForwarded().getRecordsCount() - records.size();
+            int repeatedCount = batch.getForwarded().getRecordsCount() - records.size();
+            state.addEffect(() -> duplicateCount += repeatedCount);
             records.forEach(record -> applier.applyItems(
                     transaction, record.getKey(), record.getItems(), record.getBodyReference(), record.getLineage()));
         }
@@ -299,7 +312,7 @@ public final class KeyedStateMachine implements GroupStateMachine {
         return hasDuplicates ? BatchOutcome.BATCH_APPLIED_WITH_DUPLICATES : BatchOutcome.BATCH_APPLIED;
     }
 
-    private byte[] discardItems(int groupId, KeyValueTransaction state, ItemIds ids) {
+    private byte[] discardItems(int groupId, GroupTransaction state, ItemIds ids) {
         StageTransaction transaction = openTransaction(groupId, state);
         FailedItemTable.removeItems(state, ids)
                 .forEach(item -> transaction.addRelease(
@@ -307,7 +320,7 @@ public final class KeyedStateMachine implements GroupStateMachine {
         return NO_RESULT;
     }
 
-    private byte[] applyCommand(int groupId, KeyValueTransaction state, KeyedCommand command) {
+    private byte[] applyCommand(int groupId, GroupTransaction state, KeyedCommand command) {
         StreamKey stream = command.getStream();
         byte[] lowestPendingKey = createStreamKey(stream, PartitionLayout.LOWEST_PENDING_COMMAND);
         long lowestPendingId = readNumber(state, lowestPendingKey);

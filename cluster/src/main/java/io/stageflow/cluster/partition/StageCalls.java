@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Passes items, commands and queries to one keyed stage, and catches its exceptions. Owned by the event loop. */
+/** Passes items, commands and queries to one keyed stage, and catches its exceptions. As thread-safe as the stage. */
 final class StageCalls<I> {
     private static final int LOGGED_FRAME_COUNT = 6;
     private static final Logger LOGGER = LoggerFactory.getLogger(StageCalls.class);
@@ -35,8 +35,8 @@ final class StageCalls<I> {
 
     /** Returns null, or the class of the exception that the stage or its codec threw. */
     @Nullable
-    String applyItem(StageInvoker invoker, KeyedState state, PendingItem pending) {
-        Throwable failure = invoker.invokeStage(() -> vertex.stage()
+    String applyItem(StageTransaction transaction, KeyedState state, PendingItem pending) {
+        Throwable failure = transaction.invoker.invokeStage(() -> vertex.stage()
                 .applyItem(
                         state,
                         vertex.inputCodec().decode(pending.getItem().getValue().toByteArray()),
@@ -44,7 +44,7 @@ final class StageCalls<I> {
         if (failure != null) {
             return reportFailure("the item id=" + PartitionLayout.decodeMessageId(pending.getLineage()), failure);
         }
-        appliedCount++;
+        transaction.partition.addEffect(() -> appliedCount++);
         return null;
     }
 

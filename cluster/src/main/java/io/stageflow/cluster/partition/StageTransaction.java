@@ -7,10 +7,10 @@ import io.stageflow.cluster.keyed.proto.Release;
 import io.stageflow.cluster.keyed.proto.StageVersion;
 import io.stageflow.cluster.keyed.proto.StoredOutput;
 import io.stageflow.cluster.keyed.proto.StoredOutputs;
+import io.stageflow.cluster.raft.GroupTransaction;
 import io.stageflow.core.graph.BodyReference;
 import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.Graph;
-import io.stageflow.core.graph.KeyValueTransaction;
 import io.stageflow.core.graph.KeyedState;
 import io.stageflow.core.graph.OverlayTransaction;
 import java.util.ArrayList;
@@ -27,14 +27,17 @@ final class StageTransaction {
     final int partitionId;
     final GraphVersion version;
     final StageInvoker invoker;
-    final KeyValueTransaction partition;
+    final GroupTransaction partition;
+
+    /** The items that the operation has added to the outbox so far. */
+    int forwardedCount;
 
     private final StoredOutputs.Builder outputs = StoredOutputs.newBuilder();
 
     private final long replayCount;
     private long lastOutputSequence;
 
-    StageTransaction(int partitionId, KeyValueTransaction partition, GraphVersion version) {
+    StageTransaction(int partitionId, GroupTransaction partition, GraphVersion version) {
         this.partitionId = partitionId;
         this.partition = partition;
         this.invoker = new StageInvoker(partition);

@@ -11,9 +11,18 @@ import java.util.List;
  */
 public interface GroupStateMachine {
     /** Applies a committed operation on every member, and returns the result for the caller. */
-    byte[] applyOperation(int groupId, KeyValueTransaction state, byte[] operation);
+    byte[] applyOperation(int groupId, GroupTransaction state, byte[] operation);
 
     byte[] runQuery(int groupId, KeyValueReader state, byte[] query);
+
+    /**
+     * Whether {@link #applyOperation} and {@link #runQuery} may run on any thread, concurrently with all other calls.
+     * An operation may then be executed twice and stored once, so its only side effects are those of
+     * {@link GroupTransaction#addEffect}.
+     */
+    default boolean isThreadSafe() {
+        return false;
+    }
 
     /**
      * Called on every member, at one point of the log, when operations that were acknowledged before that point may be

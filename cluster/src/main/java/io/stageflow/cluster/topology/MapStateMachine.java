@@ -3,8 +3,8 @@ package io.stageflow.cluster.topology;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.stageflow.cluster.membership.proto.MapRecord;
 import io.stageflow.cluster.raft.GroupStateMachine;
+import io.stageflow.cluster.raft.GroupTransaction;
 import io.stageflow.core.graph.KeyValueReader;
-import io.stageflow.core.graph.KeyValueTransaction;
 import java.util.Objects;
 
 /**
@@ -18,7 +18,7 @@ public final class MapStateMachine implements GroupStateMachine {
     private static final byte[] MAP_KEY = {'m'};
 
     @Override
-    public byte[] applyOperation(int groupId, KeyValueTransaction state, byte[] operation) {
+    public byte[] applyOperation(int groupId, GroupTransaction state, byte[] operation) {
         byte[] storedMap = state.get(MAP_KEY);
         if (storedMap != null
                 && parseRecord(storedMap).getEpoch() >= parseRecord(operation).getEpoch()) {

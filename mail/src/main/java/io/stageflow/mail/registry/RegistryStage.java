@@ -30,6 +30,11 @@ public record RegistryStage<I>(KeyedStage<I> mailboxStage) implements KeyedStage
     }
 
     @Override
+    public boolean isThreadSafe() {
+        return true;
+    }
+
+    @Override
     public void applyItem(KeyedState state, I item, BodyReference body) {
         mailboxStage.applyItem(state, item, body);
     }

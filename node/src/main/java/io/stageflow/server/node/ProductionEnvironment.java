@@ -54,10 +54,10 @@ final class ProductionEnvironment implements NodeEnvironment {
     ProductionEnvironment(NodeSettings settings) throws IOException {
         this.settings = settings;
         // RocksDB's lock keeps a second process out of the data directory.
-        store = new WriteBackStore(
+        store = WriteBackStore.create(
                 RocksDbStore.open(
                         settings.dataDirectory().resolve(STORE_DIRECTORY_NAME), settings.memoryBudgetBytes() / 4),
-                MemoryShare.STORE_CACHE.getBytes(this));
+                this);
         disk = new FileDisk(settings.dataDirectory());
         disk.registerMetrics(metrics);
         Supplier<NodeCredentials> credentials = settings.credentials();

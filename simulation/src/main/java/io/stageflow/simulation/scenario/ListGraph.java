@@ -112,6 +112,11 @@ final class ListGraph implements StatelessStage<Integer, ListGraph.Item>, KeyedS
     }
 
     @Override
+    public boolean isThreadSafe() {
+        return true;
+    }
+
+    @Override
     public void applyItem(KeyedState state, Item item, BodyReference reference) {
         Operation operation = history.getOperation(item.operationId());
         Invariant.STAGE_OUTPUT_CORRECT.check(

@@ -11,9 +11,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Random faults under load. {@code -Draft.firstSeed=N -Draft.seedCount=M} runs other seeds. */
 class RaftFaultTest {
@@ -29,19 +29,28 @@ class RaftFaultTest {
     @ParameterizedTest(name = "seed={0}")
     @MethodSource("listSeeds")
     void keepsAcknowledgedOperationsAndLinearizability(long seed) {
-        runFaults(seed);
+        runFaults(seed, 1);
     }
 
-    @Test
-    void seedReproducesTheRun() {
-        assertThat(runFaults(1)).isEqualTo(runFaults(1));
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("listSeeds")
+    void keepsBothWhenOtherThreadsExecuteTheEntries(long seed) {
+        runFaults(seed, 4);
+    }
+
+    @ParameterizedTest(name = "coreCount={0}")
+    @ValueSource(ints = {1, 4})
+    void seedReproducesTheRun(int coreCount) {
+        assertThat(runFaults(1, coreCount)).isEqualTo(runFaults(1, coreCount));
     }
 
     /** In each round any node may crash, but only one loses durable data: that is the fault model. */
-    static long runFaults(long seed) {
+    static long runFaults(long seed, int coreCount) {
         // A small budget makes segments roll and lagging followers need state transfers.
-        RaftCluster cluster = new RaftCluster(
-                seed, CLUSTER_SIZE, machine -> machine.setMemoryBudgetBytes(seed % 2 == 0 ? 200_000 : 4_000_000));
+        RaftCluster cluster = new RaftCluster(seed, CLUSTER_SIZE, machine -> {
+            machine.setMemoryBudgetBytes(seed % 2 == 0 ? 200_000 : 4_000_000);
+            machine.setCoreCount(coreCount);
+        });
         SplittableRandom random = cluster.simulation.getRandom();
         List<SimulatedMachine<RaftCluster.Node>> machines = cluster.nodes.listMachines();
         List<SimulatedMachine.StorageImage> images = new ArrayList<>(

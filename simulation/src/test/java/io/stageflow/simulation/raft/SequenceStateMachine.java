@@ -1,6 +1,7 @@
 package io.stageflow.simulation.raft;
 
 import io.stageflow.cluster.raft.GroupStateMachine;
+import io.stageflow.cluster.raft.GroupTransaction;
 import io.stageflow.core.graph.KeyValueReader;
 import io.stageflow.core.graph.KeyValueTransaction;
 import java.nio.ByteBuffer;
@@ -36,7 +37,12 @@ final class SequenceStateMachine implements GroupStateMachine {
     }
 
     @Override
-    public byte[] applyOperation(int groupId, KeyValueTransaction state, byte[] operation) {
+    public boolean isThreadSafe() {
+        return true;
+    }
+
+    @Override
+    public byte[] applyOperation(int groupId, GroupTransaction state, byte[] operation) {
         onApply.run();
         long sequence = findSequence(state, decodeNumber(operation));
         if (sequence == 0) {

@@ -45,6 +45,7 @@ public final class GroupMember {
     private final MicroRaftScheduler scheduler;
     private final MicroRaftNode node;
     private final Elections elections;
+    private final ApplyQueue applyQueue;
     private @Nullable Leadership leadership;
     private @Nullable RuntimeException stopCause;
     private boolean isRunning;
@@ -57,6 +58,7 @@ public final class GroupMember {
         this.restriction = restriction;
         List<RaftEntry> entries = log.listUnappliedEntries();
         this.scheduler = new MicroRaftScheduler(context.environment.getEventLoop());
+        this.applyQueue = new ApplyQueue(context, state, step -> callGuarded(step::get));
         Callbacks callbacks = new Callbacks();
         this.node = new MicroRaftNode(RaftNode.newBuilder()
                 .setGroupId(groupId)
@@ -80,9 +82,13 @@ public final class GroupMember {
         elections.startTimeout(isPreferredLeader);
     }
 
-    /** Fails the pending requests. The member sends and stores nothing afterwards. */
+    /**
+     * Applies the committed entries and fails the other pending requests. The member sends and stores nothing
+     * afterwards.
+     */
     public void stop() {
         isRunning = false;
+        applyQueue.drainSteps();
         node.api.terminate().join();
     }
 
@@ -114,10 +120,8 @@ public final class GroupMember {
         RaftEntry content = RaftEntry.newBuilder()
                 .setOperation(UnsafeByteOperations.unsafeWrap(operation))
                 .build();
-        return node.api.<byte[]>replicate(new EntryContent(content)).handle((result, failure) -> {
-            leader.releaseCapacity(operation.length);
-            return unwrapResult(result, failure);
-        });
+        return awaitResult(node.api.replicate(new EntryContent(content)))
+                .whenComplete((_, _) -> leader.releaseCapacity(operation.length));
     }
 
     /** Completes with null if the caller should try again, here or at another leader. */
@@ -126,17 +130,26 @@ public final class GroupMember {
         if (leader == null || !node.canRunQuery()) {
             return CompletableFuture.completedFuture(null);
         }
-        CompletableFuture<Ordered<byte[]>> result =
-                node.api.query(query, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty());
+        CompletableFuture<byte @Nullable []> result =
+                awaitResult(node.api.query(query, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty()));
         leader.sendQueryChecks();
-        return result.handle(this::unwrapResult);
+        return result;
     }
 
-    private byte @Nullable [] unwrapResult(@Nullable Ordered<byte[]> result, @Nullable Throwable failure) {
+    /** MicroRaft's result is the future of the {@link ApplyQueue}, or null if this member has failed. */
+    private CompletableFuture<byte @Nullable []> awaitResult(
+            CompletableFuture<Ordered<CompletableFuture<byte @Nullable []>>> committed) {
+        return committed.handle(this::unwrapResult).thenCompose(applied -> applied);
+    }
+
+    private CompletableFuture<byte @Nullable []> unwrapResult(
+            @Nullable Ordered<CompletableFuture<byte @Nullable []>> result, @Nullable Throwable failure) {
         if (failure != null && !(failure instanceof RaftException && failure.getCause() == null)) {
             context.environment.halt(failure);
         }
-        return result == null ? null : result.getResult();
+        return result == null || result.getResult() == null
+                ? CompletableFuture.<byte @Nullable []>completedFuture(null)
+                : result.getResult();
     }
 
     public void handleMessage(int senderId, GroupMessage message) {
@@ -227,7 +240,8 @@ public final class GroupMember {
         if (message.hasAppendResult()) {
             boolean isLogShorter =
                     log.getLastIndex() + 1 < message.getAppendResult().getIndex();
-            message.getAppendResultBuilder().setRetryIndex((isLogShorter ? log.getLastIndex() : state.getIndex()) + 1);
+            message.getAppendResultBuilder()
+                    .setRetryIndex((isLogShorter ? log.getLastIndex() : node.getCommitIndex()) + 1);
         }
         log.runWhenDurable(() -> context.sendMessage(targetId, message.build()));
     }
@@ -270,13 +284,13 @@ public final class GroupMember {
         @Override
         public @Nullable Object runOperation(long index, Object operation) {
             return callGuarded(() -> operation instanceof byte[] query
-                    ? state.runQuery(query)
-                    : state.applyEntry(log.getCachedEntry(index)));
+                    ? applyQueue.addQuery(query)
+                    : applyQueue.addEntry(log.getCachedEntry(index)));
         }
 
         @Override
         public void onInternalCommit(long index) {
-            runGuarded(() -> state.applyEntry(log.getCachedEntry(index)));
+            var _ = callGuarded(() -> applyQueue.addEntry(log.getCachedEntry(index)));
         }
 
         @Override

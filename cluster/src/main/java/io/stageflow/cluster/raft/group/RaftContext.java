@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** What the replicas of one node share. Owned by the event loop. */
 public final class RaftContext {
@@ -42,6 +43,11 @@ public final class RaftContext {
     /** One thread for catch-up reads, state transfers and flushes of the store, in submission order. */
     public final TaskExecutor background;
 
+    public final FollowerBudget followerBudget = new FollowerBudget();
+
+    /** The threads of the {@link ApplyQueue}s, or null with one core. Their reads of the store may block. */
+    final @Nullable TaskExecutor stateMachineExecutor;
+
     private final Map<Integer, List<GroupMessage>> outbox = new LinkedHashMap<>();
     private final Map<Integer, FollowerLimits> followerLimits = new HashMap<>();
     private int outboxSizeBytes;
@@ -57,6 +63,9 @@ public final class RaftContext {
         this.leaderPlacement = new LeaderPlacement(membership);
         this.background = environment.createBlockingExecutor("raft-background", 1);
         this.highWaterMarks = new HighWaterMarks(environment, background);
+        int coreCount = environment.getWorkers().getThreadCount();
+        this.stateMachineExecutor =
+                coreCount > 1 ? environment.createBlockingExecutor("partition", coreCount / 2) : null;
     }
 
     /**

@@ -52,7 +52,7 @@ public final class MicroRaftGroups implements RaftGroups {
     private final StateSender stateSender;
     private final LeadershipBalancer balancer;
     private final MembersFlusher membersFlusher;
-    private final FollowerBudget followerBudget = new FollowerBudget();
+    private final FollowerBudget followerBudget;
     private final NavigableMap<Integer, Replica> replicas = new TreeMap<>();
     private List<Integer> partnerIds = List.of();
     private List<Integer> sourceGroupIds = List.of();
@@ -71,6 +71,7 @@ public final class MicroRaftGroups implements RaftGroups {
         this.router = new RequestRouter(context);
         this.stateSender = new StateSender(context);
         this.balancer = new LeadershipBalancer(context);
+        this.followerBudget = context.followerBudget;
         this.membersFlusher = new MembersFlusher(context);
         Metrics metrics = environment.getMetrics();
         for (ReplicaStatus.Phase phase : ReplicaStatus.Phase.values()) {

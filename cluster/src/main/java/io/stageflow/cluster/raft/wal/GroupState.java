@@ -3,6 +3,7 @@ package io.stageflow.cluster.raft.wal;
 import com.google.protobuf.ByteString;
 import io.stageflow.cluster.io.KeyValueStore;
 import io.stageflow.cluster.raft.GroupStateMachine;
+import io.stageflow.cluster.raft.GroupTransaction;
 import io.stageflow.cluster.raft.proto.AppliedState;
 import io.stageflow.cluster.raft.proto.LogPosition;
 import io.stageflow.cluster.raft.proto.RaftEntry;
@@ -37,6 +38,13 @@ public final class GroupState {
     public interface ChangeListener {
         void onEntryApplied(long index, OverlayTransaction writes);
     }
+
+    /** An executed entry whose writes are not stored yet. {@code mutations} holds them, and the new descriptor. */
+    public record PreparedEntry(
+            GroupTransaction transaction,
+            AppliedState applied,
+            List<KeyValueStore.Mutation> mutations,
+            byte[] result) {}
 
     public final List<ChangeListener> changeListeners = new ArrayList<>();
 
@@ -78,8 +86,13 @@ public final class GroupState {
         return new PrefixedReader(source, createPrefix(generation));
     }
 
-    public byte[] runQuery(byte[] query) {
-        return stateMachine.runQuery(groupId, reader, query);
+    public boolean isStateMachineThreadSafe() {
+        return stateMachine.isThreadSafe();
+    }
+
+    /** As thread-safe as the state machine. */
+    public byte[] runQuery(KeyValueReader source, byte[] query) {
+        return stateMachine.runQuery(groupId, source, query);
     }
 
     public ByteString createTermOperation() {
@@ -106,11 +119,26 @@ public final class GroupState {
 
     /** Applies the next committed entry and returns its result. */
     public byte[] applyEntry(RaftEntry entry) {
-        AppliedState.Builder next = applied.toBuilder();
-        OverlayTransaction transaction = new OverlayTransaction(reader);
-        byte[] result = executeEntry(entry, transaction, next);
-        commitWrites(transaction, next.build());
-        return result;
+        return storeEntry(prepareEntry(entry, reader, applied));
+    }
+
+    /**
+     * Executes {@code entry} on {@code source}, whose descriptor is {@code previous}. As thread-safe as the state
+     * machine.
+     */
+    PreparedEntry prepareEntry(RaftEntry entry, KeyValueReader source, AppliedState previous) {
+        AppliedState.Builder descriptor = previous.toBuilder();
+        GroupTransaction transaction = new GroupTransaction(source);
+        byte[] result = executeEntry(entry, transaction, descriptor);
+        AppliedState next = descriptor.build();
+        return new PreparedEntry(transaction, next, listMutations(transaction, next), result);
+    }
+
+    /** Applies the next committed entry, which was executed on the current state, and returns its result. */
+    public byte[] storeEntry(PreparedEntry entry) {
+        checkNextIndex(entry.applied().getIndex(), applied.getIndex());
+        commitWrites(entry.transaction(), entry.mutations(), entry.applied());
+        return entry.result();
     }
 
     /**
@@ -119,11 +147,11 @@ public final class GroupState {
      */
     void replayEntries(List<RaftEntry> entries, int expectedChecksum) {
         AppliedState.Builder next = applied.toBuilder();
-        OverlayTransaction allWrites = new OverlayTransaction(reader);
+        GroupTransaction allWrites = new GroupTransaction(reader);
         for (RaftEntry entry : entries) {
-            OverlayTransaction transaction = new OverlayTransaction(allWrites);
+            GroupTransaction transaction = new GroupTransaction(allWrites);
             executeEntry(entry, transaction, next);
-            transaction.copyWritesTo(allWrites);
+            transaction.mergeInto(allWrites);
         }
         if (next.getChecksum() != expectedChecksum && !hasChangedResults) {
             stateMachine.checkChangedResults(groupId, reader);
@@ -133,15 +161,19 @@ public final class GroupState {
                     groupId,
                     next.getIndex());
         }
-        commitWrites(allWrites, next.build());
+        commitWrites(allWrites, listMutations(allWrites, next.build()), next.build());
+    }
+
+    private void checkNextIndex(long index, long appliedIndex) {
+        if (index != appliedIndex + 1) {
+            throw new IllegalStateException(
+                    "index=%d does not follow appliedIndex=%d in groupId=%d".formatted(index, appliedIndex, groupId));
+        }
     }
 
     /** Writes the changes of {@code entry} to the empty {@code transaction}, and advances {@code descriptor}. */
-    private byte[] executeEntry(RaftEntry entry, OverlayTransaction transaction, AppliedState.Builder descriptor) {
-        if (entry.getIndex() != descriptor.getIndex() + 1) {
-            throw new IllegalStateException("index=%d does not follow appliedIndex=%d in groupId=%d"
-                    .formatted(entry.getIndex(), descriptor.getIndex(), groupId));
-        }
+    private byte[] executeEntry(RaftEntry entry, GroupTransaction transaction, AppliedState.Builder descriptor) {
+        checkNextIndex(entry.getIndex(), descriptor.getIndex());
         descriptor.setIndex(entry.getIndex()).setTerm(entry.getTerm());
         byte[] result = EMPTY_RESULT;
         if (entry.hasOperation()) {
@@ -179,19 +211,30 @@ public final class GroupState {
         return (int) checksum.getValue();
     }
 
-    private void commitWrites(OverlayTransaction transaction, AppliedState next) {
+    private List<KeyValueStore.Mutation> listMutations(OverlayTransaction transaction, AppliedState next) {
+        PrefixedReader target = createReader(store, next.getGeneration());
         List<KeyValueStore.Mutation> mutations = new ArrayList<>();
         transaction.visitWrites(
-                (key, value) -> mutations.add(new KeyValueStore.Mutation(reader.addPrefix(key), value)));
+                (key, value) -> mutations.add(new KeyValueStore.Mutation(target.addPrefix(key), value)));
+        mutations.add(encodeDescriptor(next));
+        return mutations;
+    }
+
+    private KeyValueStore.Mutation encodeDescriptor(AppliedState descriptor) {
+        return new KeyValueStore.Mutation(createPrefix(DESCRIPTOR_TAG), descriptor.toByteArray());
+    }
+
+    private void commitWrites(GroupTransaction transaction, List<KeyValueStore.Mutation> mutations, AppliedState next) {
         writeBatch(mutations, next);
         changeListeners.forEach(listener -> listener.onEntryApplied(next.getIndex(), transaction));
+        transaction.runEffects();
     }
 
     /** Replaces the descriptor, and deletes the old generation if {@code next} names the other one. */
     public void replaceApplied(AppliedState next) {
         int oldGeneration = applied.getGeneration();
         stateMachine.checkState(groupId, createReader(store, next.getGeneration()));
-        writeBatch(new ArrayList<>(), next);
+        writeBatch(List.of(encodeDescriptor(next)), next);
         if (next.getGeneration() != oldGeneration) {
             reader = createReader(store, next.getGeneration());
             deleteGeneration(oldGeneration);
@@ -231,7 +274,6 @@ public final class GroupState {
     }
 
     private void writeBatch(List<KeyValueStore.Mutation> mutations, AppliedState next) {
-        mutations.add(new KeyValueStore.Mutation(createPrefix(DESCRIPTOR_TAG), next.toByteArray()));
         store.write(mutations);
         applied = next;
     }
