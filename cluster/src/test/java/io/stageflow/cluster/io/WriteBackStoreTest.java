@@ -1,5 +1,12 @@
 package io.stageflow.cluster.io;
 
+import java.util.stream.IntStream;
+import java.util.concurrent.Future;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Callable;
+import java.util.TreeMap;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.core.graph.KeyValueReader;
@@ -96,6 +103,48 @@ class WriteBackStoreTest {
         List<Integer> lengths = new ArrayList<>();
         reader.scan(startKey, endKey, (_, value) -> lengths.add(value.length) && lengths.size() < maxCount);
         return lengths;
+    }
+
+    @Test
+    void eachThreadReadsItsOwnBatchesDuringWriteBacks() throws Exception {
+        try (RocksDbStore target = RocksDbStore.open(directory, 64 << 20);
+                ExecutorService writeBackThread = Executors.newSingleThreadExecutor();
+                ExecutorService clients = Executors.newCachedThreadPool()) {
+            WriteBackStore store = new WriteBackStore(target, 4 << 20, writeBackThread);
+            List<Callable<Object>> tasks = IntStream.range(0, 3)
+                    .mapToObj(client -> Executors.callable(() -> writeAndVerifyBatches(store, target, 256 * client)))
+                    .toList();
+            for (Future<Object> result : clients.invokeAll(tasks)) {
+                result.get();
+            }
+            store.flush();
+            assertThat(listLengths(target, createLongKey(0), createLongKey(3 * 256), 3 * KEY_COUNT))
+                    .isEqualTo(listLengths(store, createLongKey(0), createLongKey(3 * 256), 3 * KEY_COUNT));
+        }
+    }
+
+    /** Each batch gives two adjacent keys the same value, so a partial batch shows as an odd count. */
+    private static void writeAndVerifyBatches(WriteBackStore store, KeyValueStore target, int firstKey) {
+        Random random = new Random(firstKey);
+        Map<Integer, Integer> expectedLengths = new TreeMap<>();
+        byte[] startKey = createLongKey(firstKey);
+        for (int step = 0; step < 3000; step++) {
+            int key = firstKey + 2 * random.nextInt(KEY_COUNT / 2);
+            byte[] value = random.nextInt(4) == 0 ? null : new byte[random.nextInt(1000)];
+            store.write(List.of(new KeyValueStore.Mutation(createLongKey(key), value), new KeyValueStore.Mutation(createLongKey(key + 1), value)));
+            List.of(key, key + 1).forEach(each -> expectedLengths.compute(each, (_, _) -> value == null ? null : value.length));
+
+            // A range that spans two filtered prefixes is never cached.
+            byte[] endKey = createLongKey(firstKey + (random.nextBoolean() ? KEY_COUNT : 256));
+            try (KeyValueStore.Snapshot snapshot = store.openSnapshot()) {
+                assertThat(listLengths(random.nextBoolean() ? store : snapshot, startKey, endKey, KEY_COUNT))
+                        .isEqualTo(List.copyOf(expectedLengths.values()));
+            }
+            int readKey = firstKey + random.nextInt(KEY_COUNT);
+            byte[] readValue = store.get(createLongKey(readKey));
+            assertThat(readValue == null ? null : readValue.length).isEqualTo(expectedLengths.get(readKey));
+            assertThat(listLengths(target, startKey, endKey, KEY_COUNT).size()).isEven();
+        }
     }
 
     @Test
