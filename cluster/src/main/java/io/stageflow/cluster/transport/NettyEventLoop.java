@@ -74,6 +74,15 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         nettyLoop.executeAfterEventLoopIteration(() -> runTask(task));
     }
 
+    /** Runs {@code task} now if this is the loop's thread, and queues it otherwise. */
+    void runOnLoop(Runnable task) {
+        if (nettyLoop.inEventLoop()) {
+            runTask(task);
+        } else {
+            execute(task);
+        }
+    }
+
     /** Runs {@code task} now. Netty itself would only log an exception. */
     void runTask(Runnable task) {
         try {

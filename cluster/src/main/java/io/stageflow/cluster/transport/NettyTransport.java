@@ -27,12 +27,13 @@ import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The production {@link Transport}. Connections open at the first frame and end with the event loop. Owned by the event
+ * The production {@link Transport}. Connections open at the first frame and end with their threads. Owned by the event
  * loop, except where stated.
  */
 public final class NettyTransport implements Transport {
@@ -104,8 +105,9 @@ public final class NettyTransport implements Transport {
     private final Int2ObjectMap<Route> routes = new Int2ObjectOpenHashMap<>();
     private final Int2ObjectMap<Route> bulkRoutes = new Int2ObjectOpenHashMap<>();
     private final ArrayDeque<PeerConnection> unflushedConnections = new ArrayDeque<>();
+    private final EventLoopGroup socketLoops;
+    private final AtomicLong backlogBytes = new AtomicLong();
     private @Nullable Receiver receiver;
-    private long backlogBytes;
     private long nextRejectionLogNanos;
     private long sentFrameCount;
     private long sentBytes;
@@ -114,11 +116,14 @@ public final class NettyTransport implements Transport {
     private long disconnectCount;
     private long rejectionCount;
 
-    public NettyTransport(NettyEventLoop eventLoop, TransportConfig config, Metrics metrics) {
+    /** {@code socketLoops} run the system calls, TLS and framing. They may be the thread of {@code eventLoop}. */
+    public NettyTransport(
+            NettyEventLoop eventLoop, EventLoopGroup socketLoops, TransportConfig config, Metrics metrics) {
+        this.socketLoops = socketLoops;
         this.eventLoop = eventLoop;
         this.config = config;
         this.nextRejectionLogNanos = eventLoop.getNanoTime();
-        metrics.registerGauge("transport_backlog_bytes", "Buffers of unsent frames", () -> (double) backlogBytes);
+        metrics.registerGauge("transport_backlog_bytes", "Buffers of unsent frames", backlogBytes::doubleValue);
         metrics.registerCounter("transport_sent_frames", "Frames queued for peers", () -> (double) sentFrameCount);
         metrics.registerCounter("transport_sent_bytes", "Bytes queued for peers", () -> (double) sentBytes);
         metrics.registerCounter("transport_dropped_frames", "Frames for a full backlog or an unreachable peer", () ->
@@ -137,7 +142,7 @@ public final class NettyTransport implements Transport {
      * Frames that arrive before {@link #setReceiver} are dropped.
      */
     public InetSocketAddress listen(InetSocketAddress address) throws IOException {
-        ChannelFuture binding = createServerBootstrap(eventLoop.getNettyLoop())
+        ChannelFuture binding = createServerBootstrap(socketLoops)
                 .childHandler(new ChannelInitializer<EpollSocketChannel>() {
                     @Override
                     protected void initChannel(EpollSocketChannel channel) {
@@ -146,7 +151,7 @@ public final class NettyTransport implements Transport {
                             channel.pipeline()
                                     .addLast(config.tls().get().serverContext().newHandler(channel.alloc()));
                         }
-                        channel.pipeline().addLast(new PeerConnection(NettyTransport.this, channel));
+                        var _ = new PeerConnection(NettyTransport.this, channel);
                     }
                 })
                 .bind(address)
@@ -219,8 +224,9 @@ public final class NettyTransport implements Transport {
         }
     }
 
+    /** Thread-safe. */
     void addBacklog(long deltaBytes) {
-        backlogBytes += deltaBytes;
+        backlogBytes.addAndGet(deltaBytes);
     }
 
     void scheduleFlush(PeerConnection connection) {
@@ -267,7 +273,7 @@ public final class NettyTransport implements Transport {
     /** A bound may be exceeded by one frame, so that no frame is too large to be sent. */
     private boolean hasCapacity(PeerConnection connection, long sizeBytes) {
         return connection.getBacklogBytes() + sizeBytes <= RESERVED_BACKLOG_BYTES
-                || (backlogBytes < config.maxBacklogBytes()
+                || (backlogBytes.get() < config.maxBacklogBytes()
                         && connection.getBacklogBytes() < config.maxBacklogBytes() / CONNECTION_BACKLOG_DIVISOR);
     }
 
@@ -312,10 +318,9 @@ public final class NettyTransport implements Transport {
                             .clientContext()
                             .newHandler(channel.alloc(), address.getHostString(), address.getPort()));
         }
-        eventLoop.getNettyLoop().register(channel);
         PeerConnection connection = new PeerConnection(this, channel);
         connection.startHandshake(nodeId, route);
-        channel.pipeline().addLast(connection);
+        socketLoops.register(channel);
         // Name resolution blocks, so it must not run on the event loop.
         Thread.ofVirtual()
                 .name("peer-resolver")

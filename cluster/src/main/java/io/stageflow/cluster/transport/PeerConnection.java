@@ -1,11 +1,7 @@
 package io.stageflow.cluster.transport;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.DecoderException;
-import io.netty.handler.ssl.SslHandler;
 import io.stageflow.cluster.io.Transport;
 import io.stageflow.cluster.transport.PeerVerifier.ProcessIdentity;
 import io.stageflow.cluster.transport.proto.Refusal;
@@ -15,15 +11,16 @@ import java.io.IOException;
 import java.net.ProtocolException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** One TCP connection, which carries frames in both directions. Owned by the event loop. */
-final class PeerConnection extends ChannelInboundHandlerAdapter {
+final class PeerConnection implements FrameSocket.Listener {
     private enum State {
         /** Accepted; the peer's handshake has not arrived. */
         AWAITING_HANDSHAKE,
@@ -37,14 +34,12 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
         CLOSED
     }
 
-    private static final int MIN_BUFFER_SIZE_BYTES = 4096;
     private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(10);
 
     private final NettyTransport transport;
     private final Channel channel;
-    private final FrameCodec codec = new FrameCodec();
-    private final ArrayDeque<ByteBuf> unflushedBuffers = new ArrayDeque<>();
-    private final ArrayDeque<ByteBuf> unreadBuffers = new ArrayDeque<>();
+    private final FrameSocket socket;
+    private final AtomicLong backlogBytes = new AtomicLong();
     private final EventLoop.Timer handshakeTimer;
     private final CompletableFuture<Optional<ProcessIdentity>> answeringProcess = new CompletableFuture<>();
 
@@ -54,14 +49,17 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     private State state = State.AWAITING_HANDSHAKE;
     private int peerNodeId;
     private long peerProcessId;
-    private long backlogBytes;
+    private @Nullable X509Certificate peerCertificate;
+    private List<FrameSocket.FrameBatch> unflushedBatches = new ArrayList<>();
 
+    /** Adds itself to the pipeline of {@code channel}. May be called on the thread of that channel. */
     PeerConnection(NettyTransport transport, Channel channel) {
         this.transport = transport;
         this.channel = channel;
         this.handshakeTimer = transport.eventLoop.schedule(HANDSHAKE_TIMEOUT.toNanos(), this::close);
-        transport.connections.add(this);
-        channel.closeFuture().addListener(_ -> transport.eventLoop.runTask(this::onClose));
+        this.socket = new FrameSocket(transport.eventLoop, channel, this);
+        transport.eventLoop.runOnLoop(() -> transport.connections.add(this));
+        channel.pipeline().addLast(socket);
     }
 
     /** Makes this the connecting side. Without {@code route}, the connection closes after the handshake. */
@@ -78,7 +76,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     }
 
     long getBacklogBytes() {
-        return backlogBytes;
+        return backlogBytes.get();
     }
 
     boolean isHandshakeComplete() {
@@ -86,29 +84,25 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     }
 
     void queueFrame(Transport.Frame frame, int sizeBytes) {
-        if (unflushedBuffers.isEmpty()) {
+        if (unflushedBatches.isEmpty()) {
             transport.scheduleFlush(this);
         }
-        if (unflushedBuffers.isEmpty() || unflushedBuffers.getLast().writableBytes() < sizeBytes) {
-            unflushedBuffers.add(channel.alloc().directBuffer(Math.max(sizeBytes, MIN_BUFFER_SIZE_BYTES)));
-            addBacklog(unflushedBuffers.getLast().capacity());
+        if (unflushedBatches.isEmpty() || !unflushedBatches.getLast().tryAddFrame(frame, sizeBytes)) {
+            unflushedBatches.add(new FrameSocket.FrameBatch(frame, sizeBytes));
+            addBacklog(unflushedBatches.getLast().capacityBytes);
         }
-        FrameCodec.encodeFrame(frame, unflushedBuffers.getLast());
     }
 
     void flush() {
-        if (!channel.isActive() || state == State.CLOSED) {
-            return;
+        if (channel.isActive() && state != State.CLOSED) {
+            List<FrameSocket.FrameBatch> batches = unflushedBatches;
+            unflushedBatches = new ArrayList<>();
+            socket.writeBatches(batches, capacityBytes -> addBacklog(-capacityBytes));
         }
-        while (!unflushedBuffers.isEmpty()) {
-            ByteBuf buffer = unflushedBuffers.remove();
-            int capacityBytes = buffer.capacity();
-            channel.write(buffer).addListener(_ -> addBacklog(-capacityBytes));
-        }
-        channel.flush();
     }
 
     void close() {
+        state = State.CLOSED;
         channel.close();
     }
 
@@ -131,50 +125,33 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     }
 
     @Override
-    public void channelActive(ChannelHandlerContext context) {
+    public void onActive() {
         flush();
     }
 
     @Override
-    public void channelRead(ChannelHandlerContext context, Object message) throws IOException {
-        unreadBuffers.add((ByteBuf) message);
-        readFrames();
-    }
-
-    @Override
-    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        closeAfterFailure(cause);
-    }
-
-    private void readFrames() throws IOException {
-        while (state != State.VERIFYING && !unreadBuffers.isEmpty()) {
-            ByteBuf source = unreadBuffers.remove();
-            try {
-                Transport.Frame frame;
-                while (isReading() && (frame = codec.decodeFrame(source)) != null) {
-                    if (state == State.ESTABLISHED) {
-                        transport.deliverFrame(peerNodeId, frame);
-                    } else if (state == State.AWAITING_REPLY) {
-                        receiveReply(TransportHandshake.parseFrom(frame.header()));
-                    } else {
-                        receiveHandshake(TransportHandshake.parseFrom(frame.header()));
-                    }
-                }
-                if (state == State.VERIFYING) {
-                    unreadBuffers.addFirst(source.retain());
-                }
-            } finally {
-                source.release();
+    public void onFirstFrame(Transport.Frame frame, @Nullable X509Certificate certificate) {
+        peerCertificate = certificate;
+        try {
+            if (state == State.AWAITING_REPLY) {
+                receiveReply(TransportHandshake.parseFrom(frame.header()));
+            } else if (state == State.AWAITING_HANDSHAKE) {
+                receiveHandshake(TransportHandshake.parseFrom(frame.header()));
             }
+        } catch (IOException failure) {
+            onFailure(failure);
         }
     }
 
-    private boolean isReading() {
-        return channel.isOpen()
-                && (state == State.ESTABLISHED || state == State.AWAITING_REPLY || state == State.AWAITING_HANDSHAKE);
+    @Override
+    public void onFrame(Transport.Frame frame) {
+        if (state == State.ESTABLISHED) {
+            transport.deliverFrame(peerNodeId, frame);
+        }
     }
 
-    private void closeAfterFailure(Throwable cause) {
+    @Override
+    public void onFailure(Throwable cause) {
         if (cause instanceof ProtocolException || cause instanceof DecoderException) {
             transport.reportRejection(channel.remoteAddress(), cause);
         } else if (!(cause instanceof IOException)) {
@@ -183,7 +160,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
         close();
     }
 
-    private void receiveHandshake(TransportHandshake handshake) throws IOException {
+    private void receiveHandshake(TransportHandshake handshake) {
         peerNodeId = handshake.getSenderNodeId();
         peerProcessId = handshake.getProcessId();
         try {
@@ -195,10 +172,10 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
             state = State.DISCARDING;
         }
         if (state == State.DISCARDING) {
+            socket.discardInput();
             queueHandshake(createHandshake());
             return;
         }
-        channel.config().setAutoRead(false);
         var _ = transport
                 .verifier
                 .verifySender(peerNodeId, getPeerIdentity())
@@ -212,6 +189,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
         }
         if (refusal.isPresent()) {
             state = State.DISCARDING;
+            socket.discardInput();
             queueHandshake(createHandshake().setRefusal(refusal.get()));
             transport.reportRejection(
                     channel.remoteAddress(), new ProtocolException(refusal.get().getReason()));
@@ -221,12 +199,6 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
             queueHandshake(createHandshake());
             establish();
             route = transport.adoptConnection(this, peerNodeId, isBulk);
-        }
-        try {
-            readFrames();
-            channel.config().setAutoRead(true);
-        } catch (IOException failure) {
-            closeAfterFailure(failure);
         }
     }
 
@@ -252,13 +224,11 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     private void establish() {
         handshakeTimer.cancel();
         state = State.ESTABLISHED;
+        socket.startReading();
     }
 
-    private ProcessIdentity getPeerIdentity() throws IOException {
-        SslHandler tls = channel.pipeline().get(SslHandler.class);
-        return new ProcessIdentity(
-                peerProcessId,
-                tls == null ? null : (X509Certificate) tls.engine().getSession().getPeerCertificates()[0]);
+    private ProcessIdentity getPeerIdentity() {
+        return new ProcessIdentity(peerProcessId, peerCertificate);
     }
 
     private void checkHandshake(TransportHandshake handshake) throws ProtocolException {
@@ -301,22 +271,20 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
         queueFrame(frame, (int) FrameCodec.computeSizeBytes(frame));
     }
 
+    /** Thread-safe. */
     private void addBacklog(long deltaBytes) {
-        backlogBytes += deltaBytes;
+        backlogBytes.addAndGet(deltaBytes);
         transport.addBacklog(deltaBytes);
     }
 
-    private void onClose() {
+    @Override
+    public void onClose() {
         state = State.CLOSED;
         transport.connections.remove(this);
         answeringProcess.complete(Optional.empty());
-        unreadBuffers.forEach(ByteBuf::release);
-        unreadBuffers.clear();
         handshakeTimer.cancel();
-        while (!unflushedBuffers.isEmpty()) {
-            addBacklog(-unflushedBuffers.element().capacity());
-            unflushedBuffers.remove().release();
-        }
+        unflushedBatches.forEach(batch -> addBacklog(-batch.capacityBytes));
+        unflushedBatches.clear();
         if (route != null) {
             route.removeConnection(this);
         }

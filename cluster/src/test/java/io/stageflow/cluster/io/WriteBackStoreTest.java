@@ -1,12 +1,5 @@
 package io.stageflow.cluster.io;
 
-import java.util.stream.IntStream;
-import java.util.concurrent.Future;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Callable;
-import java.util.TreeMap;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.core.graph.KeyValueReader;
@@ -15,7 +8,14 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -131,8 +131,11 @@ class WriteBackStoreTest {
         for (int step = 0; step < 3000; step++) {
             int key = firstKey + 2 * random.nextInt(KEY_COUNT / 2);
             byte[] value = random.nextInt(4) == 0 ? null : new byte[random.nextInt(1000)];
-            store.write(List.of(new KeyValueStore.Mutation(createLongKey(key), value), new KeyValueStore.Mutation(createLongKey(key + 1), value)));
-            List.of(key, key + 1).forEach(each -> expectedLengths.compute(each, (_, _) -> value == null ? null : value.length));
+            store.write(List.of(
+                    new KeyValueStore.Mutation(createLongKey(key), value),
+                    new KeyValueStore.Mutation(createLongKey(key + 1), value)));
+            List.of(key, key + 1)
+                    .forEach(each -> expectedLengths.compute(each, (_, _) -> value == null ? null : value.length));
 
             // A range that spans two filtered prefixes is never cached.
             byte[] endKey = createLongKey(firstKey + (random.nextBoolean() ? KEY_COUNT : 256));

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.pkitesting.CertificateBuilder;
@@ -32,16 +35,27 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
+@ParameterizedClass(name = "hasSocketThreads={0}")
+@ValueSource(booleans = {false, true})
 class NettyTransportTest {
     private static final long MAX_BACKLOG_BYTES = 64 << 20;
+
+    @Parameter
+    boolean hasSocketThreads;
 
     private final List<TestNode> nodes = new ArrayList<>();
     private final BlockingQueue<Throwable> defects = new LinkedBlockingQueue<>();
 
     private final class TestNode implements Transport.Receiver {
         final NettyEventLoop eventLoop = new NettyEventLoop("test-loop", defects::add);
+        final EventLoopGroup socketLoops = hasSocketThreads
+                ? new MultiThreadIoEventLoopGroup(2, EpollIoHandler.newFactory())
+                : eventLoop.getNettyLoop();
         final BlockingQueue<Transport.Frame> frames = new LinkedBlockingQueue<>();
         final BlockingQueue<Integer> disconnectedNodeIds = new LinkedBlockingQueue<>();
         final BlockingQueue<String> refusals = new LinkedBlockingQueue<>();
@@ -54,6 +68,7 @@ class NettyTransportTest {
         TestNode(String clusterId, int nodeId, TransportConfig.@Nullable Tls tls) throws IOException {
             transport = new NettyTransport(
                     eventLoop,
+                    socketLoops,
                     new TransportConfig(clusterId, nodeId, MAX_BACKLOG_BYTES, tls == null ? null : () -> tls),
                     new Metrics());
             transport.setReceiver(this);
@@ -67,6 +82,11 @@ class NettyTransportTest {
             setPort(nodeId, peerPort);
             return CompletableFuture.supplyAsync(() -> transport.send(nodeId, frame), eventLoop)
                     .join();
+        }
+
+        void close() {
+            eventLoop.close();
+            socketLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
         }
 
         void setPort(int nodeId, int peerPort) {
@@ -112,7 +132,7 @@ class NettyTransportTest {
 
     @AfterEach
     void closeNodes() {
-        nodes.forEach(node -> node.eventLoop.close());
+        nodes.forEach(node -> node.close());
         assertThat(defects).isEmpty();
     }
 
@@ -156,7 +176,7 @@ class NettyTransportTest {
         TestNode peer = new TestNode("cluster", 1, null);
         sender.sendFrame(1, peer.port, createFrame(1));
         peer.frames.take();
-        peer.eventLoop.close();
+        peer.close();
         assertThat(sender.disconnectedNodeIds.take()).isEqualTo(1);
         TestNode restartedPeer = new TestNode("cluster", 1, null);
         Transport.Frame receivedFrame;
@@ -179,6 +199,29 @@ class NettyTransportTest {
             }
             assertThat(sender.sendFrame(1, peer.getLocalPort(), createFrame(100)))
                     .isTrue();
+        }
+    }
+
+    @Test
+    void stalledEventLoopStopsReadingAndThenGetsEveryFrameInOrder() throws Exception {
+        TestNode sender = new TestNode("cluster", 0, null);
+        TestNode receiver = new TestNode("cluster", 1, null);
+        sender.sendFrame(1, receiver.port, createFrame(1));
+        receiver.frames.take();
+        CompletableFuture<Void> stallEnd = new CompletableFuture<>();
+        receiver.eventLoop.execute(stallEnd::join);
+        int firstSizeBytes = 100_000;
+        int frameCount = 0;
+        try {
+            while (sender.sendFrame(1, receiver.port, createFrame(firstSizeBytes + frameCount))) {
+                frameCount++;
+                assertThat((long) frameCount * firstSizeBytes).isLessThan(MAX_BACKLOG_BYTES);
+            }
+        } finally {
+            stallEnd.complete(null);
+        }
+        for (int index = 0; index < frameCount; index++) {
+            assertSameContent(receiver.frames.take(), createFrame(firstSizeBytes + index));
         }
     }
 
@@ -238,7 +281,7 @@ class NettyTransportTest {
         TestNode original = new TestNode("cluster", 0, null);
         TestNode clone = new TestNode("cluster", 0, null);
         receiver.setPort(0, original.port);
-        original.eventLoop.close();
+        original.close();
         assertFrameRefused(clone, receiver);
         assertThat(clone.refusals).isEmpty();
     }

@@ -1,6 +1,10 @@
 package io.stageflow.server.node;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import io.stageflow.cluster.io.Compression;
 import io.stageflow.cluster.io.Disk;
 import io.stageflow.cluster.io.DuplicateProcessException;
@@ -38,6 +42,9 @@ final class ProductionEnvironment implements NodeEnvironment {
     private static final Logger LOGGER = LoggerFactory.getLogger(ProductionEnvironment.class);
     static final String STORE_DIRECTORY_NAME = "state";
 
+    /** A smaller node serves its peers' sockets on the event loop, which saves two thread hand-offs per frame. */
+    private static final int CORES_PER_SOCKET_THREAD = 8;
+
     private final NodeSettings settings;
     private final Metrics metrics = new Metrics();
     private final LoadMonitor loadMonitor = new LoadMonitor();
@@ -63,12 +70,21 @@ final class ProductionEnvironment implements NodeEnvironment {
         Supplier<NodeCredentials> credentials = settings.credentials();
         transport = new NettyTransport(
                 eventLoop,
+                createSocketLoops(),
                 new TransportConfig(
                         settings.clusterId(),
                         settings.nodeId(),
                         MemoryShare.TRANSPORT.getBytes(this),
                         credentials == null ? null : () -> credentials.get().getTransportTls()),
                 metrics);
+    }
+
+    private EventLoopGroup createSocketLoops() {
+        int threadCount = workers.getThreadCount() / CORES_PER_SOCKET_THREAD;
+        return threadCount == 0
+                ? eventLoop.getNettyLoop()
+                : new MultiThreadIoEventLoopGroup(
+                        threadCount, new DefaultThreadFactory("transport"), EpollIoHandler.newFactory());
     }
 
     /** {@code exclusionHandler} runs on the event loop before a node stops because it was removed or declared lost. */

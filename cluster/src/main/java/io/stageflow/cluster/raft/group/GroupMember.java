@@ -58,7 +58,7 @@ public final class GroupMember {
         this.restriction = restriction;
         List<RaftEntry> entries = log.listUnappliedEntries();
         this.scheduler = new MicroRaftScheduler(context.environment.getEventLoop());
-        this.applyQueue = new ApplyQueue(context, state, step -> callGuarded(step::get));
+        this.applyQueue = new ApplyQueue(context, state, step -> callGuarded(() -> step.get()));
         Callbacks callbacks = new Callbacks();
         this.node = new MicroRaftNode(RaftNode.newBuilder()
                 .setGroupId(groupId)
