@@ -1,5 +1,6 @@
 package io.stageflow.mail.backup;
 
+import io.stageflow.mail.lifecycle.KeyShard;
 import io.stageflow.mail.maildir.FileSystemSync;
 import io.stageflow.mail.proto.KeyPage;
 import io.stageflow.mail.proto.MailboxImage;
@@ -18,8 +19,9 @@ import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
 
-/** Adds a snapshot of all mailboxes and of the account registry to the directory {@code root}. */
-public record ClusterBackup(StoredMailClient client, TransferJobs jobs, Path root, boolean verifiesOldPacks) {
+/** Adds a snapshot of the mailboxes and account registers of {@code shard} to the directory {@code root}. */
+public record ClusterBackup(
+        StoredMailClient client, TransferJobs jobs, Path root, KeyShard shard, boolean verifiesOldPacks) {
     private static final String UNFINISHED_PREFIX = "stageflow-unfinished-";
 
     /** Returns the directory of the new snapshot. */
@@ -57,6 +59,7 @@ public record ClusterBackup(StoredMailClient client, TransferJobs jobs, Path roo
                             Snapshot.FORMAT_VERSION,
                             UUID.randomUUID().toString(),
                             epochSeconds,
+                            shard,
                             mailboxCount,
                             Snapshot.computeDigest(unfinished.resolve(Snapshot.REGISTRY_NAME)))));
             FileSystemSync.syncFileSystem(unfinished);
@@ -71,7 +74,7 @@ public record ClusterBackup(StoredMailClient client, TransferJobs jobs, Path roo
     private long copyKeys(Path directory, List<Path> sources) throws IOException, InterruptedException {
         long mailboxCount = 0;
         try (OutputStream registry = Files.newOutputStream(directory.resolve(Snapshot.REGISTRY_NAME))) {
-            for (Iterator<KeyPage> pages = client.streamPages().iterator(); pages.hasNext(); ) {
+            for (Iterator<KeyPage> pages = client.streamPages(shard).iterator(); pages.hasNext(); ) {
                 KeyPage page = pages.next();
                 if (page.getRegistersCount() > 0) {
                     RegisterImages.newBuilder()

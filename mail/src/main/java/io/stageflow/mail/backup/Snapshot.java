@@ -1,5 +1,6 @@
 package io.stageflow.mail.backup;
 
+import io.stageflow.mail.lifecycle.KeyShard;
 import io.stageflow.mail.proto.MailboxImage;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,12 +18,18 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
 
-/** One complete backup of a cluster. */
+/** One complete backup of a cluster, or of one shard of its keys. */
 public record Snapshot(Path directory, Header header) {
     /** The content of {@code snapshot.json}. {@code epochSeconds} is the start of the backup. */
-    public record Header(int formatVersion, String id, long epochSeconds, long mailboxCount, String registrySha256) {}
+    public record Header(
+            int formatVersion,
+            String id,
+            long epochSeconds,
+            KeyShard shard,
+            long mailboxCount,
+            String registrySha256) {}
 
-    static final int FORMAT_VERSION = 1;
+    static final int FORMAT_VERSION = 2;
     static final JsonMapper HEADER_MAPPER = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .build();
@@ -32,7 +39,7 @@ public record Snapshot(Path directory, Header header) {
             DateTimeFormatter.ofPattern("yyyyMMdd'T'HHmmss'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
 
     /** Opens the snapshot {@code path}, or the newest one in it. */
-    public static Snapshot openSnapshot(Path path) throws IOException {
+    static Snapshot openSnapshot(Path path) throws IOException {
         Path directory = Files.exists(path.resolve(HEADER_NAME))
                 ? path
                 : findNewest(path)
@@ -62,7 +69,7 @@ public record Snapshot(Path directory, Header header) {
     }
 
     /** Reads every file. */
-    public void verifyFiles(TransferJobs jobs) throws IOException, InterruptedException {
+    void verifyFiles(TransferJobs jobs) throws IOException, InterruptedException {
         getVerifiedRegistryFile();
         visitMailboxes(jobs, files -> {
             MailboxImage image = files.readManifest();

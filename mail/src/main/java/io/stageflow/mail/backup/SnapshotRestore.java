@@ -3,6 +3,7 @@ package io.stageflow.mail.backup;
 import com.github.luben.zstd.Zstd;
 import com.google.protobuf.ByteString;
 import io.stageflow.mail.directory.UserDirectory;
+import io.stageflow.mail.lifecycle.KeyShard;
 import io.stageflow.mail.mailbox.MailboxClient;
 import io.stageflow.mail.proto.DetachedMailboxes;
 import io.stageflow.mail.proto.FolderImage;
@@ -23,12 +24,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.apache.commons.codec.digest.DigestUtils;
 
 /** Restores a snapshot, or resumes that. */
-public record SnapshotRestore(StoredMailClient client, TransferJobs jobs, Snapshot snapshot, boolean keepsUidValidity) {
+public record SnapshotRestore(
+        StoredMailClient client, TransferJobs jobs, SnapshotSet backup, boolean keepsUidValidity) {
     private static final int MAX_BATCH_BYTES = 1 << 20;
     private static final int MAX_BATCH_LENGTH = 1024;
 
@@ -36,28 +41,60 @@ public record SnapshotRestore(StoredMailClient client, TransferJobs jobs, Snapsh
     private static final Duration REGISTRY_PROPAGATION_DELAY = Duration.ofSeconds(2);
 
     /**
-     * Restores the registry, and then every mailbox under its own key. {@code confirmedAddresses} have the same users
-     * as in the snapshot, whatever their password hashes.
+     * Restores the registry, and then every mailbox of {@code shard} under its own key. {@code confirmedAddresses} have
+     * the same users as in the snapshot, whatever their password hashes.
      */
-    public void restoreCluster(Set<String> confirmedAddresses) throws IOException, InterruptedException {
-        Path registryFile = snapshot.getVerifiedRegistryFile();
-        boolean hasRegistry =
-                client.channel().sendName("/restore/start", snapshot.header().id(), Boolean.class);
-        RestoreLog log = new RestoreLog(
-                snapshot,
-                client.channel().sendName("/restore/id", snapshot.header().id(), String.class));
-        long uidGap = keepsUidValidity ? log.reserveUidGap() : log.computeUidGap();
+    public void restoreCluster(KeyShard shard, Set<String> confirmedAddresses)
+            throws IOException, InterruptedException {
+        backup.requireAllShards();
+        List<Snapshot> selected = backup.snapshots().stream()
+                .filter(snapshot -> shard.equals(KeyShard.ALL)
+                        || shard.equals(snapshot.header().shard()))
+                .toList();
+        if (selected.isEmpty()) {
+            throw new TransferException("directory=%s has no shard=%s".formatted(backup.directory(), shard));
+        }
+        List<Path> registryFiles = new ArrayList<>();
+        for (Snapshot snapshot : backup.snapshots()) {
+            registryFiles.add(snapshot.getVerifiedRegistryFile());
+        }
+        boolean hasRegistry = client.channel().sendName("/restore/start", backup.computeId(), Boolean.class);
+        if (!hasRegistry && shard.number() != 1) {
+            throw new TransferException(
+                    "the account registry is not restored yet. Start --shard 1/%d first, and wait until it reports mailboxes."
+                            .formatted(shard.count()));
+        }
+        String restoreId = client.channel().sendName("/restore/id", backup.computeId(), String.class);
+        Map<Snapshot, Long> uidGaps = new LinkedHashMap<>();
+        for (Snapshot snapshot : selected) {
+            RestoreLog log = new RestoreLog(snapshot, restoreId);
+            uidGaps.put(snapshot, keepsUidValidity ? log.reserveUidGap() : log.computeUidGap());
+        }
         if (!hasRegistry) {
-            try (InputStream input = new BufferedInputStream(Files.newInputStream(registryFile))) {
+            restoreRegistry(registryFiles, confirmedAddresses);
+        }
+        if (!hasRegistry || shard.number() != 1) {
+            Thread.sleep(REGISTRY_PROPAGATION_DELAY);
+        }
+        for (Map.Entry<Snapshot, Long> entry : uidGaps.entrySet()) {
+            restoreMailboxes(entry.getKey(), entry.getValue());
+        }
+    }
+
+    private void restoreRegistry(List<Path> files, Set<String> confirmedAddresses) throws IOException {
+        for (Path file : files) {
+            try (InputStream input = new BufferedInputStream(Files.newInputStream(file))) {
                 for (RegisterImages page = RegisterImages.parseDelimitedFrom(input);
                         page != null;
                         page = RegisterImages.parseDelimitedFrom(input)) {
                     restoreRegisters(page.toBuilder(), confirmedAddresses);
                 }
             }
-            client.channel().sendName("/restore/registry-end", snapshot.header().id(), Boolean.class);
-            Thread.sleep(REGISTRY_PROPAGATION_DELAY);
         }
+        client.channel().sendName("/restore/registry-end", backup.computeId(), Boolean.class);
+    }
+
+    private void restoreMailboxes(Snapshot snapshot, long uidGap) throws IOException, InterruptedException {
         snapshot.visitMailboxes(jobs, files -> {
             MailboxImage image = files.readManifest();
             String address = AccountRegistry.getFirstAddress(image.getMailbox());
@@ -75,11 +112,8 @@ public record SnapshotRestore(StoredMailClient client, TransferJobs jobs, Snapsh
      * folder's name.
      */
     public String restoreBeside(String sourceMailbox, String targetMailbox) throws InterruptedException {
+        Snapshot snapshot = backup.findSnapshot(sourceMailbox);
         MailboxFiles files = MailboxFiles.locateMailbox(snapshot.directory(), sourceMailbox);
-        if (!Files.exists(files.directory())) {
-            throw new TransferException(
-                    "the snapshot %s has no mailbox=%s".formatted(snapshot.directory(), sourceMailbox));
-        }
         String parentName = "Restored-" + Snapshot.formatName(snapshot.header().epochSeconds());
         jobs.startJob(
                 "mailbox=" + sourceMailbox,
@@ -115,7 +149,7 @@ public record SnapshotRestore(StoredMailClient client, TransferJobs jobs, Snapsh
             }
             boolean hasRoomForGap = summary.getLastUid() + uidGap <= MailboxClient.MAX_SKIPPED_UID;
             RestoreBatch.Builder batch = RestoreBatch.newBuilder()
-                    .setSnapshotId(DigestUtils.sha256Hex(snapshot.header().id() + image.getMailbox())
+                    .setSnapshotId(DigestUtils.sha256Hex(backup.computeId() + image.getMailbox())
                             .substring(0, 16))
                     .setMailbox(targetMailbox)
                     .setKeepsUidValidity(keepsUidValidity && hasRoomForGap);

@@ -3,6 +3,7 @@ package io.stageflow.mail.backup;
 import com.google.protobuf.MessageLite;
 import io.stageflow.core.graph.Codec;
 import io.stageflow.mail.lifecycle.KeyPages;
+import io.stageflow.mail.lifecycle.KeyShard;
 import io.stageflow.mail.proto.KeyPage;
 import io.stageflow.mail.proto.MailboxImage;
 import java.util.Optional;
@@ -17,9 +18,15 @@ public record StoredMailClient(Channel channel) {
         byte[] sendBytes(String path, byte[] request);
     }
 
-    public Stream<KeyPage> streamPages() {
-        return KeyPages.streamPages(
-                cursor -> Codec.decodeTrusted(KeyPage::parseFrom, sendMessage("/mailboxes/page", cursor)));
+    public Stream<KeyPage> streamPages(KeyShard shard) {
+        return KeyPages.streamPages(cursor -> Codec.decodeTrusted(
+                KeyPage::parseFrom,
+                sendMessage(
+                        "/mailboxes/page",
+                        cursor.toBuilder()
+                                .setShardNumber(shard.number())
+                                .setShardCount(shard.count())
+                                .build())));
     }
 
     public MailboxImage summarizeMailbox(String mailbox) {

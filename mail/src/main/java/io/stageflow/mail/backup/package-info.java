@@ -1,7 +1,8 @@
 /**
  * Backup and restore, which run in the {@code stageflow} command and reach the cluster through its admin API.
  *
- * <p>Format version 1. {@code backup.proto} defines the messages. KEY is the SHA-256 of a mailbox's key.
+ * <p>Format version 2. A sharded backup has these files in one directory {@code shard-K-of-N} per shard.
+ * {@code backup.proto} defines the messages. KEY is the SHA-256 of a mailbox's key.
  *
  * <pre>{@code
  * restores/ID.json                       RestoreLog.Entry

@@ -56,7 +56,11 @@ public record MailboxInventory(
                         cursor.hasPreviousKey() ? cursor.getPreviousKey() : null)
                 .join();
         KeyPage.Builder page = KeyPage.newBuilder();
+        KeyShard shard = cursor.getShardCount() == 0
+                ? KeyShard.ALL
+                : new KeyShard(cursor.getShardNumber(), cursor.getShardCount());
         keys.stream()
+                .filter(shard::containsKey)
                 .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_READ_COUNT, this::readKey))
                 .forEach(page::mergeFrom);
         if (!keys.isEmpty()) {

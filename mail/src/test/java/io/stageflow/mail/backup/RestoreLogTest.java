@@ -3,6 +3,7 @@ package io.stageflow.mail.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stageflow.mail.lifecycle.KeyShard;
 import io.stageflow.mail.mailbox.MailboxClient;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -38,6 +39,6 @@ class RestoreLogTest {
         long epochSeconds = Instant.now().minus(age).getEpochSecond();
         return new Snapshot(
                 Files.createDirectory(directory.resolve(Snapshot.formatName(epochSeconds))),
-                new Snapshot.Header(Snapshot.FORMAT_VERSION, "id", epochSeconds, 0, ""));
+                new Snapshot.Header(Snapshot.FORMAT_VERSION, "id", epochSeconds, KeyShard.ALL, 0, ""));
     }
 }

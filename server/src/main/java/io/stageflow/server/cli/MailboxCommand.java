@@ -1,6 +1,7 @@
 package io.stageflow.server.cli;
 
 import io.stageflow.mail.backup.StoredMailClient;
+import io.stageflow.mail.lifecycle.KeyShard;
 import io.stageflow.mail.maildir.ImportOptions;
 import io.stageflow.mail.proto.MailboxImage;
 import io.stageflow.server.admin.AdminClient;
@@ -81,7 +82,9 @@ final class MailboxCommand {
     }
 
     private static Stream<MailboxImage> streamMailboxes(AdminClient client) {
-        return RetryingChannel.createClient(client).streamPages().flatMap(page -> page.getMailboxesList().stream());
+        return RetryingChannel.createClient(client)
+                .streamPages(KeyShard.ALL)
+                .flatMap(page -> page.getMailboxesList().stream());
     }
 
     private static MailboxImage summarizeMailbox(StoredMailClient client, String name, boolean isKey) {

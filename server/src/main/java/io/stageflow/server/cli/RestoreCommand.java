@@ -1,10 +1,11 @@
 package io.stageflow.server.cli;
 
-import io.stageflow.mail.backup.Snapshot;
 import io.stageflow.mail.backup.SnapshotRestore;
+import io.stageflow.mail.backup.SnapshotSet;
 import io.stageflow.mail.backup.StoredMailClient;
 import io.stageflow.mail.backup.TransferJobs;
 import io.stageflow.mail.directory.UserDirectory;
+import io.stageflow.mail.lifecycle.KeyShard;
 import io.stageflow.server.admin.AdminClient;
 import io.stageflow.server.config.UserError;
 import java.io.IOException;
@@ -65,19 +66,25 @@ final class RestoreCommand implements Callable<Integer> {
                     "Addresses of a user file, one per line, that keep their mail although their password hash has changed since the backup, or is *.")
     private @Nullable Path sameUsersFile;
 
+    @Option(
+            names = "--shard",
+            paramLabel = "K/N",
+            description = "Restore only this shard of a sharded backup. Start with 1/N, which restores the accounts.")
+    private KeyShard shard = KeyShard.ALL;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
-        if (selection != null && (renewsUidValidity || sameUsersFile != null)) {
-            throw new UserError("--new-uid-validity and --same-users do not apply to --mailbox");
+        if (selection != null && (renewsUidValidity || sameUsersFile != null || !shard.equals(KeyShard.ALL))) {
+            throw new UserError("--new-uid-validity, --same-users and --shard do not apply to --mailbox");
         }
         TransferJobs jobs = options.createJobs();
-        Snapshot snapshot = Snapshot.openSnapshot(options.directory);
+        SnapshotSet backup = SnapshotSet.openSnapshots(options.directory);
         try (AdminClient adminClient = admin.createClient()) {
             StoredMailClient client = RetryingChannel.createClient(adminClient);
             SnapshotRestore restore =
-                    new SnapshotRestore(client, jobs, snapshot, selection == null && !renewsUidValidity);
+                    new SnapshotRestore(client, jobs, backup, selection == null && !renewsUidValidity);
             if (selection == null) {
-                restore.restoreCluster(readConfirmedAddresses());
+                restore.restoreCluster(shard, readConfirmedAddresses());
             } else {
                 String address = selection.address;
                 String mailbox = client.findMailbox(address)
@@ -89,7 +96,7 @@ final class RestoreCommand implements Callable<Integer> {
                 System.err.printf("The mail is below the folder %s of %s.%n", folderName, address);
             }
         }
-        var result = new TransferOptions.Result(snapshot.directory().toString(), jobs.getTotals());
+        var result = new TransferOptions.Result(backup.directory().toString(), jobs.getTotals());
         admin.printResult(result, result::printText);
         return result.getExitCode();
     }

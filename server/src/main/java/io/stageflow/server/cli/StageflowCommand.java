@@ -4,9 +4,11 @@ import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.log.MessageId;
 import io.stageflow.cluster.raft.IncompatibleCodeException;
 import io.stageflow.mail.backup.TransferException;
+import io.stageflow.mail.lifecycle.KeyShard;
 import io.stageflow.server.config.BuildName;
 import io.stageflow.server.config.UserError;
 import java.io.IOException;
+import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
@@ -47,15 +49,21 @@ public final class StageflowCommand {
         System.exit(executeCommand(arguments));
     }
 
-    static int executeCommand(String... arguments) {
-        CommandLine commandLine = new CommandLine(new StageflowCommand());
-        commandLine.registerConverter(MessageId.class, text -> {
+    private static <T> CommandLine.ITypeConverter<T> createConverter(Function<String, T> parser) {
+        return text -> {
             try {
-                return MessageId.parseText(text);
+                return parser.apply(text);
             } catch (IllegalArgumentException failure) {
                 throw new CommandLine.TypeConversionException(failure.getMessage());
             }
-        });
+        };
+    }
+
+    static int executeCommand(String... arguments) {
+        CommandLine commandLine = new CommandLine(new StageflowCommand());
+        commandLine.registerConverter(KeyShard.class, createConverter(KeyShard::parseShard));
+        commandLine.registerConverter(MessageId.class, createConverter(MessageId::parseText));
+
         // bin/stageflow passes these two to the bench module.
         commandLine
                 .getCommandSpec()

@@ -1,6 +1,6 @@
 package io.stageflow.server.cli;
 
-import io.stageflow.mail.backup.Snapshot;
+import io.stageflow.mail.backup.SnapshotSet;
 import io.stageflow.mail.backup.TransferJobs;
 import java.io.IOException;
 import java.util.concurrent.Callable;
@@ -17,9 +17,9 @@ final class VerifyBackupCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         TransferJobs jobs = options.createJobs();
-        Snapshot snapshot = Snapshot.openSnapshot(options.directory);
-        snapshot.verifyFiles(jobs);
-        var result = new TransferOptions.Result(snapshot.directory().toString(), jobs.getTotals());
+        SnapshotSet backup = SnapshotSet.openSnapshots(options.directory);
+        backup.verifyFiles(jobs);
+        var result = new TransferOptions.Result(backup.directory().toString(), jobs.getTotals());
         result.printText();
         return result.getExitCode();
     }
