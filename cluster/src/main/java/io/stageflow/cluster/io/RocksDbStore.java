@@ -1,10 +1,13 @@
 package io.stageflow.cluster.io;
 
+import io.stageflow.cluster.io.KeyValueStore.Mutation;
+import io.stageflow.cluster.io.KeyValueStore.WriteStatus;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executors;
@@ -73,7 +76,7 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
     private final AtomicBoolean isFailureLogged = new AtomicBoolean();
     private volatile boolean isDamaged;
 
-    private RocksDbStore(Path directory, long memoryBytes) throws RocksDBException {
+    private RocksDbStore(Path directory, long memoryBytes, Duration erasurePeriod) throws RocksDBException {
         this.directory = directory;
         long memtableSizeBytes = Math.min(MAX_MEMTABLE_SIZE_BYTES, memoryBytes / 5);
         blockCache = new LRUCache(memoryBytes - MEMTABLE_COUNT * memtableSizeBytes, CACHE_SHARD_BITS, false, 0.5);
@@ -89,6 +92,8 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
                 .setMaxBytesForLevelBase(4 * memtableSizeBytes)
                 .setMaxBytesForLevelMultiplier(4)
                 .setTargetFileSizeBase(memtableSizeBytes)
+                // The first flush after this time compacts a deletion down to the value that it hides.
+                .setTtl(Math.max(1, erasurePeriod.toSeconds() / 3))
                 .setAllowConcurrentMemtableWrite(false)
                 .useFixedLengthPrefixExtractor(FILTERED_PREFIX_BYTES)
                 .setMemtablePrefixBloomSizeRatio(0.02)
@@ -130,6 +135,11 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
      * replicas fill from their peers (I11).
      */
     public static RocksDbStore open(Path directory, long memoryBytes) throws IOException {
+        return open(directory, memoryBytes, NodeEnvironment.DEFAULT_ERASURE_PERIOD);
+    }
+
+    /** With regular calls of {@link #flush}, a deleted value leaves the files within {@code erasurePeriod}. */
+    public static RocksDbStore open(Path directory, long memoryBytes, Duration erasurePeriod) throws IOException {
         loadNativeLibrary();
         startCompactionThread();
         if (Files.exists(directory.resolve(DAMAGE_MARKER))) {
@@ -139,11 +149,11 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
         }
         Files.createDirectories(directory);
         try {
-            return new RocksDbStore(directory, memoryBytes);
+            return new RocksDbStore(directory, memoryBytes, erasurePeriod);
         } catch (RocksDBException exception) {
             if (isDamage(exception) && Files.exists(directory.resolve("CURRENT"))) {
                 Files.writeString(directory.resolve(DAMAGE_MARKER), exception.toString());
-                return open(directory, memoryBytes);
+                return open(directory, memoryBytes, erasurePeriod);
             }
             throw new IOException(
                     "Cannot open the store in directory=" + directory + ": " + exception.getMessage(), exception);
@@ -232,6 +242,11 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
     @Override
     public void flush() {
         try (FlushOptions flushOptions = new FlushOptions().setWaitForFlush(true)) {
+            // RocksDB looks for expired files only if the flush has something to write.
+            if (database.getLongProperty("rocksdb.num-entries-active-mem-table") == 0
+                    && probeWrite() == WriteStatus.WRITABLE) {
+                database.put(writeOptions, FORMAT_VERSION_KEY, FORMAT_VERSION);
+            }
             database.flush(flushOptions);
         } catch (RocksDBException exception) {
             throw convertFailure(exception);

@@ -10,14 +10,17 @@ import io.stageflow.core.graph.KeyValueReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Random;
+import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -34,6 +37,42 @@ class RocksDbStoreTest {
 
     @TempDir
     Path directory;
+
+    @Test
+    void erasesADeletedValueFromAnIdleStore() throws Exception {
+        byte[] key = {1};
+        byte[] value = new byte[64];
+        new SplittableRandom(1).nextBytes(value);
+        try (RocksDbStore store = RocksDbStore.open(directory, MEMORY_BYTES, Duration.ofSeconds(3))) {
+            store.write(List.of(new KeyValueStore.Mutation(key, value)));
+            store.database.compactRange();
+            store.write(List.of(new KeyValueStore.Mutation(key, null)));
+            assertThat(isInAnyFile(store, value)).isTrue();
+            for (int count = 0; count < 100 && isInAnyFile(store, value); count++) {
+                // Fewer flushes than level 0 holds, so that only the age can start a compaction.
+                if (count < 5) {
+                    store.flush();
+                }
+                Thread.sleep(700);
+            }
+            assertThat(isInAnyFile(store, value)).isFalse();
+        }
+    }
+
+    private boolean isInAnyFile(RocksDbStore store, byte[] value) throws Exception {
+        store.database.disableFileDeletions();
+        try (Stream<Path> files = Files.list(directory)) {
+            for (Path file : files.toList()) {
+                if (Files.readString(file, StandardCharsets.ISO_8859_1)
+                        .contains(new String(value, StandardCharsets.ISO_8859_1))) {
+                    return true;
+                }
+            }
+            return false;
+        } finally {
+            store.database.enableFileDeletions();
+        }
+    }
 
     @Test
     void scansHalfOpenRangesInUnsignedOrder() throws IOException {

@@ -1,6 +1,7 @@
 package io.stageflow.mail.imap;
 
 import io.stageflow.core.util.SequenceSet;
+import io.stageflow.mail.mime.HeaderExcerpt;
 import io.stageflow.mail.mime.MimeEntity;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -58,6 +59,10 @@ record BodySection(String label, List<Long> path, String kind, Set<String> field
 
     boolean isInMessageHeader() {
         return path.isEmpty() && kind.startsWith("HEADER");
+    }
+
+    boolean isInHeaderExcerpt() {
+        return path.isEmpty() && kind.equals("HEADER.FIELDS") && HeaderExcerpt.FIELD_NAMES.containsAll(fieldNames);
     }
 
     boolean filtersFields() {

@@ -8,6 +8,7 @@ import io.stageflow.mail.mailbox.MailboxClient;
 import io.stageflow.mail.mailbox.MailboxException;
 import io.stageflow.mail.mailbox.MailboxStage;
 import io.stageflow.mail.mailbox.SystemFlag;
+import io.stageflow.mail.mime.HeaderExcerpt;
 import io.stageflow.mail.mime.MimeEntity;
 import io.stageflow.mail.mime.StructureParser.Structure;
 import io.stageflow.mail.net.TimeSlice;
@@ -25,7 +26,6 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +54,9 @@ final class FetchCommand {
     private final ArrayDeque<MessageContent> window = new ArrayDeque<>();
     private long recordsBytes;
     private long structureBytes;
+    private boolean readsBodies;
+    private boolean readsOnlyHeaders;
+    private boolean readsExcerpts;
     private boolean setsSeen;
     private long lostCount;
 
@@ -76,9 +79,12 @@ final class FetchCommand {
         if (itemCount == 0 || itemCount > MAX_ITEM_COUNT) {
             throw ImapException.createBad("FETCH takes 1 to " + MAX_ITEM_COUNT + " items");
         }
+        selectContent();
         long writtenCount = 0;
         // A slow download holds its batch for minutes, so the batch must not need command memory.
-        int batchSize = sections.isEmpty() ? MailboxStage.BATCH_SIZE : SessionMemory.UNRESERVED_BYTES / RECORD_BYTES;
+        int batchSize = sections.isEmpty() || readsExcerpts
+                ? MailboxStage.BATCH_SIZE
+                : SessionMemory.UNRESERVED_BYTES / RECORD_BYTES;
         var batches = MailboxClient.splitBatches(uids, batchSize).iterator();
         // UID FETCH includes every message that was delivered before it (I8). Its first read shows whether the view
         // does.
@@ -102,6 +108,13 @@ final class FetchCommand {
                     "[CORRUPTION] The content of " + lostCount + " of these messages is permanently lost");
         }
         return writtenCount < SequenceSets.countSequences(uids) ? "EXPUNGEISSUED" : "";
+    }
+
+    private void selectContent() {
+        boolean readsStructures = itemNames.contains("BODY") || itemNames.contains("BODYSTRUCTURE");
+        readsBodies = readsStructures || !sections.isEmpty() || itemNames.contains("ENVELOPE");
+        readsOnlyHeaders = !readsStructures && sections.stream().allMatch(BodySection::isInMessageHeader);
+        readsExcerpts = readsBodies && !readsStructures && sections.stream().allMatch(BodySection::isInHeaderExcerpt);
     }
 
     private String readItem(CommandReader reader) throws IOException {
@@ -135,9 +148,9 @@ final class FetchCommand {
     }
 
     private MailboxReply readBatch(List<Long> batch) throws IOException {
-        recordsBytes = (long) batch.size() * RECORD_BYTES;
+        recordsBytes = (long) batch.size() * (RECORD_BYTES + (readsExcerpts ? HeaderExcerpt.MAX_SIZE_BYTES : 0));
         reserveCommandMemory(0);
-        return folder.readMessages(batch);
+        return folder.readMessages(batch, readsExcerpts);
     }
 
     /** Returns the number of messages that still existed. */
@@ -147,10 +160,7 @@ final class FetchCommand {
                     folder.createCommand(batch).setAddFlags(FlagSet.newBuilder().setFlagMask(SystemFlag.SEEN.mask)));
             itemNames.add("FLAGS");
         }
-        boolean readsBodies = !sections.isEmpty()
-                || Stream.of("ENVELOPE", "BODY", "BODYSTRUCTURE").anyMatch(itemNames::contains);
-        boolean readsOnlyHeaders = sections.stream().allMatch(BodySection::isInMessageHeader)
-                && Stream.of("BODY", "BODYSTRUCTURE").noneMatch(itemNames::contains);
+
         int writtenCount = 0;
         long windowBytes = 0;
         for (StoredMessage message : reply.getMessagesList()) {
@@ -202,7 +212,9 @@ final class FetchCommand {
             content.dropStructure();
             return new Response(message, locatedSections);
         } catch (CompletionException | UnavailableException failure) {
-            if (folder.readMessages(List.of(content.message.getUid())).getMessagesCount() > 0) {
+            if (folder.readMessages(List.of(content.message.getUid()), /* includesHeaderExcerpts= */ false)
+                            .getMessagesCount()
+                    > 0) {
                 if (!UnavailableException.isPermanentLoss(failure)) {
                     throw failure;
                 }

@@ -15,6 +15,7 @@ import io.stageflow.mail.net.TimeSlice;
 import io.stageflow.mail.proto.StoredMessage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Iterator;
@@ -25,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The bytes of a stored message: its header prefix and then its body. Offsets are those of the body, so the prefix has
- * negative ones. The methods block, and read chunks on demand.
+ * negative ones. The methods block, and read chunks on demand. If the record has a header excerpt, that replaces the
+ * body.
  */
 final class MessageContent {
     /** The cached chunks, the last one, and one that is being decompressed. */
@@ -65,7 +67,11 @@ final class MessageContent {
     }
 
     long getEnd() {
-        return getStart() + message.getSizeBytes();
+        return hasExcerpt() ? message.getHeaderExcerpt().size() : getStart() + message.getSizeBytes();
+    }
+
+    private boolean hasExcerpt() {
+        return !message.getHeaderExcerpt().isEmpty();
     }
 
     /** Returns the memory that reading the body needs. */
@@ -75,21 +81,31 @@ final class MessageContent {
 
     /** Starts the reads of {@code contents} together, so that they share requests. */
     static void openBodies(Collection<MessageContent> contents, BodyReader bodyReader) {
-        List<MessageContent> wholeContents =
-                contents.stream().filter(content -> !content.omitsAttachments).toList();
-        Iterator<CompletableFuture<Body>> bodies = bodyReader
-                .openBodies(
-                        wholeContents.stream().map(MessageContent::getReference).toList(), Priority.INTERACTIVE)
-                .iterator();
+        List<MessageContent> wholeContents = new ArrayList<>();
         for (MessageContent content : contents) {
-            content.body = content.omitsAttachments
-                    ? content.openBody()
-                    : bodies.next().thenApply(CachingBody::new);
+            if (content.hasExcerpt() || content.omitsAttachments) {
+                var _ = content.openBody();
+            } else {
+                wholeContents.add(content);
+            }
+        }
+        if (!wholeContents.isEmpty()) {
+            Iterator<CompletableFuture<Body>> bodies = bodyReader
+                    .openBodies(
+                            wholeContents.stream()
+                                    .map(MessageContent::getReference)
+                                    .toList(),
+                            Priority.INTERACTIVE)
+                    .iterator();
+            wholeContents.forEach(content -> content.body = bodies.next().thenApply(CachingBody::new));
         }
     }
 
     CompletableFuture<Body> openBody() {
-        if (body == null) {
+        if (body == null && hasExcerpt()) {
+            body = CompletableFuture.completedFuture(
+                    Body.wrap(message.getHeaderExcerpt().toByteArray()));
+        } else if (body == null) {
             CompletableFuture<Body> opened = omitsAttachments
                     ? bodyReader.openPrefix(getReference(), (int) message.getAttachmentOffsets(0), Priority.INTERACTIVE)
                     : bodyReader.openBody(getReference(), Priority.INTERACTIVE);
@@ -122,7 +138,7 @@ final class MessageContent {
         leadingBytes = Objects.requireNonNull(
                 TimeSlice.awaitResult(readChunk(0, false)).getPrefixIfInMemory(0));
         Structure parsed = StructureParser.parseMessageHeader(Body.wrap(leadingBytes));
-        if (parsed.message().bodyStart() < leadingBytes.length) {
+        if (parsed.message().bodyStart() < leadingBytes.length || hasExcerpt()) {
             return parsed;
         }
         leadingBytes = NO_BYTES;

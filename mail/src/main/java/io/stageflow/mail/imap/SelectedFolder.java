@@ -110,8 +110,8 @@ final class SelectedFolder {
                 && reply.getState().getLastUid() == state.getLastUid();
     }
 
-    MailboxReply readMessages(List<Long> batch) throws IOException {
-        MailboxReply reply = client.readMessages(folderId, batch);
+    MailboxReply readMessages(List<Long> batch, boolean includesHeaderExcerpts) throws IOException {
+        MailboxReply reply = client.readMessages(folderId, batch, includesHeaderExcerpts);
         announceKeywords(reply.getState());
         return reply;
     }
@@ -223,7 +223,7 @@ final class SelectedFolder {
 
     private void reportFlags(SequenceSet uids, Predicate<StoredMessage> isChanged) throws IOException {
         for (var batches = MailboxClient.splitBatches(uids).iterator(); batches.hasNext(); ) {
-            MailboxReply reply = readMessages(batches.next());
+            MailboxReply reply = readMessages(batches.next(), /* includesHeaderExcerpts= */ false);
             List<StoredMessage> changed =
                     reply.getMessagesList().stream().filter(isChanged).toList();
             writeFlags(reply.toBuilder().clearMessages().addAllMessages(changed).build(), true);

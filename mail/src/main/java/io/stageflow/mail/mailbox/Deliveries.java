@@ -2,6 +2,7 @@ package io.stageflow.mail.mailbox;
 
 import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.KeyedState;
+import io.stageflow.core.graph.KeyedView;
 import io.stageflow.mail.proto.FolderEntry;
 import io.stageflow.mail.proto.FolderState;
 import io.stageflow.mail.proto.MailboxReply;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * The delivered messages of INBOX and Junk.
@@ -28,7 +30,8 @@ final class Deliveries {
 
     static void addDelivery(KeyedState state, FolderEntry folder, StoredMessage.Builder message) {
         if (state.getStageVersion() == 1) {
-            PendingDeliveries.addDelivery(state, folder, message.build());
+            PendingDeliveries.addDelivery(
+                    state, folder, message.clearHeaderExcerpt().build());
             return;
         }
         state.put(
@@ -50,17 +53,19 @@ final class Deliveries {
         }
         FolderState checkpoint =
                 Codec.decodeTrusted(FolderState::parseFrom, state.get(MailboxLayout.FOLDER.createKey(folderId, 0)));
-        if (!checkpoint.hasDeliveries()) {
-            PendingDeliveries.applyDeliveries(state);
-        }
         Map<Long, List<StoredMessage>> messagesByReplayCount = new TreeMap<>();
-        MailboxLayout.DELIVERY.scanEntries(
-                state, folderId, checkpoint.getDeliveries().getLastSequence() + 1, Long.MAX_VALUE, (_, value) -> {
-                    StoredMessage message = Codec.decodeTrusted(StoredMessage::parseFrom, value);
-                    return messagesByReplayCount
-                            .computeIfAbsent(message.getReplayCount(), _ -> new ArrayList<>())
-                            .add(message);
-                });
+        // One seek finds the deliveries of INBOX, and shows that version 1 has left none.
+        boolean isComplete = !checkpoint.hasDeliveries()
+                && folderId == Folders.INBOX.getFolderId()
+                && collectDeliveries(state, folderId, MailboxLayout.PENDING.createKey(0, 0), messagesByReplayCount);
+        if (!isComplete) {
+            if (!checkpoint.hasDeliveries()) {
+                PendingDeliveries.applyDeliveries(state);
+            }
+            byte[] startKey = MailboxLayout.DELIVERY.createKey(
+                    folderId, checkpoint.getDeliveries().getLastSequence() + 1);
+            collectDeliveries(state, folderId, startKey, messagesByReplayCount);
+        }
         messagesByReplayCount.forEach((replayCount, messages) -> {
             FolderWriter writer = new FolderWriter(
                     new DeliveryState(state, state, replayCount, state.getStageVersion()),
@@ -70,5 +75,22 @@ final class Deliveries {
             messages.forEach(writer::countDelivery);
             writer.saveFolder();
         });
+    }
+
+    /** Reads up to the folder's last delivery. Returns false at an entry of another kind. */
+    private static boolean collectDeliveries(
+            KeyedView state, int folderId, byte[] startKey, Map<Long, List<StoredMessage>> messagesByReplayCount) {
+        AtomicBoolean hasOnlyDeliveries = new AtomicBoolean(true);
+        state.scan(startKey, MailboxLayout.DELIVERY.createKey(folderId, Long.MAX_VALUE), (entryKey, value) -> {
+            if (!MailboxLayout.DELIVERY.hasKey(entryKey)) {
+                hasOnlyDeliveries.set(false);
+                return false;
+            }
+            StoredMessage message = Codec.decodeTrusted(StoredMessage::parseFrom, value);
+            return messagesByReplayCount
+                    .computeIfAbsent(message.getReplayCount(), _ -> new ArrayList<>())
+                    .add(message);
+        });
+        return hasOnlyDeliveries.get();
     }
 }

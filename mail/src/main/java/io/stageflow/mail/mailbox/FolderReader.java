@@ -3,6 +3,7 @@ package io.stageflow.mail.mailbox;
 import com.google.protobuf.ByteString;
 import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.KeyedView;
+import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
 import io.stageflow.mail.proto.FolderCatalog;
 import io.stageflow.mail.proto.FolderChange;
@@ -12,6 +13,7 @@ import io.stageflow.mail.proto.MailboxReply;
 import io.stageflow.mail.proto.SequenceBlock;
 import io.stageflow.mail.proto.StateQuery;
 import io.stageflow.mail.proto.StoredMessage;
+import io.stageflow.mail.proto.UidRanges;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
@@ -79,6 +81,15 @@ class FolderReader {
         reply.setState(folder.clone().clearDeliveries())
                 .setUidValidity(getUidValidity())
                 .setReplayCount(reader.getReplayCount());
+    }
+
+    final void readMessages(UidRanges uids, MailboxReply.Builder reply) {
+        for (StoredMessage message : messageTable.readMessages(SequenceSet.fromDeltas(uids.getDeltasList()))) {
+            reply.addMessages(
+                    uids.getIncludesHeaderExcerpts()
+                            ? message
+                            : message.toBuilder().clearHeaderExcerpt().build());
+        }
     }
 
     final void readSnapshot(MailboxReply.Builder reply) {

@@ -160,11 +160,17 @@ public record MailboxClient(KeyedClient keyedClient, String mailbox, long uidVal
 
     /** Returns the folder's state and those messages of one batch that still exist. */
     public MailboxReply readMessages(int folderId, List<Long> batch) {
+        return readMessages(folderId, batch, /* includesHeaderExcerpts= */ false);
+    }
+
+    public MailboxReply readMessages(int folderId, List<Long> batch, boolean includesHeaderExcerpts) {
         SequenceSet uids = new SequenceSet();
         batch.forEach(uids::add);
         return runQuery(StateQuery.newBuilder()
                 .setFolderId(folderId)
-                .setMessages(UidRanges.newBuilder().addAllDeltas(uids.toDeltas())));
+                .setMessages(UidRanges.newBuilder()
+                        .addAllDeltas(uids.toDeltas())
+                        .setIncludesHeaderExcerpts(includesHeaderExcerpts)));
     }
 
     public SequenceSet readUids(int folderId) {

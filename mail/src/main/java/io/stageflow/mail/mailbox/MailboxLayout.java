@@ -21,8 +21,10 @@ enum MailboxLayout {
     FOLDER('F'),
     /** A StoredMessage that has no {@link #DELIVERY} entry, by UID. */
     MESSAGE('M'),
-    /** A delivered StoredMessage, by output sequence: see {@link Deliveries}. */
-    DELIVERY('E'),
+    /**
+     * A delivered StoredMessage, by output sequence: see {@link Deliveries}. Those of INBOX follow {@link #PENDING}.
+     */
+    DELIVERY('Q'),
     /** A DeliveryBlock other than the folder's last, by its first UID. */
     DELIVERY_BLOCK('L'),
     /** A PendingDelivery, by output sequence. Number 0 holds the last sequence that is no longer pending (8 bytes). */
@@ -74,6 +76,10 @@ enum MailboxLayout {
             visitor.accept(new String(entryKey, 1, entryKey.length - 1, UTF_8), value);
             return true;
         });
+    }
+
+    boolean hasKey(byte[] entryKey) {
+        return entryKey[0] == kind;
     }
 
     static long getNumber(byte[] entryKey) {

@@ -56,6 +56,7 @@ public final class MailboxStage implements KeyedStage<Delivery> {
                         .setBodyReference(ByteString.copyFrom(body.encoded()))
                         .setHeaderPrefix(delivery.getHeaderPrefix())
                         .addAllAttachmentOffsets(delivery.getAttachmentOffsetsList())
+                        .setHeaderExcerpt(delivery.getHeaderExcerpt())
                         .setSizeBytes(delivery.getHeaderPrefix().size() + delivery.getBodySizeBytes())
                         .setReceivedEpochSeconds(delivery.getReceivedEpochMillis() / 1000));
     }
@@ -146,9 +147,7 @@ public final class MailboxStage implements KeyedStage<Delivery> {
             case SNAPSHOT -> reader.readSnapshot(reply);
             case SELECTION -> reader.readSelection(reply);
             case CHANGES_AFTER -> reader.readChanges(query.getChangesAfter(), reply);
-            case MESSAGES ->
-                reply.addAllMessages(reader.messageTable.readMessages(
-                        SequenceSet.fromDeltas(query.getMessages().getDeltasList())));
+            case MESSAGES -> reader.readMessages(query.getMessages(), reply);
             case SEQUENCES_FROM_UID ->
                 reader.readSequenceBlocks(MailboxLayout.SEQUENCES, query.getSequencesFromUid(), reply);
             case SIZES_FROM_UID -> reader.readSequenceBlocks(MailboxLayout.SIZES, query.getSizesFromUid(), reply);
@@ -267,7 +266,7 @@ public final class MailboxStage implements KeyedStage<Delivery> {
                         (int) operator.applyAsLong(message.getFlagMask(), flags.getFlagMask()),
                         operator.applyAsLong(message.getKeywordMask(), keywordMask),
                         isFromImport);
-                reply.addMessages(changed);
+                reply.addMessages(changed.toBuilder().clearHeaderExcerpt());
                 if (!changed.equals(message)) {
                     reply.addUids(message.getUid());
                 }

@@ -18,7 +18,7 @@ public final class StructureParser extends MimeParser {
     /** Beyond this size of the result, all fields are omitted. The entities and their media types remain. */
     private static final int MAX_BYTES = 3 * HeaderParser.MAX_FIELD_BYTES;
 
-    private static final Set<String> ENVELOPE_FIELDS =
+    static final Set<String> ENVELOPE_FIELDS =
             Set.of("date", "subject", "from", "sender", "reply-to", "to", "cc", "bcc", "in-reply-to", "message-id");
     private static final Set<String> CONTENT_FIELDS = Set.of(
             "content-type",

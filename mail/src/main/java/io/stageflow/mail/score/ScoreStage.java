@@ -1,7 +1,9 @@
 package io.stageflow.mail.score;
 
+import com.google.protobuf.UnsafeByteOperations;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.StatelessStage;
+import io.stageflow.mail.mime.HeaderExcerpt;
 import io.stageflow.mail.mime.HeaderField;
 import io.stageflow.mail.mime.MimeExtractor;
 import io.stageflow.mail.mime.MimeHandler;
@@ -38,7 +40,13 @@ public final class ScoreStage implements StatelessStage<Envelope, Delivery> {
         }
         Verdicts verdicts = computeVerdicts(body);
         verdicts.applyFindings(envelope.getFindings());
-        return verdicts.createDelivery(envelope);
+        Delivery delivery = verdicts.createDelivery(envelope);
+        // Few people list their Junk folder.
+        return delivery.getIsJunk()
+                ? delivery
+                : delivery.toBuilder()
+                        .setHeaderExcerpt(UnsafeByteOperations.unsafeWrap(HeaderExcerpt.extractFields(body)))
+                        .build();
     }
 
     @Override

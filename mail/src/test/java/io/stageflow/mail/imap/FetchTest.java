@@ -6,10 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stageflow.core.graph.Body;
 import io.stageflow.mail.CountingBody;
+import io.stageflow.mail.mailbox.Folders;
+import io.stageflow.mail.mailbox.MailboxClient;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -50,6 +55,43 @@ class FetchTest {
                 .contains("{14}\nSubject: a\n\n")
                 .isEqualTo(reader.runCommand("FETCH 1 (" + items + " BODY.PEEK[9])")
                         .replace(" BODY[9] {0}\n", ""));
+    }
+
+    @Test
+    void headerExcerptGivesTheSameResponsesAsTheBody() throws IOException {
+        List<String> fragments = List.of(
+                "Subject: a\n",
+                "TO : b@c, d@e\n",
+                "To: f@g\n",
+                " folded\n",
+                "X-Other: h\n",
+                "invalid\n",
+                "\u00ef\u00bb\u00bfFrom: i@j\n",
+                "Cc: \0\u00e9",
+                "\r",
+                "\n",
+                "References: " + "k".repeat(600) + "\n");
+        SplittableRandom random = new SplittableRandom(1);
+        for (int count = 0; count < 300; count++) {
+            fixture.deliverMessage(random.ints(random.nextInt(1, 12), 0, fragments.size())
+                    .mapToObj(fragments::get)
+                    .collect(Collectors.joining("", "", count % 4 == 0 ? "" : "\nbody")));
+        }
+        fixture.deliverMessage("Subject: large\n" + LARGE_MESSAGE);
+        ImapFixture.Client reader = fixture.selectInbox();
+        String items =
+                "ENVELOPE RFC822.SIZE BODY.PEEK[HEADER.FIELDS (To From Cc References)] BODY.PEEK[HEADER.FIELDS (Subject)]<3.9>";
+        assertThat(reader.runCommand("FETCH 1:* (" + items + ")"))
+                .isEqualTo(reader.runCommand("FETCH 1:* (" + items + " BODY.PEEK[9])")
+                        .replace(" BODY[9] {0}\n", ""));
+        assertThat(new MailboxClient(fixture.runtime.getKeyedClient(), ImapFixture.USER)
+                        .readMessages(
+                                Folders.INBOX.getFolderId(),
+                                LongStream.rangeClosed(102, 301).boxed().toList(),
+                                /* includesHeaderExcerpts= */ true)
+                        .getMessagesList())
+                .filteredOn(message -> !message.getHeaderExcerpt().isEmpty())
+                .hasSizeBetween(100, 190);
     }
 
     @Test

@@ -18,6 +18,7 @@ import io.stageflow.mail.TestCertificate;
 import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.events.MailEventLog;
 import io.stageflow.mail.mailbox.MailboxStage;
+import io.stageflow.mail.mime.HeaderExcerpt;
 import io.stageflow.mail.mime.MimeExtractor;
 import io.stageflow.mail.net.IpRange;
 import io.stageflow.mail.proto.Delivery;
@@ -76,6 +77,7 @@ final class ImapFixture implements AutoCloseable {
                     public Delivery processItem(Envelope envelope, Body body) throws IOException {
                         return createFallback(envelope).toBuilder()
                                 .addAllAttachmentOffsets(MimeExtractor.locateAttachments(body))
+                                .setHeaderExcerpt(ByteString.copyFrom(HeaderExcerpt.extractFields(body)))
                                 .build();
                     }
 

@@ -63,7 +63,9 @@ final class ProductionEnvironment implements NodeEnvironment {
         // RocksDB's lock keeps a second process out of the data directory.
         store = WriteBackStore.create(
                 RocksDbStore.open(
-                        settings.dataDirectory().resolve(STORE_DIRECTORY_NAME), settings.memoryBudgetBytes() / 4),
+                        settings.dataDirectory().resolve(STORE_DIRECTORY_NAME),
+                        settings.memoryBudgetBytes() / 4,
+                        settings.erasurePeriod()),
                 this);
         disk = new FileDisk(settings.dataDirectory());
         disk.registerMetrics(metrics);

@@ -37,6 +37,7 @@ class ErasureTest {
             }
             assertThat(findFiles("expiredword")).contains("/log/");
             assertThat(findFiles("deletedword")).contains("/log/");
+            assertThat(findFiles("<user1@example.org>")).isNotEmpty();
             cluster.runImap("user3", "APPEND Junk \"10-Feb-2019 10:00:00 +0000\" {1+}\r\nx");
 
             cluster.runCommand("mailbox usage").assertResult(0, " 4 messages", "bytes  example.test");
@@ -49,6 +50,7 @@ class ErasureTest {
             cluster.waitUntil(
                     "mailbox list",
                     _ -> findFiles("deletedword").isEmpty()
+                            && findFiles("<user1@example.org>").isEmpty()
                             && findFiles("expiredword").isEmpty());
             assertThat(cluster.runImap("user1", "LIST \"\" *", "LSUB \"\" *"))
                     .noneMatch(line -> line.contains("Archive"));

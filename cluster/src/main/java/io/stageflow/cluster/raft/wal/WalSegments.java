@@ -24,7 +24,6 @@ final class WalSegments {
     static final int SEGMENT_HEADER_SIZE_BYTES = 12;
     private static final int RECORD_HEADER_SIZE_BYTES = 8;
     private static final int MAX_RECORD_SIZE_BYTES = RaftGroups.MAX_OPERATION_SIZE_BYTES + 1024;
-    private static final int MAX_SEGMENT_COUNT = 256;
 
     /**
      * A segment beyond this size grows in steps of this size, padded with zeros. A sync within the padding allocates no
@@ -211,10 +210,10 @@ final class WalSegments {
     }
 
     /**
-     * Deletes the segments before {@code firstNeededSegmentId}, except the newest {@code retainedBytes} of them.
-     * Returns the first position that remains.
+     * Deletes the segments before {@code firstNeededSegmentId}, except the newest {@code retainedBytes} in at most
+     * {@code retainedCount} of them. Returns the first position that remains.
      */
-    long deleteOldSegments(int firstNeededSegmentId, long retainedBytes) throws IOException {
+    long deleteOldSegments(int firstNeededSegmentId, long retainedBytes, long retainedCount) throws IOException {
         int firstSegmentId = firstNeededSegmentId;
         long totalBytes = 0;
         for (int segmentId : listSegmentIds().reversed()) {
@@ -222,7 +221,7 @@ final class WalSegments {
                 try (DiskFile file = disk.openFile(getPath(segmentId))) {
                     totalBytes += file.getSizeBytes();
                 }
-                if (totalBytes > retainedBytes || firstNeededSegmentId - segmentId > MAX_SEGMENT_COUNT) {
+                if (totalBytes > retainedBytes || firstNeededSegmentId - segmentId > retainedCount) {
                     disk.deleteFile(getPath(segmentId));
                 } else {
                     firstSegmentId = segmentId;

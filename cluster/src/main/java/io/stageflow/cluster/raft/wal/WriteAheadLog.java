@@ -29,6 +29,10 @@ import org.slf4j.LoggerFactory;
 public final class WriteAheadLog {
     private static final long MAX_SEGMENT_SIZE_BYTES = 16 << 20;
     private static final int RETAINED_SEGMENT_COUNT = 16;
+
+    /** The bound on retained segments if they are not full. */
+    private static final int MAX_SEGMENT_COUNT = 256;
+
     private static final Duration RETRY_DELAY = Duration.ofMillis(500);
     private static final Duration FLUSH_RETRY_DELAY = Duration.ofSeconds(10);
     private static final Duration SCRUB_INTERVAL = Duration.ofMillis(500);
@@ -71,6 +75,14 @@ public final class WriteAheadLog {
     private final TaskExecutor background;
     private final long segmentSizeBytes;
     private final long maxPendingBytes;
+
+    /**
+     * The age at which even a nearly empty segment ends, so that the retained ones span a third of the erasure period.
+     */
+    private final Duration erasureSegmentAge;
+
+    private final long maxRetainedCount;
+
     private Batch pending = new Batch(0);
     private @Nullable Batch inFlight;
     private boolean isWriteScheduled;
@@ -94,6 +106,9 @@ public final class WriteAheadLog {
         // Replay reads a whole segment into memory.
         this.segmentSizeBytes = Math.min(MAX_SEGMENT_SIZE_BYTES, MemoryShare.RAFT_LOGS.getBytes(environment));
         this.maxPendingBytes = Math.min(MAX_SEGMENT_SIZE_BYTES, MemoryShare.RAFT_LOGS.getBytes(environment) / 4);
+        Duration retention = environment.getErasurePeriod().dividedBy(3);
+        this.maxRetainedCount = Math.clamp(retention.dividedBy(MAX_SEGMENT_AGE), 2, MAX_SEGMENT_COUNT);
+        this.erasureSegmentAge = retention.dividedBy(maxRetainedCount);
         Metrics metrics = environment.getMetrics();
         metrics.registerCounter("raft_wal_syncs", "Completed fsyncs of the Raft log", () -> (double) syncCount);
         metrics.registerCounter("raft_wal_written_bytes", "Bytes written to the Raft log", () -> (double) writtenBytes);
@@ -193,8 +208,10 @@ public final class WriteAheadLog {
         long firstPosition = WalSegments.getFirstPosition(segmentId);
         long startPosition =
                 scrubPosition > firstPosition && scrubPosition < endPosition ? scrubPosition : firstPosition;
-        if (++scrubCount > MAX_SEGMENT_AGE.dividedBy(SCRUB_INTERVAL)
-                && endPosition - firstPosition > MIN_AGED_SEGMENT_SIZE_BYTES) {
+        scrubCount++;
+        if (scrubCount > erasureSegmentAge.dividedBy(SCRUB_INTERVAL)
+                || (scrubCount > MAX_SEGMENT_AGE.dividedBy(SCRUB_INTERVAL)
+                        && endPosition - firstPosition > MIN_AGED_SEGMENT_SIZE_BYTES)) {
             requestNewSegment();
         }
         if (startPosition == endPosition) {
@@ -290,7 +307,8 @@ public final class WriteAheadLog {
     private void deleteOldSegments(int checkpointSegmentId) {
         CompletableFuture<Long> deletion = background.submit(Priority.CATCH_UP, () -> {
             environment.getKeyValueStore().flush();
-            return segments.deleteOldSegments(checkpointSegmentId, RETAINED_SEGMENT_COUNT * segmentSizeBytes);
+            return segments.deleteOldSegments(
+                    checkpointSegmentId, RETAINED_SEGMENT_COUNT * segmentSizeBytes, maxRetainedCount);
         });
         Futures.handleResult(
                 environment,
