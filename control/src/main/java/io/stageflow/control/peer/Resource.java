@@ -11,6 +11,8 @@ public enum Resource {
     APPEND(Duration.ofSeconds(1)),
     /** One record of a read queue. */
     READ(Duration.ofSeconds(1)),
+    /** A read request that waited behind no other from this node. All peers share one entry, under this node's id. */
+    FIRST_READ(Duration.ofSeconds(1)),
     /** A batch of a stateless stage, less the completion time that its consumer had reported. */
     STAGE(Duration.ofSeconds(2)),
     LEADER_LOOKUP(Duration.ofSeconds(1)),

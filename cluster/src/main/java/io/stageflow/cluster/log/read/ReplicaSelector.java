@@ -13,6 +13,7 @@ import io.stageflow.cluster.log.store.LogStore;
 import io.stageflow.cluster.log.store.PeerTable;
 import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.control.ControlSettings;
+import io.stageflow.control.peer.NodeCondition;
 import io.stageflow.control.peer.Resource;
 import io.stageflow.core.graph.BodyReader;
 import io.stageflow.core.graph.BodyReclaimedException;
@@ -80,6 +81,7 @@ public final class ReplicaSelector {
     private long remoteCount;
     private long localCount;
     private long hedgedCount;
+    private long requestCount;
 
     public ReplicaSelector(LogContext context, RecordPush recordPush) {
         this.recordPush = recordPush;
@@ -89,6 +91,8 @@ public final class ReplicaSelector {
                 "log_reads", "Record reads that this node issued", () -> (double) localCount, "replica", "local");
         metrics.registerCounter(
                 "log_reads", "Record reads that this node issued", () -> (double) remoteCount, "replica", "remote");
+        metrics.registerCounter(
+                "log_read_requests", "Requests that carried the remote reads", () -> (double) requestCount);
         metrics.registerCounter("log_hedged_reads", "Record reads that were late", () -> (double) hedgedCount);
     }
 
@@ -130,8 +134,7 @@ public final class ReplicaSelector {
         }
         boolean prefersSecond = read.untriedNodeIds.size() >= 2
                 && context.environment().isEnabled(Mechanism.GRADUATED_DECLUSTERING)
-                && estimateCost(read.untriedNodeIds.get(1), read.priority)
-                        < estimateCost(read.untriedNodeIds.get(0), read.priority);
+                && isCheaper(read.untriedNodeIds.get(1), read.untriedNodeIds.get(0), read.priority);
         int nodeId = read.untriedNodeIds.remove(/* index */ prefersSecond ? 1 : 0);
         read.outstandingCount++;
         context.peers().getPeer(nodeId).outstandingReadCount++;
@@ -160,21 +163,57 @@ public final class ReplicaSelector {
                 : new RecordLostException(message, false);
     }
 
-    private double estimateCost(int nodeId, Priority priority) {
+    /** In a large cluster few reads share a node, so each request that two of them can share counts. */
+    private boolean isCheaper(int nodeId, int otherId, Priority priority) {
+        boolean hasRequest = getPartialBatchSize(nodeId, priority) > 0;
+        if (hasRequest != (getPartialBatchSize(otherId, priority) > 0)
+                && isHealthyPeer(nodeId)
+                && isHealthyPeer(otherId)) {
+            return hasRequest;
+        }
+        return estimateCost(nodeId, priority) < estimateCost(otherId, priority);
+    }
 
-        // A batch counts once it is full. Choosing anew for each read would split every batch, down to single reads.
-        int partialBatchSize = pendingReads
+    private boolean isHealthyPeer(int nodeId) {
+        return nodeId != context.getNodeId()
+                && context.getHealth().getCondition(nodeId) == NodeCondition.HEALTHY
+                && !context.membership().isSuspected(nodeId);
+    }
+
+    private int getPartialBatchSize(int nodeId, Priority priority) {
+        return pendingReads
                         .getOrDefault(new Destination(nodeId, priority), List.of())
                         .size()
                 % MAX_BATCH_SIZE;
+    }
+
+    private double estimateCost(int nodeId, Priority priority) {
+
+        // A batch counts once it is full. Choosing anew for each read would split every batch, down to single reads.
         PeerTable.Peer peer = context.peers().getPeer(nodeId);
-        double completionNanos = (peer.outstandingReadCount - partialBatchSize + 1) * estimateReadNanos(nodeId);
+        double completionNanos =
+                (peer.outstandingReadCount - getPartialBatchSize(nodeId, priority) + 1) * estimateReadNanos(nodeId);
         return context.membership().getPeerSelector().getCostNanos(nodeId, Resource.READ, completionNanos)
                 + (nodeId == context.getNodeId() ? 0 : REMOTE_READ_COST_NANOS);
     }
 
     private double estimateReadNanos(int nodeId) {
         return Math.max(MIN_READ_NANOS, context.getHealth().getLatencyNanos(nodeId, Resource.READ));
+    }
+
+    private double getFirstReadNanos() {
+        return context.getHealth().getLatencyNanos(context.getNodeId(), Resource.FIRST_READ);
+    }
+
+    /** The request had {@code readCount} of the {@code queuedCount} reads that were outstanding at {@code nodeId}. */
+    private void recordLatency(int nodeId, long latencyNanos, int readCount, int queuedCount) {
+        context.getHealth().recordLatency(nodeId, Resource.READ, (double) latencyNanos / queuedCount);
+        if (nodeId != context.getNodeId() && readCount == queuedCount) {
+            // The limit keeps one slow peer from delaying the hedges at all others.
+            long maxNanos = ControlSettings.FOREGROUND_RETRY.getTimeoutNanos(getFirstReadNanos(), 0);
+            context.getHealth()
+                    .recordLatency(context.getNodeId(), Resource.FIRST_READ, (double) Math.min(latencyNanos, maxNanos));
+        }
     }
 
     private void sendReads() {
@@ -194,8 +233,9 @@ public final class ReplicaSelector {
     private void scheduleHedge(int nodeId, List<Read> reads, AtomicReference<EventLoop.Timer> timer) {
         PeerTable.Peer peer = context.peers().getPeer(nodeId);
         long answeredCount = peer.answeredReadCount;
+        // Most peers of a large cluster have no recent sample, and a saturated cluster answers late everywhere.
         long delayNanos = ControlSettings.FOREGROUND_RETRY.getTimeoutNanos(
-                peer.outstandingReadCount * estimateReadNanos(nodeId), 0);
+                Math.max(peer.outstandingReadCount * estimateReadNanos(nodeId), getFirstReadNanos()), 0);
         timer.set(context.schedule(delayNanos, () -> {
             if (peer.answeredReadCount == answeredCount
                     && context.environment().isEnabled(Mechanism.GRADUATED_DECLUSTERING)
@@ -236,11 +276,7 @@ public final class ReplicaSelector {
                 context.environment(),
                 requestRecords(destination, reads),
                 response -> {
-                    context.getHealth()
-                            .recordLatency(
-                                    destination.nodeId(),
-                                    Resource.READ,
-                                    (double) (context.getNanoTime() - startNanos) / queuedCount);
+                    recordLatency(destination.nodeId(), context.getNanoTime() - startNanos, reads.size(), queuedCount);
                     reads.forEach(read ->
                             read.mayStillArrive |= !isAbsenceFinal(read, destination.nodeId(), response.message()));
                     completeReads.accept(response.attachments());
@@ -272,6 +308,7 @@ public final class ReplicaSelector {
             return context.readLocalRecords(locations, prefixSizes, destination.priority());
         }
         remoteCount += locations.size();
+        requestCount++;
         ReadRequest.Builder request = ReadRequest.newBuilder()
                 .addAllPrefixSizes(prefixSizes)
                 .setPriority(destination.priority().name());
