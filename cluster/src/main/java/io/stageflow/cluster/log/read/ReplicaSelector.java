@@ -30,6 +30,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * Graduated declustering: sends each read to the copy with the earliest expected completion, which under saturation
@@ -137,7 +138,10 @@ public final class ReplicaSelector {
                 && isCheaper(read.untriedNodeIds.get(1), read.untriedNodeIds.get(0), read.priority);
         int nodeId = read.untriedNodeIds.remove(/* index */ prefersSecond ? 1 : 0);
         read.outstandingCount++;
-        context.peers().getPeer(nodeId).outstandingReadCount++;
+        PeerTable.Peer peer = context.peers().getPeer(nodeId);
+        if (peer.outstandingReadCount++ == 0) {
+            peer.readProgressNanos = context.getNanoTime();
+        }
         if (pendingReads.isEmpty()) {
             context.environment().getEventLoop().execute(this::sendReads);
         }
@@ -201,6 +205,10 @@ public final class ReplicaSelector {
         return Math.max(MIN_READ_NANOS, context.getHealth().getLatencyNanos(nodeId, Resource.READ));
     }
 
+    private double estimateQueueNanos(int nodeId) {
+        return context.peers().getPeer(nodeId).outstandingReadCount * estimateReadNanos(nodeId);
+    }
+
     private double getFirstReadNanos() {
         return context.getHealth().getLatencyNanos(context.getNodeId(), Resource.FIRST_READ);
     }
@@ -227,26 +235,34 @@ public final class ReplicaSelector {
     }
 
     /**
-     * Hedges once the replica has answered nothing for a whole delay. A replica that is merely busy keeps its reads,
-     * because repeating them would double the load of a saturated pair.
+     * Hedges once the replica has answered nothing for a whole delay, and for longer than the other copy's queue takes.
+     * A replica that is merely busy keeps its reads, because repeating them would double the load of a saturated pair.
      */
     private void scheduleHedge(int nodeId, List<Read> reads, AtomicReference<EventLoop.Timer> timer) {
         PeerTable.Peer peer = context.peers().getPeer(nodeId);
-        long answeredCount = peer.answeredReadCount;
         // Most peers of a large cluster have no recent sample, and a saturated cluster answers late everywhere.
         long delayNanos = ControlSettings.FOREGROUND_RETRY.getTimeoutNanos(
-                Math.max(peer.outstandingReadCount * estimateReadNanos(nodeId), getFirstReadNanos()), 0);
+                Math.max(estimateQueueNanos(nodeId), getFirstReadNanos()), 0);
         timer.set(context.schedule(delayNanos, () -> {
-            if (peer.answeredReadCount == answeredCount
+            long silenceNanos = context.getNanoTime() - peer.readProgressNanos;
+            Map<Boolean, List<Read>> readsByHedging = reads.stream()
+                    .collect(Collectors.partitioningBy(read -> read.untriedNodeIds.isEmpty()
+                            || estimateQueueNanos(read.untriedNodeIds.getFirst()) < (double) silenceNanos));
+            List<Read> hedgedReads = readsByHedging.getOrDefault(true, List.of());
+            List<Read> waitingReads = reads;
+            if (silenceNanos >= delayNanos
+                    && !hedgedReads.isEmpty()
                     && context.environment().isEnabled(Mechanism.GRADUATED_DECLUSTERING)
                     && (context.rpc().getRetryBudget().tryAcquire(1)
                             || context.getHealth().isAvoided(nodeId))) {
-                hedgedCount += reads.size();
+                hedgedCount += hedgedReads.size();
                 context.getHealth()
                         .recordLatency(nodeId, Resource.READ, (double) delayNanos / peer.outstandingReadCount);
-                reads.forEach(this::tryNextCopy);
-            } else {
-                scheduleHedge(nodeId, reads, timer);
+                hedgedReads.forEach(this::tryNextCopy);
+                waitingReads = readsByHedging.getOrDefault(false, List.of());
+            }
+            if (!waitingReads.isEmpty()) {
+                scheduleHedge(nodeId, waitingReads, timer);
             }
         }));
     }
@@ -259,7 +275,7 @@ public final class ReplicaSelector {
         scheduleHedge(destination.nodeId(), reads, hedgeTimer);
         Consumer<List<byte[]>> completeReads = records -> {
             Objects.requireNonNull(hedgeTimer.get()).cancel();
-            peer.answeredReadCount += reads.size();
+            peer.readProgressNanos = context.getNanoTime();
             peer.outstandingReadCount -= reads.size();
             for (int index = 0; index < reads.size(); index++) {
                 Read read = reads.get(index);

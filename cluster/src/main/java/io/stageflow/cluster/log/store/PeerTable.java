@@ -22,7 +22,8 @@ public final class PeerTable {
         public final Set<Integer> readyCopysetIds = new TreeSet<>();
         public final Set<Integer> repairedCopysetIds = new TreeSet<>();
         public int outstandingReadCount;
-        public long answeredReadCount;
+        /** The last response to a read, or the start of the outstanding reads if that is later. */
+        public long readProgressNanos;
     }
 
     private final Map<Integer, Peer> peers = new HashMap<>();
