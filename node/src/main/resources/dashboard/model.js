@@ -2,7 +2,7 @@
 // Derives rates and the condition of each node from consecutive responses of GET /cluster.
 
 /**
- * @typedef {{node_id: number, address: string, failure_domain: string, state: string, ready: boolean,
+ * @typedef {{node_id: number, address: string, failure_domain: string, state: string, running: boolean, ready: boolean,
  *   problems: string[], response_seconds: number, metrics: Record<string, number>}} NodeStatus
  * @typedef {{name: string, kind: string}} Stage
  * @typedef {{map_epoch: number, partition_count: number, unavailable_partition_count: number,
@@ -72,7 +72,7 @@ export class NodeView {
 
   /** @returns {string} */
   getCondition() {
-    if (!this.hasAnswered()) return "down";
+    if (!this.hasAnswered()) return this.status.running ? "slow" : "down";
     if (this.hasLastingFlag("raft_node_slow") || this.hasLastingFlag("node_cpu_starved")) return "slow";
     if (this.status.problems.length > 0) return "recovering";
     return this.status.state === "ACTIVE" ? "healthy" : "leaving";

@@ -71,6 +71,7 @@ final class BootstrapRunner {
                                 ProcessHandle.current().pid(),
                                 false,
                                 List.of(describeWait()),
+                                List.of(),
                                 ProcessMetrics.getCpuSeconds(),
                                 Map.of())));
         server.addPublicRoute("/ready", _ -> AdminServer.Response.createJson(503, Map.of("accepting", false)));

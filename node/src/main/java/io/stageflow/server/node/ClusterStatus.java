@@ -5,7 +5,7 @@ import io.stageflow.core.graph.Graph;
 import java.util.List;
 import java.util.Map;
 
-/** The response of {@code GET /cluster}. A partition is unavailable if fewer than two members answered. */
+/** The response of {@code GET /cluster}. A partition is unavailable if fewer than two members are running. */
 public record ClusterStatus(
         long mapEpoch, int partitionCount, int unavailablePartitionCount, List<Stage> stages, List<Node> nodes) {
     /**
@@ -29,13 +29,17 @@ public record ClusterStatus(
         }
     }
 
-    /** A node of the cluster map. {@code metrics} omits values of 0, and is empty if the node did not answer. */
+    /**
+     * A node of the cluster map. {@code metrics} omits values of 0, and is empty if the node did not answer. It is
+     * {@code running} if it answered, or timed out while a partner had its heartbeats.
+     */
     public record Node(
             int nodeId,
             String address,
             String failureDomain,
             NodeInfo.State state,
             boolean holdsData,
+            boolean running,
             boolean ready,
             List<String> problems,
             double responseSeconds,

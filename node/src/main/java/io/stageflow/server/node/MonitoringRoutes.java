@@ -31,6 +31,7 @@ public final class MonitoringRoutes {
 
     public static final int MAX_LISTED_REQUEST_COUNT = 100;
     static final Duration NODE_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration MAX_HEARTBEAT_AGE = Duration.ofSeconds(2);
 
     private final ProductionEnvironment environment;
     private final ClusterNode<?> node;
@@ -122,8 +123,15 @@ public final class MonitoringRoutes {
                 ProcessHandle.current().pid(),
                 isReady,
                 problems,
+                environment.callOnEventLoop(this::listLivePartnerIds),
                 ProcessMetrics.getCpuSeconds(),
                 values);
+    }
+
+    private List<Integer> listLivePartnerIds() {
+        return node.getMembership().getMap().listPartners(environment.getNodeId()).stream()
+                .filter(partnerId -> node.getMembership().getSilenceNanos(partnerId) < MAX_HEARTBEAT_AGE.toNanos())
+                .toList();
     }
 
     private ClusterStatus collectClusterStatus() {
@@ -131,6 +139,17 @@ public final class MonitoringRoutes {
         Map<Integer, NodeOperations.Result<NodeStatus>> results =
                 operations.runOnAllNodes("status", "", NodeStatus.class, NODE_TIMEOUT).stream()
                         .collect(Collectors.toMap(NodeOperations.Result::nodeId, result -> result));
+        Set<Integer> livePartnerIds = results.values().stream()
+                .flatMap(result -> Stream.ofNullable(result.value()))
+                .flatMap(status -> status.livePartnerIds().stream())
+                .collect(Collectors.toSet());
+        // A request to a killed process fails at once.
+        Set<Integer> runningNodeIds = results.values().stream()
+                .filter(result -> result.value() != null
+                        || (livePartnerIds.contains(result.nodeId())
+                                && result.responseSeconds() > MAX_HEARTBEAT_AGE.toSeconds()))
+                .map(NodeOperations.Result::nodeId)
+                .collect(Collectors.toSet());
         List<ClusterStatus.Node> nodes = new ArrayList<>();
         for (NodeInfo info : map.nodes().values()) {
             var result = results.getOrDefault(
@@ -142,6 +161,7 @@ public final class MonitoringRoutes {
                     info.failureDomain(),
                     info.state(),
                     map.holdsData(info.nodeId()),
+                    runningNodeIds.contains(info.nodeId()),
                     status != null && status.problems().isEmpty(),
                     status == null ? List.of(String.valueOf(result.error())) : status.problems(),
                     result.responseSeconds(),
@@ -152,8 +172,7 @@ public final class MonitoringRoutes {
                 map.getPartitionCount(),
                 (int) IntStream.range(0, map.getPartitionCount())
                         .filter(partitionId -> map.getGroupCopyset(partitionId).nodeIds().stream()
-                                        .map(results::get)
-                                        .filter(result -> result != null && result.value() != null)
+                                        .filter(runningNodeIds::contains)
                                         .count()
                                 < 2)
                         .count(),

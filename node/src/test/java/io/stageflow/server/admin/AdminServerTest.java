@@ -132,9 +132,10 @@ class AdminServerTest {
                         NodeInfo.State.ACTIVE,
                         true,
                         nodeId != 9,
+                        nodeId != 9 && nodeId != 800,
                         nodeId == 9 ? List.of("<b>no answer") : List.of(),
                         0.001,
-                        nodeId == 9
+                        nodeId == 9 || nodeId == 800
                                 ? Map.of()
                                 : Map.of(
                                         "node_uptime_seconds",
@@ -186,7 +187,8 @@ class AdminServerTest {
         }
         assertThat(Files.readString(page))
                 .contains(
-                        "998 healthy",
+                        "997 healthy",
+                        "Nodes 700 and 800 are slow",
                         "Node 700 in rack is slow: CPU wait 200 ms",
                         "Node 9 is down",
                         "Nothing accepted is lost",
