@@ -4,7 +4,8 @@ import java.io.IOException;
 
 /**
  * A stage that follows a keyed stage's output sequence from disk, at low priority. Each output is processed at least
- * once, in no particular order, on any member of its partition. An export is one lambda:
+ * once, in no particular order, on any member of its partition. A stage that is not blocking may also run on their
+ * partners. An export is one lambda:
  *
  * <pre>{@code
  * graph.addDeferredStage("export", (output, body) -> {

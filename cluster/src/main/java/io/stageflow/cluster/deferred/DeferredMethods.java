@@ -1,7 +1,7 @@
 package io.stageflow.cluster.deferred;
 
+import io.stageflow.cluster.proto.CoverageRequest;
 import io.stageflow.cluster.proto.CoverageStatus;
-import io.stageflow.cluster.proto.DeferredTarget;
 import io.stageflow.cluster.proto.EarlyResultsRequest;
 import io.stageflow.cluster.proto.EarlySequences;
 import io.stageflow.cluster.proto.EarlySequencesRequest;
@@ -15,8 +15,8 @@ import io.stageflow.cluster.rpc.RpcMethod;
 
 /** The requests between the members of a partition. */
 final class DeferredMethods {
-    static final RpcMethod<DeferredTarget, CoverageStatus> GET_COVERAGE =
-            new RpcMethod<>(100, "deferred.getCoverage", DeferredTarget.parser(), CoverageStatus.parser());
+    static final RpcMethod<CoverageRequest, CoverageStatus> GET_COVERAGE =
+            new RpcMethod<>(100, "deferred.getCoverage", CoverageRequest.parser(), CoverageStatus.parser());
     static final RpcMethod<ProcessRangeRequest, ProcessRangeResponse> PROCESS_RANGE =
             new RpcMethod<>(101, "deferred.processRange", ProcessRangeRequest.parser(), ProcessRangeResponse.parser());
     static final RpcMethod<StoreResultsRequest, StoreResultsResponse> STORE_RESULTS =

@@ -49,7 +49,7 @@ public final class DeferredRunner {
         rpc.registerHandler(
                 DeferredMethods.GET_COVERAGE,
                 (_, request) -> CompletableFuture.completedFuture(
-                        Packet.of(findDriver(request.message()).getStatus(request.message()))));
+                        Packet.of(findDriver(request.message().getTarget()).getStatus(request.message()))));
         rpc.registerHandler(
                 DeferredMethods.PROCESS_RANGE,
                 (_, request) -> findDriver(request.message().getTarget())

@@ -12,7 +12,20 @@ final class OutputHistory {
 
     private final ArrayDeque<Sample> samples = new ArrayDeque<>();
 
-    void recordSequence(long nowNanos, long lastSequence) {
+    private long lastSequence;
+    private long lossGeneration;
+
+    /**
+     * Records that {@code sequence} exists, according to the local replica or the leader. {@code sequenceGeneration} is
+     * -1 without a replica.
+     */
+    void recordSequence(long nowNanos, long sequence, long sequenceGeneration) {
+        if (sequenceGeneration >= 0 && sequenceGeneration != lossGeneration) {
+            lossGeneration = sequenceGeneration;
+            lastSequence = sequence;
+            samples.removeIf(sample -> sample.lastSequence() > sequence);
+        }
+        lastSequence = Math.max(lastSequence, sequence);
         if (samples.isEmpty() || nowNanos - samples.getLast().timeNanos() >= SAMPLE_INTERVAL_NANOS) {
             samples.add(new Sample(nowNanos, lastSequence));
             if (samples.size() > MAX_SAMPLE_COUNT) {

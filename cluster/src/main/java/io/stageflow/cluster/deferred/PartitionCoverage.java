@@ -1,6 +1,7 @@
 package io.stageflow.cluster.deferred;
 
 import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.proto.CoverageRequest;
 import io.stageflow.cluster.proto.DeferredTarget;
 import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.core.util.SequenceSet;
@@ -38,7 +39,6 @@ final class PartitionCoverage {
 
     void onTick() {
         for (MemberView member : members) {
-            member.onTick();
             if (!member.isPolling && context.getNanoTime() - member.nextPollNanos >= 0) {
                 pollMember(member);
             }
@@ -111,10 +111,14 @@ final class PartitionCoverage {
 
     private void pollMember(MemberView member) {
         member.isPolling = true;
+        CoverageRequest request = CoverageRequest.newBuilder()
+                .setTarget(target)
+                .setLastSequence(lastSequence)
+                .build();
         Futures.handleResult(
                 context.environment(),
                 context.rpc()
-                        .call(member.nodeId, DeferredMethods.GET_COVERAGE, Packet.of(target), POLL_TIMEOUT)
+                        .call(member.nodeId, DeferredMethods.GET_COVERAGE, Packet.of(request), POLL_TIMEOUT)
                         .whenComplete((reply, _) -> {
                             member.isPolling = false;
                             member.wasPolled = true;

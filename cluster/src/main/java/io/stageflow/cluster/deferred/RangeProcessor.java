@@ -4,9 +4,9 @@ import io.stageflow.cluster.io.AttemptJournal;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.proto.HolderOutcome;
-import io.stageflow.cluster.proto.MemberCapacity;
 import io.stageflow.cluster.proto.ProcessRangeRequest;
 import io.stageflow.cluster.proto.ProcessRangeResponse;
+import io.stageflow.cluster.proto.RangeOutput;
 import io.stageflow.cluster.proto.StoreResultsRequest;
 import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.control.peer.PeerHealth;
@@ -14,6 +14,7 @@ import io.stageflow.core.graph.BatchedDeferredStage;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.BodyReader;
 import io.stageflow.core.graph.BodyReclaimedException;
+import io.stageflow.core.graph.BodyReference;
 import io.stageflow.core.graph.DeferredBatch;
 import io.stageflow.core.graph.DeferredStore;
 import io.stageflow.core.graph.KeyedOutput;
@@ -37,7 +38,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Processes the ranges that schedulers assign to this node: it reads the outputs and their bodies, runs the stage in
+ * Processes the ranges that schedulers assign to this node: it reads the bodies of their outputs, runs the stage in
  * short tasks and sends the results to the holders. Owned by the event loop.
  */
 final class RangeProcessor {
@@ -49,21 +50,17 @@ final class RangeProcessor {
     private static final long LOW_PRIORITY_TASK_NANOS = Duration.ofMillis(100).toNanos();
 
     private static final Duration STORE_TIMEOUT = Duration.ofSeconds(5);
-    private static final long REPLICA_POLL_NANOS = Duration.ofMillis(20).toNanos();
-    private static final long REPLICA_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
     /** A range ends early after this time, or when its batch is full; the scheduler assigns the remainder again. */
     private static final long MAX_JOB_NANOS = Duration.ofSeconds(5).toNanos();
-
-    private static final int MAX_WAITING_JOB_COUNT = 1024;
 
     /** A waiting range precedes those of the next lower urgency that arrived up to this much earlier. */
     private static final long URGENCY_STEP_NANOS = Duration.ofSeconds(5).toNanos();
 
     /**
-     * The full cost of an output divided by the measured one, which lacks body reads, transport, garbage collection and
-     * the store's background work. journal/deferral-pace.md.
+     * The full cost of an output divided by the measured one, which lacks reads, transport, garbage collection and the
+     * store's background work. journal/deferral-pace.md.
      */
-    private static final double COST_FACTOR = 1.6;
+    private static final double COST_FACTOR = 1.7;
 
     private final DeferredContext context;
     private final NodeEnvironment environment;
@@ -71,21 +68,23 @@ final class RangeProcessor {
     private final BodyReader bodyReader;
     private final TaskExecutor blockingExecutor;
     private final long maxReadBatchBytes;
+    private final long maxWaitingBytes;
     private final PriorityQueue<Job> waitingJobs = new PriorityQueue<>(Comparator.comparingLong(Job::getRankNanos));
     private final CostEstimate outputCost = new CostEstimate(/* windowSize= */ 4000, /* initialNanos= */ 100e3);
-    private int partitionCount = 1;
+    private long waitingBytes;
     private int runningJobCount;
     private long processedCount;
     private long failedCount;
 
-    RangeProcessor(DeferredContext context, BodyReader bodyReader, long maxBodyBytes) {
+    RangeProcessor(DeferredContext context, BodyReader bodyReader, long memoryBytes) {
         this.context = context;
         this.environment = context.environment();
         this.stage = context.vertex().stage();
         this.bodyReader = bodyReader;
         String name = context.vertex().name();
         this.blockingExecutor = environment.createBlockingExecutor(name, context.getCreditCount());
-        this.maxReadBatchBytes = maxBodyBytes / context.getCreditCount();
+        this.maxWaitingBytes = memoryBytes / 5;
+        this.maxReadBatchBytes = (memoryBytes - maxWaitingBytes) / context.getCreditCount();
         environment
                 .getMetrics()
                 .registerCounter(
@@ -112,20 +111,17 @@ final class RangeProcessor {
                         name);
     }
 
-    /** Sets the number of partitions that share this node. */
-    void setPartitionCount(int partitionCount) {
-        this.partitionCount = Math.max(1, partitionCount);
-    }
-
-    /** The credits shrink as ranges queue, so that a backlog waits at its scheduler for the first free member. */
-    MemberCapacity getCapacity() {
+    /** Returns this node's rate if the stage had all of its CPU. */
+    double getOutputsPerSecond() {
         double cores = Math.min(
                 environment.getWorkers().getThreadCount(),
                 environment.getLoadMonitor().getAvailableCores());
-        return MemberCapacity.newBuilder()
-                .setCreditCount(Math.max(1, context.getCreditCount() - waitingJobs.size()))
-                .setOutputsPerSecond(cores / getOutputCostSeconds() / partitionCount)
-                .build();
+        return cores / getOutputCostSeconds();
+    }
+
+    /** The credits shrink as ranges queue, so that a backlog waits at its scheduler for the first free node. */
+    private int countCredits() {
+        return Math.max(1, context.getCreditCount() - waitingJobs.size());
     }
 
     private double getOutputCostSeconds() {
@@ -133,42 +129,30 @@ final class RangeProcessor {
     }
 
     CompletableFuture<ProcessRangeResponse> processRange(ProcessRangeRequest request) {
-        if (waitingJobs.size() >= MAX_WAITING_JOB_COUNT) {
-            throw new UnavailableException("waitingJobCount=" + waitingJobs.size() + " is at its bound");
+        if (waitingBytes > maxWaitingBytes) {
+            throw new UnavailableException("waitingBytes=" + waitingBytes + " exceeds " + maxWaitingBytes);
         }
         context.recordPush().addReceivedRecords(request.getPushedRecordsList());
         Job job = new Job(request.toBuilder().clearPushedRecords().build());
-        if (!request.getHasEarlyResults()) {
-            awaitReplica(job);
-            return job.response;
-        }
-        return new EarlyResultClient(context, request.getTarget())
-                .findCommonSequences(
-                        request.getHolderNodeIdsList(),
-                        new SequenceSet.Range(request.getStartSequence(), request.getEndSequence()))
-                .thenCompose(earlySequences -> {
-                    job.omittedSequences.addAll(earlySequences);
-                    awaitReplica(job);
-                    return job.response;
-                });
-    }
-
-    /** Queues {@code job} once the local replica, which may lag behind the leader, has its outputs. */
-    private void awaitReplica(Job job) {
-        if (context.outputs().getLastSequence(job.partitionId) >= job.request.getEndSequence() - 1) {
+        waitingBytes += job.request.getSerializedSize();
+        CompletableFuture<SequenceSet> earlySequences = request.getHasEarlyResults()
+                ? new EarlyResultClient(context, request.getTarget())
+                        .findCommonSequences(
+                                request.getHolderNodeIdsList(),
+                                new SequenceSet.Range(request.getStartSequence(), request.getEndSequence()))
+                : CompletableFuture.completedFuture(new SequenceSet());
+        return earlySequences.thenCompose(sequences -> {
+            job.omittedSequences.addAll(sequences);
             waitingJobs.add(job);
             startJobs();
-        } else if (context.getNanoTime() - job.arrivalNanos < REPLICA_TIMEOUT_NANOS) {
-            environment.getEventLoop().schedule(REPLICA_POLL_NANOS, () -> awaitReplica(job));
-        } else {
-            job.response.completeExceptionally(
-                    new UnavailableException("the replica of partitionId=" + job.partitionId + " lags"));
-        }
+            return job.response;
+        });
     }
 
     private void startJobs() {
         while (runningJobCount < context.getCreditCount() && !waitingJobs.isEmpty()) {
             Job job = waitingJobs.remove();
+            waitingBytes -= job.request.getSerializedSize();
             runningJobCount++;
             // A job that waits for a holder must not keep the workers idle. The schedulers' credits bound its results.
             CompletableFuture<ProcessRangeResponse> result = job.start()
@@ -228,13 +212,9 @@ final class RangeProcessor {
 
         CompletableFuture<List<DeferredStore.Result>> start() {
             long startCostNanos = readCostClock();
-            List<KeyedOutput> range =
-                    context.outputs().readOutputs(partitionId, request.getStartSequence(), request.getEndSequence());
-            if (!context.hasLocalGeneration(request.getTarget())
-                    || range.size() != request.getEndSequence() - request.getStartSequence()
-                    || context.getNanoTime() - arrivalNanos > RangeScheduler.PROCESS_TIMEOUT.toNanos()) {
+            if (context.getNanoTime() - arrivalNanos > ProcessorTable.PROCESS_TIMEOUT.toNanos()) {
                 return CompletableFuture.failedFuture(new UnavailableException(
-                        "the range at startSequence=" + request.getStartSequence() + " has expired or left this node"));
+                        "the range at startSequence=" + request.getStartSequence() + " has expired"));
             }
             AttemptJournal attempts = context.attempts();
             long startSequence = request.getStartSequence();
@@ -242,10 +222,15 @@ final class RangeProcessor {
                     + request.getTarget().getLossGeneration();
             endSequence = attempts.selectEndSequence(scope, startSequence, request.getEndSequence());
             isFatal = attempts.isFatal(scope, startSequence);
-            for (KeyedOutput output : range) {
+            for (RangeOutput encoded : request.getOutputsList()) {
+                KeyedOutput output = new KeyedOutput(
+                        encoded.getSequence(),
+                        encoded.getKey(),
+                        encoded.getValue().toByteArray(),
+                        new BodyReference(encoded.getBodyReference().toByteArray()),
+                        encoded.getStageName());
                 if (output.sequence() < endSequence
                         && !omittedSequences.contains(output.sequence())
-                        && context.vertex().receivesOutput(output)
                         && stage.findRetractedSequence(output) == 0) {
                     outputs.add(output);
                 }
@@ -266,14 +251,14 @@ final class RangeProcessor {
         private CompletableFuture<List<DeferredStore.Result>> runNextStep(DeferredBatch batch) {
             PeerHealth health = context.membership().getPeerHealth();
             if (health.isLocalCpuSlow()
-                    && !context.listMemberIds(partitionId).stream().allMatch(health::isAvoided)) {
+                    && !request.getHolderNodeIdsList().stream().allMatch(health::isAvoided)) {
                 return CompletableFuture.failedFuture(
                         new UnavailableException("this node lacks the CPU for a range of partitionId=" + partitionId));
             }
             if (addedCount == outputs.size()
                     || !hasRoom(batch, outputs.get(addedCount), readItems.isEmpty() ? 1 : 2)
                     || (readItems.isEmpty() && context.getNanoTime() - deadlineNanos > 0)) {
-                return selectExecutor(stage.isBlocking()).submit(priority, () -> {
+                return selectExecutor(stage.isBlocking()).submit(selectTaskPriority(), () -> {
                     long startNanos = readCostClock();
                     List<DeferredStore.Result> results = batch.finishBatch();
                     costNanos += readCostClock() - startNanos;
@@ -294,11 +279,16 @@ final class RangeProcessor {
             }
             boolean isBlocking = mayBlock(readItems.element());
             return selectExecutor(isBlocking)
-                    .submit(priority, () -> processItems(batch, isBlocking))
+                    .submit(selectTaskPriority(), () -> processItems(batch, isBlocking))
                     .thenCompose(elapsedNanos -> {
                         costNanos += elapsedNanos;
                         return runNextStep(batch);
                     });
+        }
+
+        /** A job that keeps a due one waiting inherits its priority. */
+        private Priority selectTaskPriority() {
+            return waitingJobs.stream().anyMatch(job -> job.priority == Priority.DUE) ? Priority.DUE : priority;
         }
 
         private static boolean hasRoom(DeferredBatch batch, KeyedOutput output, double maxFillRatio) {
@@ -423,7 +413,7 @@ final class RangeProcessor {
                             .toList())
                     .thenApply(_ -> {
                         outputCost.recordCost(summary.getOutputCount(), costNanos);
-                        return summary.setCapacity(getCapacity()).build();
+                        return summary.setCreditCount(countCredits()).build();
                     });
         }
 

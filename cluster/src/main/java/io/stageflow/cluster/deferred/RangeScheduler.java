@@ -1,12 +1,12 @@
 package io.stageflow.cluster.deferred;
 
+import com.google.protobuf.UnsafeByteOperations;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.Mechanism;
-import io.stageflow.cluster.proto.HolderOutcome;
 import io.stageflow.cluster.proto.ProcessRangeRequest;
 import io.stageflow.cluster.proto.ProcessRangeRequest.Urgency;
 import io.stageflow.cluster.proto.ProcessRangeResponse;
-import io.stageflow.cluster.rpc.Packet;
+import io.stageflow.cluster.proto.RangeOutput;
 import io.stageflow.control.ControlSettings;
 import io.stageflow.control.peer.PeerHealth;
 import io.stageflow.control.peer.Resource;
@@ -19,20 +19,24 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Assigns the unprocessed ranges of one partition to its members, while this node leads it. Owned by the event loop.
+ * Assigns the unprocessed ranges of one partition, while this node leads it. Owned by the event loop.
  *
- * <p>A range goes to the member with a credit and the lowest cost, and to one more member when it is late. Its results
- * go to the two preferred holders, which keeps their coverage contiguous; the spare member stands in for a holder that
- * is down, slow or busy. Due outputs come first, then the recent backlog. Old uncovered ones, those with one copy and
- * gaps in a fragmented coverage are repaired one range at a time, and not under overload.
+ * <p>A range goes to a node of the {@link ProcessorTable}, and to one more member when it is late. Its results go to
+ * the two preferred holders, which keeps their coverage contiguous; the spare member stands in for a holder that is
+ * down, slow or busy. Due outputs come first, then the recent backlog. Old uncovered ones, those with one copy and gaps
+ * in a fragmented coverage are repaired one range at a time, and not under overload.
  */
 final class RangeScheduler {
     static final int MIN_RANGE_LENGTH = 64;
 
-    static final Duration PROCESS_TIMEOUT = Duration.ofSeconds(30);
+    /** A range ends with the output that takes its request beyond this size. */
+    private static final int MAX_OUTPUTS_BYTES = 512 << 10;
+
     private static final int MAX_COVERAGE_RANGE_COUNT = 256;
 
     private static final double MIN_CAP_COUNT = 1000;
@@ -49,7 +53,7 @@ final class RangeScheduler {
     private static final class Assignment {
         final Range range;
         final Urgency urgency;
-        final List<MemberView> processors = new ArrayList<>();
+        final List<Integer> processorIds = new ArrayList<>();
         long lastStartNanos;
         int outstandingCount;
 
@@ -65,18 +69,27 @@ final class RangeScheduler {
     private final PeerHealth health;
     private final OutputHistory history;
     private final DeferralController deferral;
+    private final ProcessorTable processors;
+    private final Runnable onCreditReturned;
 
     private final List<Assignment> assignments = new ArrayList<>();
+    private final SequenceSet failedSequences = new SequenceSet();
     private int rangeLength;
-    private boolean isStopped;
-
     private boolean isOverloaded;
     private double fillRatio;
 
     /** Gaps up to this sequence are lost results, whose repair must not slow intake. Later ones are the backlog. */
     private long lastOldSequence;
 
-    RangeScheduler(DeferredContext context, int partitionId, List<Integer> memberIds, OutputHistory history) {
+    RangeScheduler(
+            DeferredContext context,
+            int partitionId,
+            List<Integer> memberIds,
+            OutputHistory history,
+            ProcessorTable processors,
+            Runnable onCreditReturned) {
+        this.processors = processors;
+        this.onCreditReturned = onCreditReturned;
         this.context = context;
         this.health = context.membership().getPeerHealth();
         this.coverage = new PartitionCoverage(context, partitionId, memberIds);
@@ -85,10 +98,6 @@ final class RangeScheduler {
         this.deferral =
                 new DeferralController(context.getNanoTime(), context.outputs().getLastSequence(partitionId));
         this.lastOldSequence = history.getOldestSequence();
-    }
-
-    void stop() {
-        isStopped = true;
     }
 
     /** Returns the backlog divided by its cap. Only due outputs raise it above 1. */
@@ -127,7 +136,6 @@ final class RangeScheduler {
                 && nowNanos - assignment.lastStartNanos > ControlSettings.BACKGROUND_RETRY.getBackoffNanos(1));
         if (coverage.isReady()) {
             reassignLateRanges(nowNanos);
-            assignRanges();
         }
     }
 
@@ -135,7 +143,7 @@ final class RangeScheduler {
     private double computeCapCount() {
         double outputsPerSecond = coverage.listLiveMembers().stream()
                 .filter(member -> !isAvoided(member))
-                .mapToDouble(member -> member.capacity.getOutputsPerSecond())
+                .mapToDouble(member -> member.outputsPerSecond)
                 .sum();
         return Math.max(MIN_CAP_COUNT, outputsPerSecond * ControlSettings.MAX_DEFERRED_WORK_NANOS / 1e9);
     }
@@ -159,16 +167,18 @@ final class RangeScheduler {
                 && !coverage.members.stream().allMatch(other -> health.isAvoided(other.nodeId));
     }
 
-    /** A range is late by the standard of the slowest usable member, so that saturation alone repeats no work. */
+    /** A range is late by the standard of the slowest usable node, so that saturation alone repeats no work. */
     private void reassignLateRanges(long nowNanos) {
-        double expectedNanos = coverage.listLiveMembers().stream()
-                .filter(member -> !isAvoided(member))
-                .mapToDouble(member -> health.getLatencyNanos(member.nodeId, Resource.RANGE))
-                .max()
-                .orElse(0);
         for (Assignment assignment : assignments) {
+            double expectedNanos = Stream.concat(
+                            streamUsableMemberIds(),
+                            assignment.processorIds.stream().filter(nodeId -> !health.isAvoided(nodeId)))
+                    .mapToDouble(nodeId -> health.getLatencyNanos(nodeId, Resource.RANGE))
+                    .max()
+                    .orElse(0);
             boolean isLate = nowNanos - assignment.lastStartNanos
-                    > ControlSettings.BACKGROUND_RETRY.getTimeoutNanos(expectedNanos, assignment.processors.size() - 1);
+                    > ControlSettings.BACKGROUND_RETRY.getTimeoutNanos(
+                            expectedNanos, assignment.processorIds.size() - 1);
             if (assignment.outstandingCount == 0
                     || (isLate && context.rpc().getRetryBudget().tryAcquire(1))) {
                 startAttempt(assignment, selectHolders(assignment.range));
@@ -176,7 +186,17 @@ final class RangeScheduler {
         }
     }
 
-    private void assignRanges() {
+    private Stream<Integer> streamUsableMemberIds() {
+        return coverage.listLiveMembers().stream()
+                .filter(member -> !isAvoided(member))
+                .map(member -> member.nodeId);
+    }
+
+    /** Assigns ranges until the backlog or the credits end. */
+    void assignRanges() {
+        if (!coverage.isReady()) {
+            return;
+        }
         boolean defers = context.environment().isEnabled(Mechanism.DEFERRAL);
         SequenceSet backlog = findRecentBacklog();
         if (!assignSequences(deferral.selectDueOutputs(backlog), defers ? Urgency.DUE : Urgency.CAPPED)
@@ -191,11 +211,12 @@ final class RangeScheduler {
         }
     }
 
-    /** Returns false if the members have no credit for all of {@code sequences}. */
+    /** Returns false if there are no credits for all of {@code sequences}. */
     private boolean assignSequences(SequenceSet sequences, Urgency urgency) {
         for (Range range = findNextRange(sequences); range != null; range = findNextRange(sequences)) {
 
-            if (range.start() > findLastDueSequence() && range.start() + rangeLength > coverage.getLastSequence() + 1) {
+            if (range.start() > findLastLingeredSequence()
+                    && range.start() + rangeLength > coverage.getLastSequence() + 1) {
                 break;
             }
             if (!assignRange(range, urgency, selectHolders(range))) {
@@ -227,13 +248,13 @@ final class RangeScheduler {
     }
 
     /** Returns the last sequence that has waited long enough for its range to fill. */
-    private long findLastDueSequence() {
+    private long findLastLingeredSequence() {
         return history.findSequenceAtAge(
                 context.getNanoTime(), deferral.isLimited() ? DUE_RANGE_LINGER_NANOS : RANGE_LINGER_NANOS);
     }
 
     private SequenceSet removeNewest(SequenceSet sequences) {
-        sequences.removeRange(findLastDueSequence() + 1, coverage.getLastSequence() + 1);
+        sequences.removeRange(findLastLingeredSequence() + 1, coverage.getLastSequence() + 1);
         return sequences;
     }
 
@@ -280,74 +301,82 @@ final class RangeScheduler {
         return isStarted;
     }
 
-    /** Returns null if the range must wait for a credit. */
-    private @Nullable MemberView selectProcessor(Assignment assignment, List<MemberView> holders) {
-        // Under a CPU quota, a range finishes quickly at the expense of accepted work, so its latency says too little.
-        return coverage.listLiveMembers().stream()
-                .filter(member -> member.hasCredit() && !isAvoided(member) && !assignment.processors.contains(member))
-                .min(Comparator.comparing((MemberView member) -> health.getCondition(member.nodeId))
-                        .thenComparingDouble(member -> getCostNanos(member, holders.contains(member))))
-                .orElse(null);
-    }
-
-    /** A holder that processes the range saves one transfer of the results. */
-    private double getCostNanos(MemberView member, boolean isHolder) {
-        double completionNanos = (member.outstandingCount + 1) * health.getLatencyNanos(member.nodeId, Resource.RANGE);
-        return (isHolder ? 1 : ControlSettings.REMOTE_COST_FACTOR)
-                * context.membership().getPeerSelector().getCostNanos(member.nodeId, Resource.RANGE, completionNanos);
-    }
-
     private boolean startAttempt(Assignment assignment, List<MemberView> holders) {
-        MemberView processor = selectProcessor(assignment, holders);
-        if (processor == null || holders.isEmpty()) {
+        List<Integer> holderIds = holders.stream().map(holder -> holder.nodeId).toList();
+        // An output may be what killed the first processor, so only members repeat a range.
+        Optional<Integer> processorId = processors.selectProcessor(
+                streamUsableMemberIds()
+                        .filter(nodeId -> !assignment.processorIds.contains(nodeId))
+                        .toList(),
+                holderIds,
+                assignment.processorIds.isEmpty()
+                        && !failedSequences.contains(assignment.range.start())
+                        && !context.vertex().stage().isBlocking(),
+                assignment.urgency);
+        ProcessRangeRequest.Builder request =
+                processorId.isEmpty() || holders.isEmpty() ? null : readRange(assignment.range);
+        if (request == null) {
             return false;
         }
-        ProcessRangeRequest.Builder request = ProcessRangeRequest.newBuilder()
-                .setTarget(coverage.target)
-                .setStartSequence(assignment.range.start())
-                .setEndSequence(assignment.range.end())
-                .setUrgency(assignment.urgency)
-                .setFillRatio(fillRatio);
-        holders.forEach(holder -> request.addHolderNodeIds(holder.nodeId));
-        request.setHasEarlyResults(holders.stream().allMatch(holder -> holder.status.getHasEarlyResults()));
+        request.setUrgency(assignment.urgency)
+                .setFillRatio(fillRatio)
+                .addAllHolderNodeIds(holderIds)
+                .setHasEarlyResults(holders.stream().allMatch(holder -> holder.status.getHasEarlyResults()));
         if (assignment.urgency != Urgency.REPAIR
                 && assignment.outstandingCount == 0
-                && processor.nodeId != context.environment().getNodeId()) {
-            request.addAllPushedRecords(context.recordPush().takeReceivedRecords(listBodies(assignment.range)));
+                && processorId.get() != context.environment().getNodeId()) {
+            request.addAllPushedRecords(context.recordPush()
+                    .takeReceivedRecords(request.getOutputsList().stream()
+                            .map(output ->
+                                    new BodyReference(output.getBodyReference().toByteArray()))
+                            .toList()));
         }
-        long startNanos = context.getNanoTime();
-        assignment.processors.add(processor);
-        assignment.lastStartNanos = startNanos;
+        assignment.processorIds.add(processorId.get());
+        assignment.lastStartNanos = context.getNanoTime();
         assignment.outstandingCount++;
-        processor.outstandingCount++;
         Futures.handleResult(
                 context.environment(),
-                context.rpc()
-                        .call(
-                                processor.nodeId,
-                                DeferredMethods.PROCESS_RANGE,
-                                Packet.of(request.build()),
-                                PROCESS_TIMEOUT)
-                        .whenComplete((_, _) -> {
-                            assignment.outstandingCount--;
-                            processor.outstandingCount--;
-                        }),
-                reply -> finishAttempt(assignment, processor, context.getNanoTime() - startNanos, reply.message()),
-                _ -> {
-                    processor.hasFailed = true;
-                    health.recordFailure(processor.nodeId, Resource.RANGE);
-                });
+                processors
+                        .sendRange(processorId.get(), request.build())
+                        .whenComplete((_, _) -> assignment.outstandingCount--),
+                response -> finishAttempt(assignment, response),
+                _ -> failedSequences.addRange(assignment.range.start(), assignment.range.end()));
         return true;
     }
 
-    private List<BodyReference> listBodies(Range range) {
-        return context.outputs().readOutputs(coverage.target.getPartitionId(), range.start(), range.end()).stream()
-                .map(KeyedOutput::body)
-                .toList();
+    /**
+     * Returns a request with the outputs of {@code range} or of a prefix, or null if the replica no longer has them.
+     */
+    private ProcessRangeRequest.@Nullable Builder readRange(Range range) {
+        List<KeyedOutput> outputs =
+                context.outputs().readOutputs(coverage.target.getPartitionId(), range.start(), range.end());
+        if (!context.hasLocalGeneration(coverage.target) || outputs.size() != range.end() - range.start()) {
+            return null;
+        }
+        ProcessRangeRequest.Builder request =
+                ProcessRangeRequest.newBuilder().setTarget(coverage.target).setStartSequence(range.start());
+        long sizeBytes = 0;
+        for (KeyedOutput output : outputs) {
+            if (sizeBytes > MAX_OUTPUTS_BYTES) {
+                return request.setEndSequence(output.sequence());
+            }
+            if (context.vertex().receivesOutput(output)) {
+                RangeOutput encoded = RangeOutput.newBuilder()
+                        .setSequence(output.sequence())
+                        .setKey(output.key())
+                        .setValue(UnsafeByteOperations.unsafeWrap(output.value()))
+                        .setBodyReference(
+                                UnsafeByteOperations.unsafeWrap(output.body().encoded()))
+                        .setStageName(output.stageName())
+                        .build();
+                request.addOutputs(encoded);
+                sizeBytes += encoded.getSerializedSize();
+            }
+        }
+        return request.setEndSequence(range.end());
     }
 
-    private void finishAttempt(
-            Assignment assignment, MemberView processor, long latencyNanos, ProcessRangeResponse response) {
+    private void finishAttempt(Assignment assignment, ProcessRangeResponse response) {
         // Ranges that fit a batch leave no short remainders.
         int fittingLength = assignment.range.start() + response.getOutputCount() < assignment.range.end()
                 ? response.getOutputCount() * 7 / 8
@@ -355,17 +384,10 @@ final class RangeScheduler {
         rangeLength = Math.min(
                 Math.max(fittingLength, MIN_RANGE_LENGTH),
                 context.vertex().stage().getMaxBatchLength());
-        long storeNanos = 0;
-        for (HolderOutcome outcome : response.getOutcomesList()) {
-            coverage.getMember(outcome.getNodeId()).recordOutcome(outcome);
-            health.recordLatency(outcome.getNodeId(), Resource.RANGE_RESULTS, (double) outcome.getLatencyNanos());
-            storeNanos = Math.max(storeNanos, outcome.getLatencyNanos());
-        }
-        health.recordLatency(processor.nodeId, Resource.RANGE, (double) (latencyNanos - storeNanos));
-        processor.capacity = response.getCapacity();
+        response.getOutcomesList()
+                .forEach(outcome -> coverage.getMember(outcome.getNodeId()).recordOutcome(outcome));
+        failedSequences.removeRange(assignment.range.start(), assignment.range.start() + response.getOutputCount());
         assignments.remove(assignment);
-        if (!isStopped && coverage.isReady()) {
-            assignRanges();
-        }
+        onCreditReturned.run();
     }
 }

@@ -3,6 +3,7 @@ package io.stageflow.cluster.deferred;
 import io.stageflow.cluster.io.Mechanism;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.membership.ClusterMap;
+import io.stageflow.cluster.proto.CoverageRequest;
 import io.stageflow.cluster.proto.CoverageStatus;
 import io.stageflow.cluster.proto.DeferredTarget;
 import io.stageflow.cluster.raft.RaftGroups;
@@ -32,6 +33,7 @@ final class StageDriver implements DeferredClient {
 
     final LocalStore store;
     final RangeProcessor processor;
+    private final ProcessorTable processors;
     private final DeferredContext context;
     private final NodeEnvironment environment;
     private final RaftGroups groups;
@@ -55,6 +57,7 @@ final class StageDriver implements DeferredClient {
         this.isOverloaded = isOverloaded;
         this.store = new LocalStore(context, memoryBytes / 5);
         this.processor = new RangeProcessor(context, bodyReader, memoryBytes * 3 / 5);
+        this.processors = new ProcessorTable(context);
         String[] labels = {"stage", context.vertex().name()};
         Metrics metrics = environment.getMetrics();
         metrics.registerGauge(
@@ -81,9 +84,14 @@ final class StageDriver implements DeferredClient {
         return fillRatio;
     }
 
-    CoverageStatus getStatus(DeferredTarget target) {
+    CoverageStatus getStatus(CoverageRequest request) {
+        DeferredTarget target = request.getTarget();
+        OutputHistory history = histories.get(target.getPartitionId());
+        if (history != null) {
+            history.recordSequence(context.getNanoTime(), request.getLastSequence(), target.getLossGeneration());
+        }
         return store.getStatus(target).toBuilder()
-                .setCapacity(processor.getCapacity())
+                .setOutputsPerSecond(processor.getOutputsPerSecond() / Math.max(1, histories.size()))
                 .build();
     }
 
@@ -161,37 +169,50 @@ final class StageDriver implements DeferredClient {
         if (map.epoch() != holderOrderEpoch) {
             holderOrderEpoch = map.epoch();
             holderOrders = computeHolderOrders(map);
+            processors.setPartners(map.listPartners(environment.getNodeId()));
         }
         List<Integer> partitionIds = listLocalPartitions();
         histories.keySet().retainAll(partitionIds);
-        for (Map.Entry<Integer, RangeScheduler> entry : new TreeMap<>(schedulers).entrySet()) {
-            if (!groups.isLocalLeader(entry.getKey())
-                    || !entry.getValue().coverage.isCurrent(holderOrders.get(entry.getKey()))) {
-                entry.getValue().stop();
-                schedulers.remove(entry.getKey());
-            }
-        }
+        schedulers
+                .entrySet()
+                .removeIf(entry -> !groups.isLocalLeader(entry.getKey())
+                        || !entry.getValue().coverage.isCurrent(holderOrders.get(entry.getKey())));
         long nowNanos = context.getNanoTime();
         boolean mustDefer = environment.isEnabled(Mechanism.DEFERRAL) && isOverloaded.getAsBoolean();
         backlogAgeNanos = 0;
         for (int partitionId : partitionIds) {
             long lastSequence = context.outputs().getLastSequence(partitionId);
             OutputHistory history = histories.computeIfAbsent(partitionId, _ -> new OutputHistory());
-            history.recordSequence(nowNanos, lastSequence);
+            history.recordSequence(nowNanos, lastSequence, context.outputs().getLossGeneration(partitionId));
             if (lastSequence == 0 || !groups.isLocalLeader(partitionId)) {
                 continue;
             }
             RangeScheduler scheduler = schedulers.computeIfAbsent(
-                    partitionId, _ -> new RangeScheduler(context, partitionId, holderOrders.get(partitionId), history));
+                    partitionId,
+                    _ -> new RangeScheduler(
+                            context,
+                            partitionId,
+                            holderOrders.get(partitionId),
+                            history,
+                            processors,
+                            this::assignRanges));
             scheduler.updateBacklog(lastSequence, mustDefer);
             backlogAgeNanos = Math.max(backlogAgeNanos, scheduler.getBacklogAgeNanos());
         }
-        processor.setPartitionCount(partitionIds.size());
         fillRatio = schedulers.values().stream()
                 .mapToDouble(RangeScheduler::getFillRatio)
                 .average()
                 .orElse(0);
+        processors.onTick();
         schedulers.values().forEach(RangeScheduler::onTick);
+        assignRanges();
+    }
+
+    /** The partition that would finish last uses the credits first. */
+    private void assignRanges() {
+        schedulers.values().stream()
+                .sorted(Comparator.comparingDouble(RangeScheduler::getFillRatio).reversed())
+                .forEach(RangeScheduler::assignRanges);
     }
 
     /**

@@ -41,7 +41,8 @@ final class DeferredFixture {
 
     final SimulatedCluster<DeferredRunner> cluster;
     final Simulation simulation;
-    final long[] processedCounts = new long[3];
+    final long[] processedCounts;
+    final List<Integer> memberIds;
     final List<Long> fallbackSequences = new ArrayList<>();
     final Map<Long, RuntimeException> readFailures = new HashMap<>();
     final Map<Long, Long> retractedSequences = new HashMap<>();
@@ -49,6 +50,7 @@ final class DeferredFixture {
     /** By node id. Empty if the stage keeps no results. */
     final Map<Integer, SequenceStore> stores = new HashMap<>();
 
+    private final ClusterMap map;
     private final boolean keepsResults;
     /** If set, a batch is overfull after one output, and all later outputs repeat that one. */
     boolean repeatsOutputs;
@@ -59,6 +61,7 @@ final class DeferredFixture {
     long lossGeneration;
     int leaderId;
     int fullDiskNodeId = -1;
+    int laggingNodeId = -1;
     boolean isOverloaded;
 
     DeferredFixture(long seed) {
@@ -66,8 +69,16 @@ final class DeferredFixture {
     }
 
     DeferredFixture(long seed, boolean keepsResults) {
+        this(seed, keepsResults, 3);
+    }
+
+    /** Only the nodes in {@link #memberIds} have the partition. */
+    DeferredFixture(long seed, boolean keepsResults, int nodeCount) {
         this.keepsResults = keepsResults;
-        cluster = new SimulatedCluster<>(seed, 3, this::createNode);
+        map = SimulatedCluster.createMap(nodeCount);
+        memberIds = map.copysets().getFirst().nodeIds();
+        processedCounts = new long[nodeCount];
+        cluster = new SimulatedCluster<>(seed, nodeCount, this::createNode);
         simulation = cluster.getSimulation();
         cluster.listMachines().forEach(machine -> machine.setCoreCount(1));
         cluster.startNodes();
@@ -104,7 +115,6 @@ final class DeferredFixture {
     }
 
     private DeferredRunner createNode(NodeEnvironment environment) {
-        ClusterMap map = SimulatedCluster.createMap(3);
         Rpc rpc = new Rpc(environment);
         MembershipService membership = new MembershipService(
                 environment, rpc, new ClusterMap(map.epoch(), map.nodes(), map.copysets(), List.of(0), 0));
@@ -216,7 +226,7 @@ final class DeferredFixture {
 
         @Override
         public long getLastSequence(int partitionId) {
-            return lastSequence;
+            return environment.getNodeId() == laggingNodeId ? Math.min(1, lastSequence) : lastSequence;
         }
 
         @Override
@@ -263,7 +273,7 @@ final class DeferredFixture {
 
         @Override
         public List<Integer> listLocalGroups() {
-            return List.of(0);
+            return memberIds.contains(environment.getNodeId()) ? List.of(0) : List.of();
         }
 
         @Override

@@ -65,6 +65,36 @@ class DeferredRunnerTest {
     }
 
     @Test
+    void usesPartnersOnlyWhenTheMembersDoNotKeepUp() {
+        DeferredFixture run = new DeferredFixture(1, /* keepsResults= */ true, /* nodeCount= */ 5);
+        run.leaderId = run.memberIds.getFirst();
+        run.emitOutputs(300, 10);
+        run.awaitTwoCopies(Duration.ofSeconds(4));
+        assertThat(run.memberIds.stream()
+                        .mapToLong(nodeId -> run.processedCounts[nodeId])
+                        .sum())
+                .isEqualTo(3000);
+
+        // The members alone would need 20 s.
+        run.memberIds.forEach(nodeId -> run.cluster.getMachine(nodeId).setCpuSlowdown(3));
+        run.emitOutputs(20_000, 1);
+        run.awaitTwoCopies(Duration.ofSeconds(8));
+        assertThat(run.sumProcessedCounts()).isEqualTo(run.lastSequence);
+        assertThat(run.findQueryGaps(0)).isEmpty();
+    }
+
+    @Test
+    void reportsTheAgeOfTheBacklogOnALeaderWhoseReplicaLagged() {
+        fixture.isOverloaded = true;
+        fixture.laggingNodeId = 1;
+        fixture.emitOutputs(100, 40);
+        fixture.laggingNodeId = -1;
+        fixture.leaderId = 1;
+        fixture.emitOutputs(100, 2);
+        assertThat(fixture.getLeaderMetric("deferred_backlog_age_seconds")).isBetween(38.0, 43.0);
+    }
+
+    @Test
     void storesNothingOnAMemberWithoutDiskSpace() {
         fixture.fullDiskNodeId = 1;
         fixture.emitOutputs(500, 3);
