@@ -5,6 +5,7 @@ import static io.stageflow.control.ControlSettings.PACED_DEFERRAL_NANOS;
 
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
+import java.util.random.RandomGenerator;
 
 /**
  * Divides the backlog of one partition into deferred outputs, which wait for spare CPU, and due ones, which compete
@@ -15,8 +16,13 @@ import io.stageflow.core.util.SequenceSets;
  * bodies are still cached. A deferred output never becomes due, so a falling cap takes no CPU from new requests.
  */
 final class DeferralController {
-    /** Deferral resumes for at least this share of the cap, because it leaves a gap in the coverage each time. */
-    private static final double MIN_GAP_SHARE = 0.01;
+    /** Deferral resumes for about this share of the cap, because it leaves a gap in the coverage each time. */
+    private static final double MEAN_GAP_SHARE = 0.01;
+
+    private final RandomGenerator random;
+
+    /** Random, or all partitions would resume together, and goodput would oscillate. */
+    private double nextGapShare;
 
     private long lastDeferredSequence;
     private long lastUpdateNanos;
@@ -27,7 +33,8 @@ final class DeferralController {
     private double pacedCount;
 
     /** All outputs up to {@code lastSequence} start as deferred. */
-    DeferralController(long nowNanos, long lastSequence) {
+    DeferralController(RandomGenerator random, long nowNanos, long lastSequence) {
+        this.random = random;
         this.lastUpdateNanos = nowNanos;
         this.lastDeferredSequence = lastSequence;
     }
@@ -45,13 +52,14 @@ final class DeferralController {
         isPaced = isOverloaded && ageNanos > FULL_DEFERRAL_NANOS;
         double timeShare =
                 (double) (nowNanos - lastUpdateNanos) / (double) Math.max(1, PACED_DEFERRAL_NANOS - ageNanos);
-        pacedCount = isPaced ? Math.min(freeCount, pacedCount + timeShare * freeCount) : 0;
+        pacedCount = isPaced ? Math.min(freeCount, pacedCount + timeShare * Math.max(0, freeCount - pacedCount)) : 0;
         lastUpdateNanos = nowNanos;
         long allowedCount = (long) (isPaced ? pacedCount : freeCount);
-        if (isDeferring || (double) allowedCount >= MIN_GAP_SHARE * capCount) {
+        if (isDeferring || (double) allowedCount >= nextGapShare * capCount) {
             long addedCount = deferOutputs(due, allowedCount);
             pacedCount = Math.max(0, pacedCount - (double) addedCount);
             isDeferring = addedCount < allowedCount;
+            nextGapShare = MEAN_GAP_SHARE * random.nextDouble(0.5, 1.5);
         }
     }
 

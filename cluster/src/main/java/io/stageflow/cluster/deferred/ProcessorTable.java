@@ -57,12 +57,14 @@ final class ProcessorTable {
     /** Returns one of {@code memberIds} or, with {@code includesPartners}, any partner. Empty if none has a credit. */
     Optional<Integer> selectProcessor(
             List<Integer> memberIds, List<Integer> holderIds, boolean includesPartners, Urgency urgency) {
+        // Urgent ranges take CPU from new requests, so several at once would make one node's goodput swing.
         // Under a CPU quota, a range finishes quickly at the expense of accepted work, so its latency says too little.
         return Stream.concat(
                         memberIds.stream(),
                         partnerIds.stream().filter(nodeId -> includesPartners && !health.isAvoided(nodeId)))
                 .filter(nodeId -> hasCredit(nodeId, urgency))
-                .min(Comparator.comparing(health::getCondition)
+                .min(Comparator.comparingInt((Integer nodeId) -> getProcessor(nodeId).outstandingUrgentCount)
+                        .thenComparing(health::getCondition)
                         .thenComparing(nodeId -> !memberIds.contains(nodeId))
                         .thenComparingDouble(nodeId -> getCostNanos(nodeId, holderIds.contains(nodeId))));
     }

@@ -95,8 +95,10 @@ final class RangeScheduler {
         this.coverage = new PartitionCoverage(context, partitionId, memberIds);
         this.history = history;
         this.rangeLength = context.vertex().stage().getMaxBatchLength();
-        this.deferral =
-                new DeferralController(context.getNanoTime(), context.outputs().getLastSequence(partitionId));
+        this.deferral = new DeferralController(
+                context.environment().getRandom(),
+                context.getNanoTime(),
+                context.outputs().getLastSequence(partitionId));
         this.lastOldSequence = history.getOldestSequence();
     }
 

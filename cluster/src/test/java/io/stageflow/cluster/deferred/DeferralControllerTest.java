@@ -1,15 +1,17 @@
 package io.stageflow.cluster.deferred;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class DeferralControllerTest {
     private static final int OUTPUTS_PER_SECOND = 500;
-    private final DeferralController controller = new DeferralController(0, 0);
+    private final DeferralController controller = new DeferralController(new SplittableRandom(1), 0, 0);
     private SequenceSet backlog = new SequenceSet();
     private long lastSequence;
     private long nowNanos;
@@ -26,10 +28,11 @@ class DeferralControllerTest {
     void spreadsTheRestOfTheCapEvenlyOverFifteenMinutes() {
         emitOutputs(60);
         for (int minute = 1; minute < 15; minute++) {
-            assertThat(emitOutputs(60)).as("minute=%d", minute).isCloseTo(70_000L / 14, withinPercentage(20));
+            emitOutputs(60);
+            assertThat(SequenceSets.countSequences(backlog)).isCloseTo(30_000L + 5000L * minute, within(1500L));
         }
         emitOutputs(3600);
-        assertThat(SequenceSets.countSequences(backlog)).isBetween(99_000L, capCount);
+        assertThat(SequenceSets.countSequences(backlog)).isBetween(98_500L, capCount);
         assertThat(backlog.getRangeCount()).isLessThan(100);
     }
 
