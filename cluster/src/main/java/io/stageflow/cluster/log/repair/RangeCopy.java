@@ -36,9 +36,6 @@ final class RangeCopy {
     /** A longer step has waited for a disk or the network, so more steps at once would only delay other work. */
     private static final Duration MAX_OVERLAPPING_STEP_DURATION = Duration.ofMillis(50);
 
-    /** If either node is saturated, repair pauses for up to this many times the duration of each step. */
-    private static final int SATURATED_PAUSE_FACTOR = 20;
-
     /** A long step has mostly waited in queues, so the pause exceeds it by at most this much. */
     private static final Duration MAX_SATURATED_PAUSE = Duration.ofMillis(500);
 
@@ -203,8 +200,13 @@ final class RangeCopy {
                 onFailure);
     }
 
+    /**
+     * At saturation, a node's copies together run less than one step at a time. A step then waits for the event loops
+     * about 20 times as long as it computes, which bounds its share of the CPU.
+     */
     private long computePauseNanos(long stepNanos) {
-        long maxPauseNanos = Math.min(SATURATED_PAUSE_FACTOR * stepNanos, stepNanos + MAX_SATURATED_PAUSE.toNanos());
+        long maxPauseNanos =
+                Math.min(maintenance.progress.countCopies() * stepNanos, stepNanos + MAX_SATURATED_PAUSE.toNanos());
         return isRepair ? (long) (getSaturation() * (double) maxPauseNanos) : 0;
     }
 
