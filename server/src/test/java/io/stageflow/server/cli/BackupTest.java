@@ -34,9 +34,7 @@ class BackupTest {
     static void startCluster() throws Exception {
         writeUsers(
                 directory,
-                Map.of(
-                        "ann", "a", "bob", "first", "cy", "c", "dee", "d", "eve", "e", "fay", "f", "gone", "g", "hal",
-                        "h"));
+                Map.of("ann", "a", "bob", "first", "cy", "c", "dee", "d", "eve", "e", "fay", "f", "gone", "g"));
         cluster = startCluster(directory);
     }
 
@@ -50,15 +48,12 @@ class BackupTest {
         cluster.runImap("bob", createAppend("INBOX", "of the first Bob"));
         cluster.runImap("gone", createAppend("INBOX", "of a user who left after the backup"));
         cluster.runImap("fay", createAppend("INBOX", "of the first Fay"));
-        writeUsers(
-                directory, Map.of("ann", "a", "cy", "c", "dee", "d", "eve", "e", "fay", "f", "gone", "g", "hal", "h"));
+        writeUsers(directory, Map.of("ann", "a", "cy", "c", "dee", "d", "eve", "e", "fay", "f", "gone", "g"));
         cluster.waitUntil(
                 "directory show bob@example.test", result -> result.output().contains("former"));
         writeUsers(
                 directory,
-                Map.of(
-                        "ann", "a", "bob", "second", "cy", "c", "dee", "d", "eve", "e", "fay", "f", "gone", "g", "hal",
-                        "h"));
+                Map.of("ann", "a", "bob", "second", "cy", "c", "dee", "d", "eve", "e", "fay", "f", "gone", "g"));
         cluster.waitUntil(
                 "directory show bob@example.test", result -> result.output().contains("~"));
         deliverMessage(cluster, "bob", "of the second Bob");
@@ -86,13 +81,19 @@ class BackupTest {
         };
         List<String> expected = cluster.runImap("ann", reads);
         Path backup = newDirectory.resolve("backup");
-        cluster.runCommand("backup " + backup).assertResult(0, "0 errors");
+        cluster.runCommand("backup --shard 3/2 " + backup).assertResult(2, "1 <= K <= N");
+        cluster.runCommand("backup --shard 1/2 " + backup).assertResult(0, "0 errors");
+        cluster.runCommand("backup " + backup).assertResult(1, "another shard count");
+        CommandResult.runCommand("verify-backup", backup).assertResult(1, "lacks shards=[2/2]");
+        cluster.runCommand("backup --shard 2/2 " + backup).assertResult(0, "0 errors");
         deliverMessage(cluster, "ann", "after the backup");
         cluster.runCommand("restore " + backup).assertResult(1, "needs a cluster without mail");
 
         writeUsers(newDirectory, Map.of("ann", "a", "bob", "newpassword", "fay", "successor"));
         try (ProductionCluster restored = startCluster(newDirectory)) {
             Path sameUsers = Files.writeString(newDirectory.resolve("same.txt"), "\uFEFFBob@example.test\r\n\r\n");
+            restored.runCommand("restore " + backup.resolve("shard-1-of-2")).assertResult(1, "lacks shards=[2/2]");
+            restored.runCommand("restore --shard 2/2 " + backup).assertResult(1, "Start --shard 1/2 first");
             restored.runCommand("restore --same-users " + sameUsers + " " + backup)
                     .assertResult(
                             0,
@@ -100,6 +101,7 @@ class BackupTest {
                             "no user gone@example.test",
                             "directory attach fay@example.test fay@example.test");
             restored.runCommand("restore " + backup).assertResult(0, "; 0 messages transferred");
+            restored.runCommand("restore --shard 2/2 " + backup).assertResult(0, "; 0 messages transferred");
 
             assertThat(restored.runImap("ann", reads)).isEqualTo(expected);
             assertAll(
@@ -138,28 +140,6 @@ class BackupTest {
                 .doesNotContain("deleted by mistake");
         cluster.runCommand("restore --mailbox cy@example.test --from x@example.test " + backup)
                 .assertResult(1, "has no mailbox=x@example.test");
-    }
-
-    @Test
-    void dividesBackupAndRestoreIntoShards(@TempDir Path newDirectory) throws Exception {
-        deliverMessage(cluster, "hal", "in one shard");
-        Path backup = newDirectory.resolve("backup");
-        cluster.runCommand("backup --shard 3/2 " + backup).assertResult(2, "1 <= K <= N");
-        cluster.runCommand("backup --shard 1/2 " + backup).assertResult(0, "0 errors");
-        cluster.runCommand("backup " + backup).assertResult(1, "another shard count");
-        CommandResult.runCommand("verify-backup", backup).assertResult(1, "lacks shards=[2/2]");
-        cluster.runCommand("backup --shard 2/2 " + backup).assertResult(0, "0 errors");
-        CommandResult.runCommand("verify-backup", backup).assertResult(0, "0 errors");
-
-        Files.copy(directory.resolve("users.txt"), newDirectory.resolve("users.txt"));
-        try (ProductionCluster restored = startCluster(newDirectory)) {
-            restored.runCommand("restore " + backup.resolve("shard-1-of-2")).assertResult(1, "lacks shards=[2/2]");
-            restored.runCommand("restore --shard 2/2 " + backup).assertResult(1, "Start --shard 1/2 first");
-            restored.runCommand("restore --shard 1/2 " + backup).assertResult(0, "0 errors");
-            restored.runCommand("restore --shard 2/2 " + backup).assertResult(0, "0 errors");
-            assertThat(restored.runImap("hal", "EXAMINE INBOX", FETCH)).contains("in one shard");
-            restored.runCommand("restore " + backup).assertResult(0, "; 0 messages transferred");
-        }
     }
 
     @Test
