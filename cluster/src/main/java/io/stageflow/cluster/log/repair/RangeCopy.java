@@ -201,12 +201,13 @@ final class RangeCopy {
     }
 
     /**
-     * At saturation, a node's copies together run less than one step at a time. A step then waits for the event loops
-     * about 20 times as long as it computes, which bounds its share of the CPU.
+     * At saturation, a node's copies together run one step at a time. A step then waits for the event loops about 20
+     * times as long as it computes, which bounds its share of the CPU.
      */
     private long computePauseNanos(long stepNanos) {
-        long maxPauseNanos =
-                Math.min(maintenance.progress.countCopies() * stepNanos, stepNanos + MAX_SATURATED_PAUSE.toNanos());
+        long maxPauseNanos = Math.min(
+                Math.max(0, maintenance.progress.countCopies() - 1) * stepNanos,
+                stepNanos + MAX_SATURATED_PAUSE.toNanos());
         return isRepair ? (long) (getSaturation() * (double) maxPauseNanos) : 0;
     }
 
