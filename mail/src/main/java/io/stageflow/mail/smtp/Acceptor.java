@@ -11,6 +11,7 @@ import io.stageflow.mail.net.IpRange;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * the kernel's scheduler limits refusals to one thread's share of the CPU.
  *
  * <p>While it admits everything, epoll wakes it for each connection. From the first refusal it polls instead, so that
- * one wake-up serves many refusals.
+ * one wake-up serves many refusals. It leaves connections in the listen backlog as its {@link AcceptBackoff} says.
  */
 final class Acceptor implements EpollIoHandle {
     /** Takes ownership of accepted sockets. */
@@ -39,17 +40,24 @@ final class Acceptor implements EpollIoHandle {
     private final Socket socket;
     private final SocketHandler handler;
     private final SmtpMetrics metrics;
+    private final BooleanSupplier isAdmissionClosed;
+    private final AcceptBackoff backoff = new AcceptBackoff();
     private final byte[] peerAddressBytes = new byte[32];
     private final ByteBuffer peerAddress = ByteBuffer.wrap(peerAddressBytes);
     private @Nullable IoRegistration registration;
-    private boolean isPolling;
+    /** The time until the next poll, or 0 if epoll wakes the loop. */
+    private long pollDelayNanos;
+
     private boolean isTimerScheduled;
     private boolean isFailing;
-    private boolean isBehind;
-    private long backlogStartNanos;
-    private volatile long backlogNanos;
 
-    Acceptor(IoEventLoop eventLoop, Socket socket, SocketHandler handler, SmtpMetrics metrics) {
+    Acceptor(
+            IoEventLoop eventLoop,
+            Socket socket,
+            SocketHandler handler,
+            SmtpMetrics metrics,
+            BooleanSupplier isAdmissionClosed) {
+        this.isAdmissionClosed = isAdmissionClosed;
         this.eventLoop = eventLoop;
         this.socket = socket;
         this.handler = handler;
@@ -64,9 +72,9 @@ final class Acceptor implements EpollIoHandle {
         });
     }
 
-    /** Returns how long the loop has been accepting without emptying the listen backlog. Thread-safe. */
-    long getBacklogNanos() {
-        return backlogNanos;
+    /** See {@link AcceptBackoff#getWeight}. Thread-safe. */
+    double getWeight() {
+        return backoff.getWeight();
     }
 
     @Override
@@ -89,9 +97,9 @@ final class Acceptor implements EpollIoHandle {
     }
 
     private void scheduleTimer(IoRegistration activeRegistration) {
-        if (isPolling && !isTimerScheduled) {
+        if (pollDelayNanos > 0 && !isTimerScheduled) {
             isTimerScheduled = true;
-            eventLoop.schedule(() -> onTimer(activeRegistration), POLL_INTERVAL_NANOS, TimeUnit.NANOSECONDS);
+            eventLoop.schedule(() -> onTimer(activeRegistration), pollDelayNanos, TimeUnit.NANOSECONDS);
         }
     }
 
@@ -104,27 +112,27 @@ final class Acceptor implements EpollIoHandle {
     }
 
     private void acceptSockets(IoRegistration activeRegistration) {
-        boolean needsPolling;
+        boolean wasPolling = pollDelayNanos > 0;
         try {
-            needsPolling = acceptBatch();
-            isFailing &= needsPolling;
+            pollDelayNanos = acceptBatch();
+            isFailing &= pollDelayNanos > 0;
         } catch (IOException failure) {
             if (!isFailing) {
                 LOGGER.warn("Cannot accept SMTP connections: {}", failure.getMessage());
             }
             isFailing = true;
-            needsPolling = true;
+            pollDelayNanos = POLL_INTERVAL_NANOS;
         }
-        if (needsPolling != isPolling) {
-            isPolling = needsPolling;
+        boolean isPolling = pollDelayNanos > 0;
+        if (isPolling != wasPolling) {
             activeRegistration.submit(isPolling ? EpollIoOps.EPOLLERR : EpollIoOps.EPOLLIN);
         }
     }
 
-    /** Returns whether the batch refused a socket and emptied the listen backlog. */
-    private boolean acceptBatch() throws IOException {
+    /** Returns the next {@code pollDelayNanos}. */
+    private long acceptBatch() throws IOException {
         long startNanos = System.nanoTime();
-        backlogStartNanos = isBehind ? backlogStartNanos : startNanos;
+        long batchStartNanos = startNanos;
         long refusalNanos = 0;
         int socketCount = 0;
         for (; socketCount < MAX_BATCH_SIZE; socketCount++) {
@@ -141,8 +149,10 @@ final class Acceptor implements EpollIoHandle {
             startNanos = endNanos;
         }
         metrics.refusalNanos.add(refusalNanos);
-        isBehind = socketCount == MAX_BATCH_SIZE;
-        backlogNanos = isBehind ? startNanos - backlogStartNanos : 0;
-        return refusalNanos > 0 && !isBehind;
+        if (socketCount == MAX_BATCH_SIZE) {
+            return backoff.recordFullBatch(startNanos - batchStartNanos, isAdmissionClosed.getAsBoolean());
+        }
+        backoff.recordEmptyBacklog();
+        return refusalNanos > 0 ? POLL_INTERVAL_NANOS : 0;
     }
 }

@@ -11,6 +11,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.stageflow.core.graph.GraphRuntime;
 import io.stageflow.core.graph.Source;
+import io.stageflow.core.graph.SourceSession;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.events.MailEventLog;
@@ -38,7 +39,6 @@ public final class SmtpServer implements AutoCloseable {
 
     private static final int LISTEN_BACKLOG = 4096;
     private static final int DRAIN_TIMEOUT_SECONDS = 10;
-    private static final double MIN_WEIGHT_BACKLOG_NANOS = 5e9;
 
     private final EventLoopGroup eventLoops;
     private final SessionContext context;
@@ -81,7 +81,12 @@ public final class SmtpServer implements AutoCloseable {
             IoEventLoop acceptLoop = new MultiThreadIoEventLoopGroup(
                             1, new DefaultThreadFactory("smtp-accept"), EpollIoHandler.newFactory())
                     .next();
-            Acceptor acceptor = new Acceptor(acceptLoop, socket, connections, context.metrics());
+            Acceptor acceptor = new Acceptor(
+                    acceptLoop,
+                    socket,
+                    connections,
+                    context.metrics(),
+                    () -> source.getLoad() >= SourceSession.MAX_LOAD);
             openedListeners.add(new Listener(acceptLoop, acceptor, eventLoop, connections));
             listeners = List.copyOf(openedListeners);
             acceptor.startAccepting();
@@ -96,10 +101,10 @@ public final class SmtpServer implements AutoCloseable {
         return localAddress;
     }
 
-    /** Returns 100 while the accept loops keep up, and down to 1 while connections wait in the listen backlog. */
+    /** Returns 100 while the accept loops keep up, and less while connections wait in the listen backlog. */
     public int getWeightPercent() {
         double weight = listeners.stream()
-                .mapToDouble(listener -> 1 - (double) listener.acceptor().getBacklogNanos() / MIN_WEIGHT_BACKLOG_NANOS)
+                .mapToDouble(listener -> listener.acceptor().getWeight())
                 .average()
                 .orElse(0);
         return Math.clamp(Math.round(100 * weight), 1, 100);
