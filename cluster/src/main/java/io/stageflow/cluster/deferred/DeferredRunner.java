@@ -22,7 +22,7 @@ import java.util.function.BooleanSupplier;
 
 /** The deferred stages of one node. Owned by the event loop; {@link #getClient} is thread-safe. */
 public final class DeferredRunner {
-    /** The share of the cap by which ranges that linger or are in progress may exceed it. */
+    /** A backlog that exceeds its cap by this share slows admission, and by twice this share stops it. */
     private static final double CAP_TOLERANCE = 0.1;
 
     private final Map<String, StageDriver> drivers = new LinkedHashMap<>();

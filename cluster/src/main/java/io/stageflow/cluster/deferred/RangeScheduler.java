@@ -102,7 +102,7 @@ final class RangeScheduler {
         this.lastOldSequence = history.getOldestSequence();
     }
 
-    /** Returns the backlog divided by its cap. Only due outputs raise it above 1. */
+    /** Returns the backlog divided by its cap. Only due outputs that wait for a credit raise it above 1. */
     double getFillRatio() {
         return fillRatio;
     }
@@ -127,8 +127,9 @@ final class RangeScheduler {
         double capCount = computeCapCount();
         SequenceSet unassigned = removeAssigned(backlog.copy());
         deferral.updateState(context.getNanoTime(), isOverloaded, unassigned, getAgeNanos(unassigned), capCount);
-        double dueCount = (double) SequenceSets.countSequences(deferral.selectDueOutputs(backlog));
-        fillRatio = Math.min((double) SequenceSets.countSequences(backlog), capCount + dueCount) / capCount;
+        // One range of due outputs may wait to fill.
+        long lateCount = Math.max(0, SequenceSets.countSequences(deferral.selectDueOutputs(unassigned)) - rangeLength);
+        fillRatio = Math.min((double) SequenceSets.countSequences(backlog), capCount + (double) lateCount) / capCount;
     }
 
     void onTick() {

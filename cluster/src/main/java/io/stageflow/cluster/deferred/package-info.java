@@ -1,7 +1,7 @@
 /**
  * Runs deferred stages: at-least-once processing of each partition's output sequence, with results on two members.
  *
- * <p>The partition's leader schedules ranges ({@code RangeScheduler}). Any member processes one
+ * <p>The partition's leader schedules ranges ({@code RangeScheduler}). Any member or partner processes one
  * ({@code RangeProcessor}) and sends the results to two holders ({@code LocalStore}). The only persistent state is each
  * holder's coverage, which its store commits together with the results.
  *

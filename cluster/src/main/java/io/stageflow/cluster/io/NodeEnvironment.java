@@ -30,7 +30,7 @@ public interface NodeEnvironment {
      */
     TaskExecutor createBlockingExecutor(String name, int maxThreadCount);
 
-    /** Creates one thread for long tasks that compute and block. It has the priority of deferred work. */
+    /** Creates one thread for long tasks that compute and block. It has the priority of due deferred work. */
     default TaskExecutor createLowPriorityExecutor(String name) {
         return createBlockingExecutor(name, 1);
     }
@@ -52,11 +52,6 @@ public interface NodeEnvironment {
     Metrics getMetrics();
 
     LoadMonitor getLoadMonitor();
-
-    /** Returns the CPU time of the process per core, from an arbitrary origin. */
-    default long getProcessCpuNanos() {
-        return getEventLoop().getNanoTime();
-    }
 
     /** Returns the CPU time of the current thread, from an arbitrary origin. */
     default long getThreadCpuNanos() {

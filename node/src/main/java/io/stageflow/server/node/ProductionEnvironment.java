@@ -1,6 +1,5 @@
 package io.stageflow.server.node;
 
-import com.sun.management.OperatingSystemMXBean;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -159,12 +158,6 @@ final class ProductionEnvironment implements NodeEnvironment {
     @Override
     public LoadMonitor getLoadMonitor() {
         return loadMonitor;
-    }
-
-    @Override
-    public long getProcessCpuNanos() {
-        return ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getProcessCpuTime()
-                / workers.getThreadCount();
     }
 
     @Override
