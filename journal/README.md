@@ -10,6 +10,7 @@ time; [the manual](../README.md#documentation) describes the present product.
 - [Whose mail is refused](sender-admission.md)
 - [Refusing and accepting SMTP connections cheaply](smtp-refusal.md)
 - [Scheduling and deferring the index](deferred-scheduling.md)
+- [The cap and the pace of deferral](deferral-pace.md)
 - [Controllers against fixed values](stage-controllers.md)
 - [When a hop flushes](linger.md)
 - [Timeouts, hedges and retries](retries.md)

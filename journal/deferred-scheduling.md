@@ -5,6 +5,8 @@
 Ranges must go to the fastest member, results must reach two members, and none of this may cost a Raft write or memory
 per message.
 
+The cap, the pace and the priority at the cap have since been [replaced](deferral-pace.md).
+
 ## Decisions
 
 - **The leader schedules from reported coverage.** Each member commits its coverage with its results. The scheduler's

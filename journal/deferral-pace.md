@@ -1,0 +1,87 @@
+# The cap and the pace of deferral
+
+## Problem
+
+Ten-minute overloads failed twice over: goodput fell to 63-76% of peak once the index backlog was at its cap, and the
+backlog then needed more than 5 minutes at half of peak.
+
+All runs here are single runs of five 0.4-core nodes on separate machines, with a profiler attached. The machines' speeds differ
+and drift by up to 2x, so only shares within one run are comparable.
+
+## Where the CPU goes at the cap
+
+`bad-day` on a9e19d2. Goodput was about 950/s in the last minutes of deferral and 690/s at the cap. No CPU was idle.
+
+| Percent of a healthy node's CPU | Deferring | At the cap | Draining |
+|---|---|---|---|
+| Decompression and analysis | 1 | 11-13 | 13-22 |
+| Flushes | 0-1 | 2-4 | 4-7 |
+| Merges | 0 | 0 | 0-7 |
+| The log's read threads | 2 | 3-5 | 7-9 |
+| Scheduling and read requests, on the event loop | 2 | 3 | 3-4 |
+| Refusals | 7-8 | 7-8 | |
+| JIT compiler | 8-17 | 4-8 | 6-10 |
+| Garbage collection | 1 | 1 | 1 |
+| Searches that scan | 0 | 0-3 | 0 |
+
+With its transport, the index takes about 20%. Refusals, readers and the compiler take an estimated 30% whatever the goodput, so 20 points
+are 29% of the rest. That explains the fall. Idle time, garbage collection and deoptimization were wrong guesses.
+
+## Why the drain was slow
+
+| Cause | Evidence | Change |
+|---|---|---|
+| Half of the cluster's peak leaves slow machines little CPU, and only a partition's members could index it | In the fourth minute, three nodes indexed 250-300 deliveries/s each and two 600-800. The backlog that was led by the slow ones stayed at 115,000 | Any partner takes a range when the members have no credit |
+| Outputs beyond the cap ran at nice 10, and admission stopped only at a further 20 s of work, whatever the CPU quota | By reading, that doubles the backlog of a half-core node. In the run, it grew by 9% in 3 minutes on one node | They run at nice 4. Admission sees a slower node, and needs no second control loop |
+| Each of 12 partitions could queue three ranges on a node | By calculation, 43 s on the slow machines, against a timeout of 30 s | Credits are per pair of nodes, and shrink with the queue |
+| The cap counted only the leader's CPU, and neither flushes nor reads | | Each member reports its rate. The cap is per partition |
+
+A leader whose replica had lagged dated the backlog from its own catch-up. `bench` therefore ended this run's recovery after about
+275 s, with 94,000 deliveries of the overload unindexed. Earlier recovery times of `bad-day` may be too short for the same reason.
+
+Reads, transport and merges run on shared threads, so they are a factor on the measured cost. In that drain, 40% of the CPU gave 2,300
+deliveries/s, or 350 µs each, of which analysis and flushes were 205. The factor is 1.7. It was not measured on a larger cluster, where reads cost more.
+
+## Spending the cap
+
+| Design | Deferred share after 10 minutes, if deferring everything fills the cap in 200 s | Verdict |
+|---|---|---|
+| Everything until the cap, then nothing | 0 | Replaced. Goodput is highest while senders' retries have yet to arrive, and lowest afterwards |
+| A share that falls linearly with the backlog | 5%, calculated | Not built. It removes the step, but ends at the same goodput |
+| A share that falls with the square | 6%, calculated | The same |
+| Chosen: everything for a minute, then the rest evenly until 15 minutes | 17%, calculated | A burst gets the whole node. A longer overload gets level goodput for the time in which most senders retry |
+
+The chosen design gives a mild overload of several minutes less than before: it starts to index after one minute. It also replaces the
+separate pace for spam and the sampling of the cost, because some ranges are now always processed.
+
+Wrong guesses:
+
+- Due ranges went to the member with the lowest cost. One node then spent 19% of its CPU on analysis and the others 4-9%, and a node's
+  goodput alternated between 130 and 650/s. They now go first to a node that has none, and partitions resume deferral at random
+  intervals. In a storm, the five shares were 5-8%.
+- The cap was first 90 s of all CPU. A backlog of 0.7 times that cap, without the slow node's part, drained in 175 s. By extrapolation a full one needs
+  300 s, because the drain got 30% of the CPU and not 40%. The cap is 75 s.
+
+## Runs
+
+| Build | Scenario | First peak | Goodput by minute | Index complete after |
+|---|---|---|---|---|
+| a9e19d2 | `bad-day` | About 970 | 693, 802, 707, 792, 1,015, 951, 839, 783, 725, 640 | Over 275 s |
+| b3dcfe2: the pace, a cap of 90 s, members only | `bad-day` | 782 | 695, 729, 742, 703, 740, 847, 811, 840, 850, 958 | 175 s |
+
+These two were stopped before their second peak, so they have no verdict. The builds also differ in other changes.
+
+## The cost of indexing
+
+A single-purpose benchmark gave 64-93 µs for analysis, 14-20 for sorting and 10-28 per copy, per legitimate message without attachments.
+That is at the [bound](cpu-per-message.md#legitimate-mail) of 139 µs. Term lookups were a quarter of it, and no scan more than 4%, so the Vector API
+was not tried. On a node the same analysis, with decompression, takes 180-200 µs; the likely cause is that other threads evict its tables.
+Less inlining (`FreqInlineSize=100`) changed nothing. **The cost per message did not fall.**
+
+A range is now read in one step, so that more bodies share a request in a large cluster. Five nodes cannot show that gain.
+
+| Not built | Most that it could save |
+|---|---|
+| Pausing merges under overload | They run at nice 10, and none ran in the profiled minutes of overload |
+| Pausing the search for retractions | 0.4% of a node |
+| Omitting the file checksum before a merge, because pages have their own | 0.9% of a node during a drain |
