@@ -8,6 +8,7 @@ import io.stageflow.mail.lifecycle.KeyShard;
 import io.stageflow.server.config.BuildName;
 import io.stageflow.server.config.UserError;
 import java.io.IOException;
+import java.util.List;
 import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -18,8 +19,9 @@ import picocli.CommandLine.Command;
         description = "A cluster runtime for graphs of stages, and the mail server built on it.",
         mixinStandardHelpOptions = true,
         versionProvider = StageflowCommand.VersionProvider.class,
-        scope = CommandLine.ScopeType.INHERIT,
-        subcommands = {
+        scope = CommandLine.ScopeType.INHERIT)
+public final class StageflowCommand {
+    private static final List<Class<?>> SUBCOMMANDS = List.of(
             BackupCommand.class,
             CertificatesCommand.class,
             ClusterCommand.class,
@@ -33,9 +35,8 @@ import picocli.CommandLine.Command;
             RestoreCommand.class,
             TraceCommand.class,
             TrainCommand.class,
-            VerifyBackupCommand.class
-        })
-public final class StageflowCommand {
+            VerifyBackupCommand.class);
+
     static final class VersionProvider implements CommandLine.IVersionProvider {
         @Override
         public String[] getVersion() {
@@ -61,6 +62,7 @@ public final class StageflowCommand {
 
     static int executeCommand(String... arguments) {
         CommandLine commandLine = new CommandLine(new StageflowCommand());
+        selectSubcommands(arguments.length == 0 ? "" : arguments[0]).forEach(commandLine::addSubcommand);
         commandLine.registerConverter(KeyShard.class, createConverter(KeyShard::parseShard));
         commandLine.registerConverter(MessageId.class, createConverter(MessageId::parseText));
 
@@ -86,5 +88,14 @@ public final class StageflowCommand {
             return 1;
         });
         return commandLine.execute(arguments);
+    }
+
+    /** Returns the subcommand with {@code name}, or all if there is none. Loading them all takes about a CPU second. */
+    private static List<Class<?>> selectSubcommands(String name) {
+        List<Class<?>> matches = SUBCOMMANDS.stream()
+                .filter(subcommand ->
+                        subcommand.getAnnotation(Command.class).name().equals(name))
+                .toList();
+        return matches.isEmpty() ? SUBCOMMANDS : matches;
     }
 }
