@@ -89,6 +89,7 @@ public final class WriteAheadLog {
     private boolean isFailing;
     private boolean isStoreWritable = true;
     private boolean needsNewSegment;
+    private long segmentEndOffset;
     private int flushedSegmentId;
     private long scrubPosition;
     private long scrubCount;
@@ -256,9 +257,8 @@ public final class WriteAheadLog {
         Batch batch = pending;
         inFlight = batch;
         long endPosition = batch.position + batch.sizeBytes;
-        // A checkpoint that fills a segment by itself must not cause another checkpoint.
         boolean isCheckpoint = WalSegments.getOffset(batch.position) == WalSegments.SEGMENT_HEADER_SIZE_BYTES;
-        if (isCheckpoint || (!needsNewSegment && WalSegments.getOffset(endPosition) < segmentSizeBytes)) {
+        if (isCheckpoint || (!needsNewSegment && WalSegments.getOffset(endPosition) < segmentEndOffset)) {
             pending = new Batch(endPosition);
         } else {
             startSegment(WalSegments.getSegmentId(endPosition) + 1);
@@ -301,6 +301,8 @@ public final class WriteAheadLog {
         pending = new Batch(WalSegments.getFirstPosition(segmentId));
         owner.appendCheckpoint();
         pending.checkpointSizeBytes = pending.sizeBytes;
+        // A checkpoint that fills a segment by itself would otherwise be repeated after every write.
+        segmentEndOffset = Math.max(segmentSizeBytes, 2L * pending.checkpointSizeBytes);
         pending.waiters.add(() -> deleteOldSegments(segmentId));
     }
 
