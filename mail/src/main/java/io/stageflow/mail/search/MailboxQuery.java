@@ -65,8 +65,7 @@ final class MailboxQuery {
             int[] slice = Arrays.copyOfRange(
                     documents, index * sliceLength, Math.min((index + 1) * sliceLength, documents.length));
             try {
-                searchSlice(
-                        new MailboxSegment(segment, slice, SharedContent.findContentDocuments(segment, slice)), target);
+                searchSlice(new MailboxSegment(segment, slice), target);
             } catch (IOException failure) {
                 throw new UncheckedIOException(failure);
             }

@@ -3,6 +3,7 @@ package io.stageflow.mail.search;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.index.BinaryDocValues;
@@ -19,12 +20,8 @@ import org.apache.lucene.util.StringHelper;
 /**
  * Some or all messages of one mailbox in one segment. Sets of them are bits by their index here, so they cost what the
  * mailbox holds, not what the segment does.
- *
- * @param documents ascending
- * @param contentDocuments for each of {@code documents}, the one that has its words and columns
  */
-@SuppressWarnings("ArrayRecordComponent") // Nothing compares or modifies them.
-record MailboxSegment(LeafReader segment, int[] documents, int[] contentDocuments) {
+final class MailboxSegment {
     /** Postings are skipped between documents that are at least this far apart. */
     private static final int MIN_SKIP_LENGTH = 1024;
 
@@ -32,6 +29,39 @@ record MailboxSegment(LeafReader segment, int[] documents, int[] contentDocument
 
     interface ValueVisitor {
         void visitValue(int index, BytesRef value);
+    }
+
+    private final LeafReader segment;
+    private final int[] documents;
+
+    /** For each of {@code documents}, the one that has its words and columns. */
+    private final int[] contentDocuments;
+
+    private final List<Span> spans = new ArrayList<>();
+    private final int[] spanEndDocuments;
+    private int bitCount;
+
+    /**
+     * The messages up to {@code endIndex} whose content documents are close together. Postings are read into a bit set
+     * in which the spans are adjacent, so a document's bit is {@code bitOffset} below it.
+     */
+    private record Span(int endIndex, int startDocument, int endDocument, int bitOffset) {}
+
+    /** {@code documents} ascend, and are not empty. */
+    MailboxSegment(LeafReader segment, int[] documents) throws IOException {
+        this.segment = segment;
+        this.documents = documents;
+        this.contentDocuments = SharedContent.findContentDocuments(segment, documents);
+        for (int start = 0, end = 1; start < documents.length; start = end++) {
+            while (end < documents.length && contentDocuments[end] - contentDocuments[end - 1] < MIN_SKIP_LENGTH) {
+                end++;
+            }
+            Span span = new Span(
+                    end, contentDocuments[start], contentDocuments[end - 1] + 1, contentDocuments[start] - bitCount);
+            spans.add(span);
+            bitCount = span.endDocument() - span.bitOffset();
+        }
+        this.spanEndDocuments = spans.stream().mapToInt(Span::endDocument).toArray();
     }
 
     /** Returns the live documents of {@code segment} that have {@code mailboxTerm}. */
@@ -63,13 +93,11 @@ record MailboxSegment(LeafReader segment, int[] documents, int[] contentDocument
      */
     FixedBitSet filterByTerm(FixedBitSet messages, List<String> fields, BytesRef term, boolean isPrefix)
             throws IOException {
-        Spans spans = new Spans();
-        messages.forEach(0, documents.length, 0, index -> spans.addDocument(contentDocuments[index]));
         FixedBitSet matches = selectNone();
-        if (spans.starts.isEmpty()) {
+        if (messages.scanIsEmpty()) {
             return matches;
         }
-        FixedBitSet bits = new FixedBitSet(spans.bitCount);
+        FixedBitSet bits = new FixedBitSet(bitCount);
         for (String field : fields) {
             TermsEnum terms = segment.terms(field).iterator();
             PostingsEnum postings = null;
@@ -77,19 +105,22 @@ record MailboxSegment(LeafReader segment, int[] documents, int[] contentDocument
                     current != null && (isPrefix ? StringHelper.startsWith(current, term) : current.equals(term));
                     current = isPrefix ? terms.next() : null) {
                 postings = terms.postings(postings, PostingsEnum.NONE);
-                spans.readPostings(postings, bits);
+                readPostings(postings, bits);
             }
         }
-        if (!bits.scanIsEmpty()) {
-            for (int index = 0, span = 0; index < documents.length; index++) {
-                if (messages.get(index)) {
-                    span += contentDocuments[index] >= spans.ends.getInt(span) ? 1 : 0;
-                    if (bits.get(contentDocuments[index] - spans.offsets.getInt(span))) {
-                        matches.set(index);
-                    }
-                }
+        if (bits.scanIsEmpty()) {
+            return matches;
+        }
+        long[] words = matches.getBits();
+        int index = 0;
+        for (Span span : spans) {
+            for (; index < span.endIndex(); index++) {
+                int bit = contentDocuments[index] - span.bitOffset();
+                // The processor could not predict a branch here.
+                words[index >> 6] |= ((bits.getBits()[bit >> 6] >>> bit) & 1) << index;
             }
         }
+        matches.and(messages);
         return matches;
     }
 
@@ -121,35 +152,15 @@ record MailboxSegment(LeafReader segment, int[] documents, int[] contentDocument
         }
     }
 
-    /** Ascending ranges of documents, which are adjacent in a bit set. */
-    private static final class Spans {
-        final IntArrayList starts = new IntArrayList();
-        final IntArrayList ends = new IntArrayList();
-
-        /** A document minus the offset of its span is its bit. */
-        final IntArrayList offsets = new IntArrayList();
-
-        int bitCount;
-
-        void addDocument(int document) {
-            if (ends.isEmpty() || document - ends.topInt() >= MIN_SKIP_LENGTH) {
-                starts.add(document);
-                ends.add(document);
-                offsets.add(document - bitCount);
+    private void readPostings(PostingsEnum postings, FixedBitSet bits) throws IOException {
+        for (int index = 0; index < spans.size(); ) {
+            Span span = spans.get(index);
+            if (postings.docID() < span.startDocument()) {
+                postings.advance(span.startDocument());
             }
-            ends.set(ends.size() - 1, document + 1);
-            bitCount = document + 1 - offsets.topInt();
-        }
-
-        void readPostings(PostingsEnum postings, FixedBitSet bits) throws IOException {
-            for (int span = 0; span < starts.size(); ) {
-                if (postings.docID() < starts.getInt(span)) {
-                    postings.advance(starts.getInt(span));
-                }
-                postings.intoBitSet(ends.getInt(span), bits, offsets.getInt(span));
-                int found = Arrays.binarySearch(ends.elements(), span, ends.size(), postings.docID());
-                span = found < 0 ? ~found : found + 1;
-            }
+            postings.intoBitSet(span.endDocument(), bits, span.bitOffset());
+            int found = Arrays.binarySearch(spanEndDocuments, index, spans.size(), postings.docID());
+            index = found < 0 ? ~found : found + 1;
         }
     }
 }

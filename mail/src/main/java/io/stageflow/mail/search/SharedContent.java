@@ -26,14 +26,18 @@ final class SharedContent {
     /** Returns the ascending {@code documents} with each recipient document replaced by its content document. */
     static int[] findContentDocuments(LeafReader segment, int[] documents) throws IOException {
         DocIdSetIterator recipients = findDocuments(segment, IndexSchema.createRecipientTerm());
-        int[] contentDocuments = new int[documents.length];
-        for (int index = 0, runEnd = 0; index < documents.length; index++) {
-            runEnd = Math.max(runEnd, documents[index]);
-            int recipient = recipients.docID() < runEnd ? recipients.advance(runEnd) : recipients.docID();
-            for (; recipient == runEnd; recipient = recipients.nextDoc()) {
-                runEnd++;
+        int[] contentDocuments = documents.clone();
+        for (int index = 0, runEnd = 0, recipient = -1; index < documents.length; index++) {
+            if (recipient <= documents[index]) {
+                runEnd = documents[index];
+                recipient = recipient < runEnd ? recipients.advance(runEnd) : recipient;
+                for (; recipient == runEnd; recipient = recipients.nextDoc()) {
+                    runEnd++;
+                }
             }
-            contentDocuments[index] = runEnd;
+            if (runEnd > documents[index]) {
+                contentDocuments[index] = runEnd;
+            }
         }
         return contentDocuments;
     }

@@ -9,6 +9,7 @@ import io.stageflow.core.util.SequenceSet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -133,11 +134,19 @@ final class IndexBenchmark {
     private static String measureSearches(DeferredStore store, int messageCount) {
         MailSearch search = new IndexedMailSearch(
                 new DeferredClient() {
+                    private int queryCount;
+
                     @Override
                     public CompletableFuture<List<DeferredStore.Answer>> runQuery(
                             String key, byte[] query, long lastSequence) {
                         try {
-                            return CompletableFuture.completedFuture(List.of(store.runQuery(0, key, query)));
+                            // An unknown fixed32 field makes each query new to the cache of answers.
+                            byte[] uniqueQuery = ByteBuffer.allocate(query.length + 5)
+                                    .put(query)
+                                    .put((byte) 0x7d)
+                                    .putInt(++queryCount)
+                                    .array();
+                            return CompletableFuture.completedFuture(List.of(store.runQuery(0, key, uniqueQuery)));
                         } catch (IOException failure) {
                             throw new UncheckedIOException(failure);
                         }

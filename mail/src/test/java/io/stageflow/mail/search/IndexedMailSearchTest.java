@@ -260,6 +260,23 @@ class IndexedMailSearchTest {
     }
 
     @Test
+    void repeatsASearchOfALargeMailboxWithItsNewMessages() throws IOException {
+        int messageCount = SegmentAnswerCache.MIN_MESSAGE_COUNT;
+        for (String mailbox : List.of("user1", "user2")) {
+            IntStream.rangeClosed(1, messageCount)
+                    .forEach(number -> fixture.addMessage(mailbox, ("\r\nitem" + number + "x").getBytes(UTF_8)));
+        }
+        fixture.assertMatches(new BodyText("item7x"), 7);
+        assertThat(fixture.findMatches("user2", new BodyText("item7x"))).containsExactly(messageCount + 7);
+        assertThat(fixture.findMatches("user1", new BodyText("item8x"))).containsExactly(8);
+        fixture.addMessages("\nitem7x");
+        fixture.index.processBacklog();
+        fixture.index.commitStore();
+        assertThat(fixture.findMatches("user1", new BodyText("item7x"))).containsExactly(7, 2L * messageCount + 1);
+        fixture.assertMatches(new BodyText("item7x"), 7, 2L * messageCount + 1);
+    }
+
+    @Test
     void readsABacklogOnceForAllLaterSearches() throws IOException {
         fixture.index.processBacklog();
         for (int number = 1; number <= 300; number++) {

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class SequenceStore implements DeferredStore {
     final SequenceSet resultSequences = new SequenceSet();
     boolean isDamaged;
+    Runnable onQuery = () -> {};
     private final SequenceSet coverage = new SequenceSet();
     private long retractionCursor = Long.MAX_VALUE;
     private int uncommittedCount;
@@ -91,6 +92,7 @@ final class SequenceStore implements DeferredStore {
     @Override
     public DeferredStore.Answer runQuery(int partitionId, String key, byte[] query) throws IOException {
         requireIntact();
+        onQuery.run();
         return new DeferredStore.Answer(coverage.copy(), new byte[0]);
     }
 
