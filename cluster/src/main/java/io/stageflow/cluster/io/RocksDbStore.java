@@ -56,7 +56,15 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
      */
     static final int FILTERED_PREFIX_BYTES = 24;
 
-    private static final int CACHE_SHARD_BITS = 1;
+    private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
+
+    /** Each shard has a lock. There is about one per thread that reads partitions, and at least two. */
+    private static final int CACHE_SHARD_BITS =
+            Math.max(1, Integer.numberOfTrailingZeros(Integer.highestOneBit(CORE_COUNT)) - 1);
+
+    /** Compactions take about 6% of a node's CPU, and more as its store grows. */
+    private static final int COMPACTION_THREAD_COUNT = Math.ceilDiv(CORE_COUNT, 4);
+
     private static final String DAMAGE_MARKER = "DAMAGED";
 
     /** The version of the keys and values of all tables. */
@@ -99,7 +107,8 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
                 .setMemtablePrefixBloomSizeRatio(0.02)
                 .setMemtableWholeKeyFiltering(true)
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
-                .setMaxBackgroundJobs(2)
+                .setMaxBackgroundJobs(1 + COMPACTION_THREAD_COUNT)
+                .setMaxSubcompactions(COMPACTION_THREAD_COUNT)
                 .setMaxFileOpeningThreads(1)
                 .setMaxOpenFiles(512)
                 .setStatsDumpPeriodSec(0)
@@ -141,7 +150,7 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
     /** With regular calls of {@link #flush}, a deleted value leaves the files within {@code erasurePeriod}. */
     public static RocksDbStore open(Path directory, long memoryBytes, Duration erasurePeriod) throws IOException {
         loadNativeLibrary();
-        startCompactionThread();
+        startCompactionThreads();
         if (Files.exists(directory.resolve(DAMAGE_MARKER))) {
             Path damagedDirectory = Path.of(directory + DAMAGED_INFIX + System.currentTimeMillis());
             LOGGER.error("The store is damaged. It remains in {} until this node has caught up", damagedDirectory);
@@ -310,12 +319,12 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
 
     /** A thread inherits the priority of its creator. At the normal one, a compaction halves goodput for seconds. */
     @SuppressWarnings("ThreadPriorityCheck") // The priority affects latency only.
-    private static void startCompactionThread() {
+    private static void startCompactionThreads() {
         try (var creator = Executors.newThreadPerTaskExecutor(Thread.ofPlatform()
                 .name("rocksdb-start")
                 .priority(Thread.MIN_PRIORITY + 1)
                 .factory())) {
-            creator.execute(() -> Env.getDefault().setBackgroundThreads(1));
+            creator.execute(() -> Env.getDefault().setBackgroundThreads(COMPACTION_THREAD_COUNT));
         }
     }
 

@@ -42,6 +42,11 @@ public final class MailboxStage implements KeyedStage<Delivery> {
     }
 
     @Override
+    public boolean isThreadSafe() {
+        return true;
+    }
+
+    @Override
     public void applyItem(KeyedState state, Delivery delivery, BodyReference body) {
         if (delivery.hasMailboxCommand()) {
             prepareChange(state);

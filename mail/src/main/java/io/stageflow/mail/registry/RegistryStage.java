@@ -31,7 +31,7 @@ public record RegistryStage<I>(KeyedStage<I> mailboxStage) implements KeyedStage
 
     @Override
     public boolean isThreadSafe() {
-        return true;
+        return mailboxStage.isThreadSafe();
     }
 
     @Override

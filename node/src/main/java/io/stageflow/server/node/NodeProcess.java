@@ -114,7 +114,7 @@ public final class NodeProcess {
         if (coreCount < MIN_CORES_FOR_FRONT_END_LOOPS) {
             return environment.getEventLoop().getNettyLoop();
         }
-        EventLoopGroup loops = new MultiThreadIoEventLoopGroup(coreCount / 2, EpollIoHandler.newFactory());
+        EventLoopGroup loops = new MultiThreadIoEventLoopGroup(coreCount, EpollIoHandler.newFactory());
         loops.forEach(loop -> measureDelay(loop, environment.getLoadMonitor()));
         return loops;
     }
