@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.simulation.SimulatedDisk;
+import io.stageflow.simulation.SimulatedKeyValueStore;
 import io.stageflow.simulation.SimulatedMachine;
 import io.stageflow.simulation.SimulatedNetwork;
 import java.time.Duration;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -42,6 +44,25 @@ class RaftFaultTest {
     @ValueSource(ints = {1, 4})
     void seedReproducesTheRun(int coreCount) {
         assertThat(runFaults(1, coreCount)).isEqualTo(runFaults(1, coreCount));
+    }
+
+    @Test
+    void entriesBehindAFailedWriteAreNotExecuted() {
+        RaftCluster cluster = new RaftCluster(1, 3, machine -> {
+            machine.setMemoryBudgetBytes(4_000_000);
+            machine.setCoreCount(4);
+        });
+        cluster.applyCpuNanos = 500_000;
+        cluster.startLoad(Duration.ofMillis(1), 2_000);
+        for (int round = 0; round < 10; round++) {
+            cluster.waitUntilHealthy();
+            SimulatedKeyValueStore store = cluster.nodes.getMachine(round % 3).getKeyValueStore();
+            store.setStalled(true);
+            cluster.simulation.advanceTime(Duration.ofMillis(310));
+            store.setStalled(false);
+            cluster.simulation.advanceTime(Duration.ofMillis(500));
+        }
+        cluster.verifyReplicas();
     }
 
     /** In each round any node may crash, but only one loses durable data: that is the fault model. */

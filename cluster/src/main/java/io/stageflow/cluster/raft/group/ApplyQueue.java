@@ -50,6 +50,9 @@ final class ApplyQueue {
     private @Nullable DetachedExecution runningExecution;
     private long queuedBytes;
 
+    /** The state then lacks an entry, so no later step may be executed on it. */
+    private boolean hasMemberFailed;
+
     ApplyQueue(RaftContext context, GroupState state, Guard guard) {
         this.context = context;
         this.state = state;
@@ -113,7 +116,7 @@ final class ApplyQueue {
                     if (!execution.isCancelled()) {
                         context.followerBudget.recordMessages(0, prepared.durationNanos());
                         prepared.completions().forEach(this::completeFirstStep);
-                        if (prepared.hasFailed()) {
+                        if (prepared.hasFailed() || hasMemberFailed) {
                             drainSteps();
                         }
                     }
@@ -140,6 +143,8 @@ final class ApplyQueue {
     private void completeFirstStep(Supplier<byte[]> completion) {
         Step step = steps.remove();
         queuedBytes -= step.sizeBytes();
-        step.result().complete(guard.callStep(completion));
+        byte[] result = guard.callStep(completion);
+        hasMemberFailed |= result == null;
+        step.result().complete(result);
     }
 }
