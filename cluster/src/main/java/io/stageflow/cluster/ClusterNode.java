@@ -22,12 +22,14 @@ import io.stageflow.cluster.partition.LostItemFinder;
 import io.stageflow.cluster.partition.PartitionClient;
 import io.stageflow.cluster.partition.PartitionReplay;
 import io.stageflow.cluster.partition.ReleaseOutbox;
+import io.stageflow.cluster.partition.SplitDriver;
 import io.stageflow.cluster.partition.VersionActivator;
 import io.stageflow.cluster.raft.ReplicaStatus;
 import io.stageflow.cluster.raft.replica.MicroRaftGroups;
 import io.stageflow.cluster.rpc.Rpc;
 import io.stageflow.cluster.topology.ClusterAdministration;
 import io.stageflow.cluster.topology.MapStateMachine;
+import io.stageflow.cluster.topology.PartitionActivator;
 import io.stageflow.cluster.topology.StopCheck;
 import io.stageflow.core.graph.BodyReader;
 import io.stageflow.core.graph.Codec;
@@ -69,6 +71,7 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
     private final LostItemFinder lostItemFinder;
     private final FailedItemClient failedItemClient;
     private final VersionActivator versionActivator;
+    private final SplitDriver splitDriver;
     private final ClusterAdministration administration;
     private final SharedState sharedState;
     private final StoreMonitor storeMonitor;
@@ -80,7 +83,7 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
         rpc = new Rpc(environment);
         membership = new MembershipService(environment, rpc, initialMap);
         KeyedStateMachine stateMachine =
-                new KeyedStateMachine(graph, initialMap::findPartitionId, environment.getMetrics());
+                new KeyedStateMachine(graph, initialMap.partitioning(), environment.getMetrics());
         groups = new MicroRaftGroups(environment, rpc, membership, stateMachine, new MapStateMachine());
         log = new ReplicatedLog(environment, rpc, membership);
         KeyWatchers watchers = new KeyWatchers(environment, rpc, membership, groups, stateMachine);
@@ -127,11 +130,19 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
                 executor::isOverloaded,
                 attempts,
                 graph.deferredVertices());
+        splitDriver = new SplitDriver(
+                environment,
+                rpc,
+                membership,
+                groups,
+                deferredRunner::findProcessedSequence,
+                new PartitionActivator(environment, rpc, membership, groups)::requestActivation);
         administration =
                 new ClusterAdministration(environment, rpc, membership, groups, this::isCopysetComplete, log::isFull);
     }
 
     public void start() {
+        administration.requireKnownFormats();
         groups.start();
         log.start();
         membership.startHeartbeats();
@@ -141,6 +152,8 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
         executor.start(deferredRunner);
         new ReleaseOutbox(environment, groups, log, deferredRunner::findReleasableSequence).start();
         versionActivator.start();
+        splitDriver.start();
+        log.startCopySweeps(keyedClient::releaseIfUnapplied);
         administration.start();
     }
 

@@ -23,6 +23,8 @@ public final class GraphSimulation<I> {
             "takeover_unsealed_streams",
             "delivery_queued_items",
             "keyed_outbox_items",
+            "keyed_splitting_replicas",
+            "membership_pending_partitions",
             "deferred_backlog_items");
 
     /** A new leader or a takeover finds its work within this many polls. */

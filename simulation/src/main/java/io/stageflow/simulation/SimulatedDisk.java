@@ -2,6 +2,7 @@ package io.stageflow.simulation;
 
 import io.stageflow.cluster.io.Disk;
 import io.stageflow.cluster.io.DiskFile;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
@@ -137,6 +138,18 @@ public final class SimulatedDisk implements Disk {
     /** Returns the paths of all files, sorted. */
     public List<String> listPaths() {
         return List.copyOf(files.keySet());
+    }
+
+    /** Returns the concatenated files of {@code directory}, without simulating a read. */
+    public byte[] readFiles(String directory) {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        for (String name : listFiles(directory)) {
+            FileContent content = Objects.requireNonNull(files.get(toPrefix(directory) + name));
+            ByteBuffer buffer = ByteBuffer.allocate(Math.toIntExact(content.getSizeBytes()));
+            content.read(0, buffer);
+            bytes.writeBytes(buffer.array());
+        }
+        return bytes.toByteArray();
     }
 
     /** Passes the sectors that reach the device, by a sync or just before a power loss, to {@code syncListener}. */

@@ -117,6 +117,14 @@ public final class DeferredRunner {
                 .orElse(Long.MAX_VALUE);
     }
 
+    /** Returns the output up to which every stage has run, for a partition that this node leads. */
+    public long findProcessedSequence(int partitionId) {
+        return drivers.values().stream()
+                .mapToLong(driver -> driver.findProcessedSequence(partitionId))
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
     private StageDriver findDriver(DeferredTarget target) {
         StageDriver driver = drivers.get(target.getStageName());
         if (driver == null) {

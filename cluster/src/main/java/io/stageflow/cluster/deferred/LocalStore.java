@@ -245,6 +245,13 @@ final class LocalStore {
                                     .build(),
                             List.of(answer.value()));
                 })
+                .thenApply(answer -> {
+                    // After the query, because a split removes the key's results only once the replica has given it up.
+                    if (context.outputs().lacksKey(partitionId, request.getKey())) {
+                        throw new UnavailableException("the key is not in partitionId=" + partitionId);
+                    }
+                    return answer;
+                })
                 .whenComplete((_, failure) -> {
                     pendingQueryCount--;
                     if (failure != null) {

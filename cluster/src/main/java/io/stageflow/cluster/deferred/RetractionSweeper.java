@@ -2,10 +2,12 @@ package io.stageflow.cluster.deferred;
 
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.partition.PartitionOutputs;
 import io.stageflow.cluster.proto.DeferredTarget;
 import io.stageflow.core.graph.DeferredStore;
 import io.stageflow.core.graph.KeyedOutput;
 import io.stageflow.core.util.SequenceSet;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -78,9 +80,7 @@ final class RetractionSweeper {
         List<DeferredStore.Retraction> retractions = new ArrayList<>();
         SequenceSet ordinarySequences = new SequenceSet();
         for (KeyedOutput output : outputs) {
-            long sequence = context.vertex().receivesOutput(output)
-                    ? context.vertex().stage().findRetractedSequence(output)
-                    : 0;
+            long sequence = findRetractedSequence(output);
             if (sequence != 0) {
                 retractions.add(new DeferredStore.Retraction(sequence, output.key()));
             } else {
@@ -98,5 +98,14 @@ final class RetractionSweeper {
                         .getEventLoop()
                         .schedule(STEP_INTERVAL_NANOS / environment.getWorkers().getThreadCount(), nextStep),
                 _ -> startNextPass());
+    }
+
+    private long findRetractedSequence(KeyedOutput output) {
+        if (context.vertex().receivesOutput(output)) {
+            return context.vertex().stage().findRetractedSequence(output);
+        }
+        return output.stageName().equals(PartitionOutputs.MOVED_STAGE_NAME)
+                ? ByteBuffer.wrap(output.value()).getLong()
+                : 0;
     }
 }

@@ -110,6 +110,18 @@ final class StageDriver implements DeferredClient {
                 : 0;
     }
 
+    /** See {@link DeferredRunner#findProcessedSequence}. */
+    long findProcessedSequence(int partitionId) {
+        RangeScheduler scheduler = schedulers.get(partitionId);
+        return scheduler == null
+                ? 0
+                : scheduler
+                                .coverage
+                                .findComplement(scheduler.coverage.findUncovered())
+                                .findNextAbsent(1)
+                        - 1;
+    }
+
     void start() {
         store.start();
         environment.getEventLoop().scheduleRepeatedly(TICK_INTERVAL, this::onTick);
@@ -182,6 +194,9 @@ final class StageDriver implements DeferredClient {
         backlogAgeNanos = 0;
         for (int partitionId : partitionIds) {
             long lastSequence = context.outputs().getLastSequence(partitionId);
+            if (lastSequence == 0 && map.partitioning().pendingIds().contains(partitionId)) {
+                continue; // The outputs that a new partition copies are old, so they must precede its history.
+            }
             OutputHistory history = histories.computeIfAbsent(partitionId, _ -> new OutputHistory());
             history.recordSequence(nowNanos, lastSequence, context.outputs().getLossGeneration(partitionId));
             if (lastSequence == 0 || !groups.isLocalLeader(partitionId)) {

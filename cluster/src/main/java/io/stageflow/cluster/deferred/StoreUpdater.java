@@ -175,8 +175,9 @@ final class StoreUpdater {
         if (session != null) {
             Futures.handleResult(
                     environment,
-                    removePartitions(
-                            partitionId -> !context.listMemberIds(partitionId).contains(environment.getNodeId())),
+                    removePartitions(partitionId ->
+                            partitionId < context.membership().getMap().getPartitionCount()
+                                    && !context.listMemberIds(partitionId).contains(environment.getNodeId())),
                     _ -> {
                         if (session.version != session.committedVersion) {
                             commitSession(session);

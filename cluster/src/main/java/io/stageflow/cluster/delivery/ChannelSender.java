@@ -10,15 +10,19 @@ import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.keyed.proto.BatchOutcome;
 import io.stageflow.cluster.keyed.proto.DeliveryBatch;
 import io.stageflow.cluster.keyed.proto.RoutedBatch;
+import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.partition.OutboxTable;
 import io.stageflow.control.ControlSettings;
 import io.stageflow.core.graph.KeyValueReader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /**
- * Reads one channel of an outbox, routes its items and sends them to their partition. One batch is outstanding, and it
+ * Reads one channel of an outbox, routes its items and sends them to their partitions. One batch is outstanding, and it
  * starts at the first item that is not known to be applied. Owned by the event loop.
  */
 final class ChannelSender {
@@ -27,13 +31,15 @@ final class ChannelSender {
     /** Items wait for the slowest stateless call among those that were loaded with them. */
     private static final int MAX_LOAD_ITEM_COUNT = 256;
 
+    private record ReadyRecord(int sourcePartitionId, ForwardedRecord record) {}
+
     final int targetPartitionId;
     long appliedSequence;
     long reportedSequence;
 
     private final OutboxSender sender;
     private final OutboxSender.ItemQueue queue;
-    private final ArrayDeque<ForwardedRecord> readyRecords = new ArrayDeque<>();
+    private final ArrayDeque<ReadyRecord> readyRecords = new ArrayDeque<>();
     private long readyBytes;
     private long loadedSequence;
     private int failureCount;
@@ -83,25 +89,49 @@ final class ChannelSender {
             return;
         }
         isSending = true;
-        ForwardedItems.Builder items = ForwardedItems.newBuilder()
-                .setSourcePartitionId(queue.outbox.partitionId)
-                .setPosition(queue.position);
+        int sourcePartitionId = readyRecords.element().sourcePartitionId();
+        ClusterMap map = sender.forwarder.membership.getMap();
+        Map<Integer, ForwardedItems.Builder> itemsByPartitionId = new TreeMap<>();
         long sizeBytes = 0;
-        for (ForwardedRecord record : readyRecords) {
-            if (sizeBytes >= MAX_BATCH_SIZE_BYTES) {
+        int recordCount = 0;
+        for (ReadyRecord ready : readyRecords) {
+            if (sizeBytes >= MAX_BATCH_SIZE_BYTES || ready.sourcePartitionId() != sourcePartitionId) {
                 break;
             }
-            items.addRecords(record);
-            sizeBytes += record.getSerializedSize();
+            itemsByPartitionId
+                    .computeIfAbsent(
+                            map.findPartitionId(ready.record().getKey()),
+                            _ -> ForwardedItems.newBuilder()
+                                    .setSourcePartitionId(sourcePartitionId)
+                                    .setPosition(queue.position))
+                    .addRecords(ready.record());
+            sizeBytes += ready.record().getSerializedSize();
+            recordCount++;
         }
-        RoutedBatch batch = RoutedBatch.newBuilder()
-                .setPartitionId(targetPartitionId)
-                .setBatch(DeliveryBatch.newBuilder().setForwarded(items).build().toByteString())
-                .setIsUrgent(isUrgent)
-                .build();
-        int recordCount = items.getRecordsCount();
-        sender.forwarder.submitBatch(
-                new PendingBatch(batch, outcome -> handleOutcome(outcome, recordCount)), failureCount);
+        submitParts(itemsByPartitionId, recordCount, isUrgent);
+    }
+
+    /** Sends each partition its part of the batch. Unless all apply theirs, the whole batch is repeated. */
+    private void submitParts(
+            Map<Integer, ForwardedItems.Builder> itemsByPartitionId, int recordCount, boolean isUrgent) {
+        List<BatchOutcome> outcomes = new ArrayList<>();
+        Consumer<BatchOutcome> onOutcome = outcome -> {
+            outcomes.add(outcome);
+            if (outcomes.size() == itemsByPartitionId.size()) {
+                handleOutcomes(outcomes, recordCount);
+            }
+        };
+        itemsByPartitionId.forEach((partitionId, items) -> {
+            RoutedBatch batch = RoutedBatch.newBuilder()
+                    .setPartitionId(partitionId)
+                    .setBatch(DeliveryBatch.newBuilder()
+                            .setForwarded(items)
+                            .build()
+                            .toByteString())
+                    .setIsUrgent(isUrgent)
+                    .build();
+            sender.forwarder.submitBatch(new PendingBatch(batch, onOutcome), failureCount);
+        });
     }
 
     private static List<PendingItem> readItems(KeyValueReader state, OutboxChannel stored, long startSequence) {
@@ -119,7 +149,7 @@ final class ChannelSender {
         for (int index = 0; index < routed.size(); index++) {
             PendingItem item = items.get(index);
             loadedSequence = startSequence + index;
-            readyRecords.add(ForwardedRecord.newBuilder()
+            ForwardedRecord record = ForwardedRecord.newBuilder()
                     .setCursor(ChannelCursor.newBuilder()
                             .setLossGeneration(item.getLossGeneration())
                             .setSequence(loadedSequence))
@@ -127,20 +157,21 @@ final class ChannelSender {
                     .setItems(routed.get(index))
                     .setBodyReference(item.getBodyReference())
                     .setLineage(item.getLineage())
-                    .build());
-            addReadyBytes(readyRecords.getLast().getSerializedSize());
+                    .build();
+            readyRecords.add(new ReadyRecord(
+                    item.hasSourcePartitionId() ? item.getSourcePartitionId() : queue.outbox.partitionId, record));
+            addReadyBytes(record.getSerializedSize());
         }
         scheduleNextSteps();
     }
 
-    private void handleOutcome(BatchOutcome outcome, int recordCount) {
-        failureCount = outcome == BatchOutcome.BATCH_FAILED ? failureCount + 1 : 0;
-        boolean isApplied =
-                outcome == BatchOutcome.BATCH_APPLIED || outcome == BatchOutcome.BATCH_APPLIED_WITH_DUPLICATES;
+    private void handleOutcomes(List<BatchOutcome> outcomes, int recordCount) {
+        failureCount = outcomes.contains(BatchOutcome.BATCH_FAILED) ? failureCount + 1 : 0;
+        boolean isApplied = failureCount == 0 && !outcomes.contains(BatchOutcome.BATCH_REJECTED);
         if (isApplied) {
             queue.recentItemCount += recordCount;
             for (int index = 0; index < recordCount; index++) {
-                ForwardedRecord record = readyRecords.remove();
+                ForwardedRecord record = readyRecords.remove().record();
                 appliedSequence = record.getCursor().getSequence();
                 addReadyBytes(-record.getSerializedSize());
             }
@@ -165,8 +196,10 @@ final class ChannelSender {
         if (failureCount == 0
                 && (readyBytes >= MAX_BATCH_SIZE_BYTES
                         || readyRecords.stream()
-                                .anyMatch(record ->
-                                        !record.getLineage().getResultToken().isEmpty()))) {
+                                .anyMatch(ready -> !ready.record()
+                                        .getLineage()
+                                        .getResultToken()
+                                        .isEmpty()))) {
             sendBatch(true);
         } else {
             sender.sendInNextRound(this);

@@ -53,7 +53,7 @@ public final class DeliveryForwarder {
     private static final int MAX_PUSHED_BYTES_PER_BATCH = 96 << 10;
 
     private final NodeEnvironment environment;
-    private final Membership membership;
+    final Membership membership;
     private final RaftGroups groups;
     private final RecordPush recordPush;
     final RetryBudget retryBudget;

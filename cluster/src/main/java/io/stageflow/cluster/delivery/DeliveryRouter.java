@@ -12,6 +12,7 @@ import io.stageflow.cluster.log.MessageId;
 import io.stageflow.cluster.log.StreamId;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.Membership;
+import io.stageflow.cluster.membership.Partitioning;
 import io.stageflow.cluster.partition.PartitionLayout;
 import io.stageflow.control.ControlSettings;
 import io.stageflow.core.graph.BodyReference;
@@ -19,6 +20,7 @@ import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.scheduler.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -42,9 +44,13 @@ public final class DeliveryRouter {
     private static final long STALLED_PARTITION_AGE_NANOS =
             Duration.ofMillis(2500).toNanos();
 
+    /** The first attempts may fail, because no relay knows a new partition's leader yet. */
+    private static final int URGENT_ATTEMPTS_AFTER_SPLIT = 3;
+
     /** The partitions of one message. */
     public static final class Route {
         final MessageId messageId;
+        private final Partitioning partitioning;
         private final Map<Integer, PartitionQueue.Entry> entries = new TreeMap<>();
         boolean isOwn;
         boolean isAwaited;
@@ -52,7 +58,8 @@ public final class DeliveryRouter {
         private boolean mayBeDuplicate;
         private Runnable onApplied = () -> {};
 
-        private Route(MessageId messageId) {
+        private Route(MessageId messageId, Partitioning partitioning) {
+            this.partitioning = partitioning;
             this.messageId = messageId;
         }
 
@@ -64,6 +71,12 @@ public final class DeliveryRouter {
         /** Whether a partition may have applied another delivery of the message, which may refer to another copy. */
         public boolean mayBeDuplicate() {
             return mayBeDuplicate;
+        }
+
+        void replaceEntry(PartitionQueue.Entry entry, Collection<PartitionQueue.Entry> parts) {
+            entries.remove(entry.queue.partitionId);
+            parts.forEach(part -> entries.put(part.queue.partitionId, part));
+            unappliedCount += parts.size() - 1;
         }
 
         void completeEntry(boolean hasDuplicates) {
@@ -88,12 +101,15 @@ public final class DeliveryRouter {
     /** The partitions that are behind; see {@link #getLatenessNanos}. */
     private volatile Map<Integer, Long> latenessNanosByPartition = Map.of();
 
+    private Partitioning partitioning;
     private boolean isRoundScheduled;
 
     public DeliveryRouter(NodeEnvironment environment, Membership membership, DeliveryForwarder forwarder) {
         this.eventLoop = environment.getEventLoop();
         this.membership = membership;
         this.forwarder = forwarder;
+        partitioning = membership.getMap().partitioning();
+        membership.addMapListener(map -> replaceSplitQueues(map.partitioning()));
         Metrics metrics = environment.getMetrics();
         metrics.registerGauge(
                 "delivery_queued_items",
@@ -117,12 +133,11 @@ public final class DeliveryRouter {
 
     /** Returns the route of a record that a takeover found. */
     public Route createRoute(MessageId messageId, List<String> keys) {
-        Route route = new Route(messageId);
-        ClusterMap map = membership.getMap();
+        Route route = new Route(messageId, partitioning);
         for (String key : keys) {
             route.entries
                     .computeIfAbsent(
-                            map.findPartitionId(key),
+                            partitioning.findPartitionId(key),
                             partitionId -> new PartitionQueue.Entry(getQueue(partitionId), route))
                     .record
                     .addKeys(key);
@@ -135,6 +150,12 @@ public final class DeliveryRouter {
      * it.
      */
     public void deliverItem(Route route, RoutedItems items, BodyReference body, Runnable onApplied) {
+        // A queue does not know every entry that is not ready, so a split may have missed some.
+        if (!route.partitioning.equals(partitioning)) {
+            List.copyOf(route.entries.values()).stream()
+                    .filter(entry -> entry.queue.isReplaced)
+                    .forEach(entry -> entry.divideKeys(this::findQueue));
+        }
         route.onApplied = onApplied;
         route.unappliedCount = route.entries.size();
         // A delivery lingers for up to a round here, and normally for less than half of one at the later hops.
@@ -202,6 +223,28 @@ public final class DeliveryRouter {
         latenessNanosByPartition = latenessNanos;
     }
 
+    private void replaceSplitQueues(Partitioning newPartitioning) {
+        List<PartitionQueue> splitQueues = queues.values().stream()
+                .filter(queue -> partitioning.getRangeCount(queue.partitionId)
+                        != newPartitioning.getRangeCount(queue.partitionId))
+                .toList();
+        partitioning = newPartitioning;
+        for (PartitionQueue queue : splitQueues) {
+            queues.remove(queue.partitionId);
+            List.of(nonEmptyQueues, lingeringQueues, urgentQueues).forEach(listed -> listed.remove(queue));
+        }
+        Set<PartitionQueue> newQueues = new LinkedHashSet<>();
+        splitQueues.forEach(queue -> queue.moveEntries(key -> {
+            newQueues.add(findQueue(key));
+            return findQueue(key);
+        }));
+        newQueues.forEach(this::scheduleFlush);
+    }
+
+    private PartitionQueue findQueue(String key) {
+        return getQueue(partitioning.findPartitionId(key));
+    }
+
     private PartitionQueue getQueue(int partitionId) {
         return queues.computeIfAbsent(partitionId, PartitionQueue::new);
     }
@@ -233,7 +276,8 @@ public final class DeliveryRouter {
 
     /** A takeover repeats another node's deliveries, so it needs the retry budget as a repeated request does. */
     private boolean skipsLinger(PartitionQueue queue) {
-        if (queue.isUrgent() && queue.failureCount == 0) {
+        if ((queue.isUrgent() && queue.failureCount == 0)
+                || (queue.hasMovedEntries && queue.failureCount < URGENT_ATTEMPTS_AFTER_SPLIT)) {
             return true;
         }
         return (queue.isUrgent() || queue.hasTakenOverEntries()) && forwarder.retryBudget.tryAcquire(1);
@@ -259,6 +303,9 @@ public final class DeliveryRouter {
                 .addAllPushedRecords(forwarder.listPushedRecords(queue.partitionId, bodyReferences))
                 .build();
         Consumer<BatchOutcome> onOutcome = outcome -> {
+            if (queue.isReplaced) {
+                return;
+            }
             switch (outcome) {
                 case BATCH_APPLIED, BATCH_APPLIED_WITH_DUPLICATES -> {
                     queue.failureCount = 0;

@@ -85,10 +85,15 @@ final class HopChannel {
                         (double) heldBytes);
     }
 
-    /** Returns the leader that the last successful delivery to the partition reported, or else this node's guess. */
+    /** Returns the leader that the last delivery to the partition reported, or else this node's guess. */
     int getLeaderId(int partitionId) {
         Integer leaderId = reportedLeaderIds.get(partitionId);
-        return leaderId == null || groups.isLocalLeader(partitionId) ? groups.getLeaderHint(partitionId) : leaderId;
+        int hintId =
+                leaderId == null || groups.isLocalLeader(partitionId) ? groups.getLeaderHint(partitionId) : leaderId;
+        // Each wrong hint costs the writer a round.
+        return membership.getMap().getGroupCopyset(partitionId).holdsData(hintId)
+                ? hintId
+                : groups.getPreferredLeaderId(partitionId);
     }
 
     void forgetLeader(int partitionId) {
@@ -217,16 +222,22 @@ final class HopChannel {
         void failPendingBatches() {
             incompleteRequests.remove(requestId);
             for (int index = 0; index < batches.size(); index++) {
-                completeBatch(index, BatchOutcome.BATCH_FAILED, 0);
+                completeBatch(
+                        index,
+                        BatchOutcome.BATCH_FAILED,
+                        getLeaderId(batches.get(index).getPartitionId()));
             }
         }
 
         private void completeBatch(int index, BatchOutcome outcome, int leaderId) {
             if (outcome != BatchOutcome.BATCH_PENDING && !completedIndexes.get(index)) {
                 completedIndexes.set(index);
-                reportedLeaderIds.compute(
-                        batches.get(index).getPartitionId(),
-                        (_, _) -> outcome == BatchOutcome.BATCH_FAILED ? null : leaderId);
+                int partitionId = batches.get(index).getPartitionId();
+                if (outcome == BatchOutcome.BATCH_FAILED && leaderId == getLeaderId(partitionId)) {
+                    forgetLeader(partitionId);
+                } else {
+                    reportedLeaderIds.put(partitionId, leaderId);
+                }
                 batches.get(index).onOutcome().accept(outcome);
             }
         }

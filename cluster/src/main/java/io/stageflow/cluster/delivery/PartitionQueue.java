@@ -8,7 +8,12 @@ import io.stageflow.cluster.log.MessageId;
 import io.stageflow.cluster.log.StreamId;
 import io.stageflow.cluster.partition.PartitionLayout;
 import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,12 +39,35 @@ final class PartitionQueue {
             this.queue = queue;
             this.route = route;
         }
+
+        /** Replaces this entry in its route by one for each queue that {@code queueFinder} returns for its keys. */
+        Collection<Entry> divideKeys(Function<String, PartitionQueue> queueFinder) {
+            Map<PartitionQueue, Entry> parts = new LinkedHashMap<>();
+            for (String key : record.getKeysList()) {
+                parts.computeIfAbsent(queueFinder.apply(key), newQueue -> {
+                            Entry part = new Entry(newQueue, route);
+                            part.record.mergeFrom(record.build()).clearKeys();
+                            part.isSent = isSent;
+                            return part;
+                        })
+                        .record
+                        .addKeys(key);
+            }
+            route.replaceEntry(this, parts.values());
+            return parts.values();
+        }
     }
 
     final int partitionId;
 
     /** Whether the queue waits for a response or a backoff. */
     boolean isBusy;
+
+    /** Whether other queues have taken the entries. */
+    boolean isReplaced;
+
+    /** Whether the first entries are from a replaced queue, in which they have already waited. */
+    boolean hasMovedEntries;
 
     /** The consecutive requests that were not applied. */
     int failureCount;
@@ -76,6 +104,28 @@ final class PartitionQueue {
         entry.sizeBytes = entry.record.build().getSerializedSize();
         readyEntries.add(entry);
         countEntry(entry, 1);
+    }
+
+    /**
+     * After a split of the partition, moves the entries to new queues in the same order. The outstanding batch is sent
+     * again from those, and each part of it fits one batch.
+     */
+    void moveEntries(Function<String, PartitionQueue> queueFinder) {
+        Map<Entry, Collection<Entry>> partsByEntry = new HashMap<>();
+        for (Entry entry = readyEntries.poll(); entry != null; entry = readyEntries.poll()) {
+            for (Entry part : partsByEntry.computeIfAbsent(entry, whole -> whole.divideKeys(queueFinder))) {
+                part.queue.addReadyEntry(part, entry.dueNanos);
+                part.queue.hasMovedEntries = true;
+            }
+        }
+        for (Entry entry : ownEntries) {
+            if (!entry.isSent) {
+                partsByEntry
+                        .computeIfAbsent(entry, whole -> whole.divideKeys(queueFinder))
+                        .forEach(part -> part.queue.addOwnEntry(part));
+            }
+        }
+        isReplaced = true;
     }
 
     private void countEntry(Entry entry, int delta) {
@@ -147,6 +197,7 @@ final class PartitionQueue {
     }
 
     void completeEntries(int entryCount, boolean hasDuplicates, long nowNanos) {
+        hasMovedEntries = false;
         lateRequestCount =
                 getOldestAgeNanos(nowNanos) > DeliveryRouter.SLOW_PARTITION_AGE_NANOS / 2 ? lateRequestCount + 1 : 0;
         for (int index = 0; index < entryCount; index++) {

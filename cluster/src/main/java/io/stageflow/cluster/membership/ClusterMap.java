@@ -1,26 +1,25 @@
 package io.stageflow.cluster.membership;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.stageflow.cluster.io.PeerDirectory;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.zip.CRC32C;
 
 /**
  * An immutable version of the cluster's placement.
  *
  * @param nodes by node id, in ascending order
  * @param copysets indexed by copyset id; later maps may have more
- * @param partitionCopysetIds indexed by partition id; the partition count never changes
+ * @param partitionCopysetIds indexed by partition id
  * @param mapCopysetId the copyset whose Raft group stores this map
  * @param removedAddresses the last address of each former node, by node id in ascending order; ids are never reused
  * @param creationId distinguishes clusters that were created with the same configuration
+ * @param formatVersion the {@linkplain FormatVersions formats} that every node reads; it never decreases
  */
 public record ClusterMap(
         long epoch,
@@ -29,7 +28,9 @@ public record ClusterMap(
         List<Integer> partitionCopysetIds,
         int mapCopysetId,
         Map<Integer, String> removedAddresses,
-        long creationId) {
+        long creationId,
+        Partitioning partitioning,
+        int formatVersion) {
     /** The id of the Raft group that stores the map. The group id of a partition is its partition id. */
     public static final int MAP_GROUP_ID = -1;
 
@@ -39,7 +40,16 @@ public record ClusterMap(
             List<Copyset> copysets,
             List<Integer> partitionCopysetIds,
             int mapCopysetId) {
-        this(epoch, nodes, copysets, partitionCopysetIds, mapCopysetId, Map.of(), 0);
+        this(
+                epoch,
+                nodes,
+                copysets,
+                partitionCopysetIds,
+                mapCopysetId,
+                Map.of(),
+                0,
+                new Partitioning(partitionCopysetIds.size(), partitionCopysetIds.size(), List.of()),
+                FormatVersions.NEWEST);
     }
 
     /** Whether {@code nodeId} has a slot, or had one that is still being copied. */
@@ -59,7 +69,9 @@ public record ClusterMap(
                 partitionCopysetIds,
                 mapCopysetId,
                 Collections.unmodifiableMap(sortedAddresses),
-                creationId);
+                creationId,
+                partitioning,
+                formatVersion);
     }
 
     public Set<Integer> removedNodeIds() {
@@ -103,7 +115,9 @@ public record ClusterMap(
                 partitionCopysetIds,
                 mapCopysetId,
                 removedAddresses,
-                creationId);
+                creationId,
+                partitioning,
+                formatVersion);
     }
 
     /** Returns a copy in which {@code copyset} replaces the copyset with its id. */
@@ -117,18 +131,45 @@ public record ClusterMap(
                 partitionCopysetIds,
                 mapCopysetId,
                 removedAddresses,
-                creationId);
+                creationId,
+                partitioning,
+                formatVersion);
+    }
+
+    public ClusterMap withPartitions(
+            List<Copyset> newCopysets, List<Integer> newCopysetIds, Collection<Integer> pendingIds) {
+        return new ClusterMap(
+                epoch,
+                nodes,
+                List.copyOf(newCopysets),
+                List.copyOf(newCopysetIds),
+                mapCopysetId,
+                removedAddresses,
+                creationId,
+                new Partitioning(partitioning.rootCount(), newCopysetIds.size(), pendingIds),
+                formatVersion);
+    }
+
+    public ClusterMap withFormatVersion(int version) {
+        return new ClusterMap(
+                epoch,
+                nodes,
+                copysets,
+                partitionCopysetIds,
+                mapCopysetId,
+                removedAddresses,
+                creationId,
+                partitioning,
+                version);
     }
 
     public int getPartitionCount() {
         return partitionCopysetIds.size();
     }
 
-    /** Returns the partition whose hash range contains {@code key}. The hash function is part of the stored format. */
+    /** Returns the partition whose hash range contains {@code key}. */
     public int findPartitionId(String key) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(key.getBytes(UTF_8));
-        return (int) Math.unsignedMultiplyHigh(checksum.getValue() * 0x9E3779B97F4A7C15L, getPartitionCount());
+        return partitioning.findPartitionId(key);
     }
 
     /** Returns the copyset that should replicate Raft group {@code groupId}. */

@@ -21,6 +21,9 @@ public final class MapCodec {
                 .addAllRemovedNodeIds(map.removedNodeIds())
                 .addAllRemovedAddresses(map.removedAddresses().values())
                 .setCreationId(map.creationId())
+                .setRootPartitionCount(map.partitioning().rootCount())
+                .addAllPendingPartitionIds(map.partitioning().pendingIds())
+                .setFormatVersion(map.formatVersion())
                 .setMapCopysetId(map.mapCopysetId());
         for (NodeInfo node : map.nodes().values()) {
             record.addNodes(NodeRecord.newBuilder()
@@ -55,6 +58,7 @@ public final class MapCodec {
                     record.getRemovedNodeIds(index),
                     index < record.getRemovedAddressesCount() ? record.getRemovedAddresses(index) : "");
         }
+        int partitionCount = record.getPartitionCopysetIdsCount();
         return new ClusterMap(
                 record.getEpoch(),
                 Collections.unmodifiableMap(nodes),
@@ -62,7 +66,12 @@ public final class MapCodec {
                 List.copyOf(record.getPartitionCopysetIdsList()),
                 record.getMapCopysetId(),
                 Collections.unmodifiableMap(removedAddresses),
-                record.getCreationId());
+                record.getCreationId(),
+                new Partitioning(
+                        record.getRootPartitionCount() == 0 ? partitionCount : record.getRootPartitionCount(),
+                        partitionCount,
+                        record.getPendingPartitionIdsList()),
+                record.getFormatVersion());
     }
 
     private static CopysetRecord encodeCopyset(Copyset copyset) {

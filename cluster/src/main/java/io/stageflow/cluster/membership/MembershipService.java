@@ -176,6 +176,14 @@ public final class MembershipService implements Membership {
                 .toList());
     }
 
+    /** Makes every node fetch this node's map now, instead of from a partner after some heartbeats. */
+    public void announceEpoch() {
+        Packet<NodeHeartbeat> heartbeat = Packet.of(createHeartbeat().build());
+        map.nodes().keySet().stream()
+                .filter(nodeId -> nodeId != environment.getNodeId() && !map.isLost(nodeId))
+                .forEach(nodeId -> rpc.send(nodeId, HEARTBEAT, heartbeat));
+    }
+
     public boolean hasUncommittedDeclarations() {
         return !lostNodeIds.isEmpty();
     }

@@ -70,6 +70,18 @@ final class FailedItemTable {
         return items;
     }
 
+    static List<FailedItem> removeItems(KeyValueTransaction state, KeyRange range) {
+        ItemIds.Builder ids = ItemIds.newBuilder();
+        PartitionLayout.scanTable(state, PartitionLayout.FAILED_ITEM_TABLE, (_, value) -> {
+            FailedItem item = Codec.decodeTrusted(FailedItem::parseFrom, value);
+            if (range.containsKey(item.getPending().getItem().getKey())) {
+                ids.addIds(item.getId());
+            }
+            return true;
+        });
+        return removeItems(state, ids.build());
+    }
+
     /** Returns the first items from {@code startId} on, without their content. */
     static FailedItems readPage(KeyValueReader state, ItemId startId) {
         FailedItems.Builder page = FailedItems.newBuilder().setTotalCount(countItems(state));

@@ -6,6 +6,7 @@ import io.stageflow.cluster.io.MemoryShare;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.keyed.proto.ChangeWatch;
 import io.stageflow.cluster.membership.Membership;
+import io.stageflow.cluster.membership.Partitioning;
 import io.stageflow.cluster.raft.RaftGroups;
 import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.cluster.rpc.Rpc;
@@ -43,6 +44,8 @@ public final class KeyWatchers {
     /** This node's outstanding polls. Callers with an equal watch share one. */
     private final Map<ChangeWatch, Set<CompletableFuture<Void>>> callersByWatch = new HashMap<>();
 
+    private Partitioning partitioning;
+
     public KeyWatchers(
             NodeEnvironment environment,
             Rpc rpc,
@@ -57,6 +60,8 @@ public final class KeyWatchers {
         long maxWatcherCount = MemoryShare.APPLICATION.getBytes(environment) / WATCHER_SIZE_BYTES;
         watcherShares = new FairShareLimiter<>(maxWatcherCount, BASE_WATCHERS_PER_KEY, maxWatcherCount / 2);
         stateMachine.setChangeListener(this::notifyWatchers);
+        partitioning = membership.getMap().partitioning();
+        membership.addMapListener(map -> notifyMovedKeys(map.partitioning()));
         rpc.registerHandler(WATCH, (_, request) -> addWatcher(request.message()));
     }
 
@@ -115,6 +120,15 @@ public final class KeyWatchers {
                 watchersByKey.remove(key);
             }
         });
+    }
+
+    private void notifyMovedKeys(Partitioning newPartitioning) {
+        if (!newPartitioning.equals(partitioning)) {
+            watchersByKey.keySet().stream()
+                    .filter(key -> newPartitioning.findPartitionId(key) != partitioning.findPartitionId(key))
+                    .forEach(this::notifyWatchers);
+            partitioning = newPartitioning;
+        }
     }
 
     private void notifyWatchers(String key) {

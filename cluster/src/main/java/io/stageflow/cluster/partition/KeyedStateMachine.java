@@ -1,7 +1,6 @@
 package io.stageflow.cluster.partition;
 
 import static io.stageflow.cluster.partition.PartitionLayout.createCommandKey;
-import static io.stageflow.cluster.partition.PartitionLayout.createFloorKey;
 import static io.stageflow.cluster.partition.PartitionLayout.createStreamKey;
 import static io.stageflow.cluster.partition.PartitionLayout.readNumber;
 import static io.stageflow.cluster.partition.PartitionLayout.writeNumber;
@@ -24,10 +23,15 @@ import io.stageflow.cluster.keyed.proto.MergedBatches;
 import io.stageflow.cluster.keyed.proto.PartitionOperation;
 import io.stageflow.cluster.keyed.proto.ReplayEnd;
 import io.stageflow.cluster.keyed.proto.Restore;
+import io.stageflow.cluster.keyed.proto.SplitChunk;
 import io.stageflow.cluster.keyed.proto.StreamDeliveries;
 import io.stageflow.cluster.keyed.proto.StreamKey;
+import io.stageflow.cluster.keyed.proto.UnfinishedRecord;
+import io.stageflow.cluster.log.MessageId;
+import io.stageflow.cluster.membership.Partitioning;
 import io.stageflow.cluster.raft.GroupStateMachine;
 import io.stageflow.cluster.raft.GroupTransaction;
+import io.stageflow.core.graph.BodyReference;
 import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.Graph;
 import io.stageflow.core.graph.KeyValueReader;
@@ -41,7 +45,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 
 /**
@@ -50,20 +53,25 @@ import java.util.stream.Stream;
  */
 public final class KeyedStateMachine implements GroupStateMachine {
     private static final byte[] NO_RESULT = {};
+    private static final byte[] MISROUTED =
+            CommandResult.newBuilder().setIsMisrouted(true).build().toByteArray();
 
     final StageVersions versions;
 
+    private final Partitioning partitioning;
     private final ItemApplier applier;
     private final boolean isThreadSafe;
     private long duplicateCount;
     private volatile long copyEpochMicros;
 
-    /** {@code partitioner} maps a key to its partition. */
-    public KeyedStateMachine(Graph<?> graph, ToIntFunction<String> partitioner, Metrics metrics) {
+    /** {@code partitioning} is that of any map of the cluster: results depend only on its root count. */
+    public KeyedStateMachine(Graph<?> graph, Partitioning partitioning, Metrics metrics) {
+        this.partitioning = partitioning;
         this.versions = new StageVersions(graph);
         this.isThreadSafe =
                 graph.keyedVertices().stream().allMatch(vertex -> vertex.stage().isThreadSafe());
-        this.applier = new ItemApplier(graph, versions, partitioner, metrics);
+        this.applier = new ItemApplier(
+                graph, versions, key -> partitioning.findRangeId(key, partitioning.rootCount()), metrics);
         metrics.registerCounter(
                 "keyed_duplicate_items", "Repeated deliveries that the replicas on this node ignored", () ->
                         (double) duplicateCount);
@@ -139,9 +147,27 @@ public final class KeyedStateMachine implements GroupStateMachine {
         if (operation.hasRestore()) {
             applyRestore(groupId, state, operation.getRestore());
         }
+        KeyRange range = readRange(groupId, state);
+        byte[] result = applyInRange(range, state, operation);
+        if (SplitParent.isLogging(state)) {
+            SplitParent.logWrites(state, range);
+        }
+        return result;
+    }
+
+    KeyRange readRange(int partitionId, KeyValueReader state) {
+        return KeyRange.readRange(partitioning, partitionId, state);
+    }
+
+    private byte[] applyInRange(KeyRange range, GroupTransaction state, PartitionOperation operation) {
+        int groupId = range.partitionId();
         return switch (operation.getKindCase()) {
-            case DELIVERIES -> applyBatches(groupId, state, operation.getDeliveries());
-            case COMMAND -> applyCommand(groupId, state, operation.getCommand());
+            case SPLIT_STEP ->
+                SplitParent.applyStep(state, range, operation.getSplitStep()).toByteArray();
+            case SPLIT_CHUNK -> applyChunk(range, state, operation.getSplitChunk());
+            case UNFINISHED_RECORD -> releaseIfUnapplied(range, state, operation.getUnfinishedRecord());
+            case DELIVERIES -> applyBatches(range, state, operation.getDeliveries());
+            case COMMAND -> applyCommand(range, state, operation.getCommand());
             case COMPLETED_RELEASES -> removeReleases(state, operation.getCompletedReleases());
             case REPLAY_END -> endReplay(state, operation.getReplayEnd());
             case INITIAL_VERSION -> {
@@ -153,13 +179,16 @@ public final class KeyedStateMachine implements GroupStateMachine {
                 yield NO_RESULT;
             }
             case RETRIED_ITEMS ->
-                applier.retryItems(openTransaction(groupId, state), operation.getRetriedItems())
-                        .toByteArray();
+                range.isEmpty()
+                        ? NO_RESULT
+                        : applier.retryItems(openTransaction(groupId, state), operation.getRetriedItems())
+                                .toByteArray();
             case OUTBOX_PROGRESS -> {
                 OutboxTable.applyProgress(state, operation.getOutboxProgress());
                 yield NO_RESULT;
             }
-            case DISCARDED_ITEMS -> discardItems(groupId, state, operation.getDiscardedItems());
+            case DISCARDED_ITEMS ->
+                range.isEmpty() ? NO_RESULT : discardItems(groupId, state, operation.getDiscardedItems());
             case KIND_NOT_SET -> {
                 if (!operation.hasRestore()) {
                     throw new IllegalStateException(
@@ -168,6 +197,33 @@ public final class KeyedStateMachine implements GroupStateMachine {
                 yield NO_RESULT;
             }
         };
+    }
+
+    private byte[] applyChunk(KeyRange range, KeyValueTransaction state, SplitChunk chunk) {
+        int childId = range.partitionId();
+        if (range.isEmpty()
+                && SplitChild.applyChunk(state, KeyRange.ofChild(partitioning, childId), chunk)
+                && chunk.getPrevious().getFollowsPossibleLoss()) {
+            applyPossibleLoss(childId, state, chunk.getPrevious().getHasLostMajority());
+        }
+        versions.checkRecordedVersion(childId, state);
+        return NO_RESULT;
+    }
+
+    private byte[] releaseIfUnapplied(KeyRange range, GroupTransaction state, UnfinishedRecord record) {
+        if (getReplayId(state) != 0 || !range.containsKey(record.getKey())) {
+            return NO_RESULT;
+        }
+        MessageId messageId = MessageId.fromReference(
+                new BodyReference(record.getBodyReference().toByteArray()));
+        StreamKey stream = PartitionLayout.encodeStreamId(messageId.streamId());
+        StreamFloors.raiseFloor(
+                state, stream.toBuilder().setEpoch(stream.getEpoch() + 1).build());
+        if (StreamFloors.hasAppliedSequences(state, stream)
+                && !readAppliedSequences(state, stream).contains(messageId.sequence())) {
+            openTransaction(range.partitionId(), state).addRelease(record.getKey(), record.getBodyReference());
+        }
+        return CommandResult.newBuilder().setResult(ByteString.EMPTY).build().toByteArray();
     }
 
     private void applyRestore(int groupId, KeyValueTransaction state, Restore restore) {
@@ -180,6 +236,15 @@ public final class KeyedStateMachine implements GroupStateMachine {
     @Override
     public byte[] runQuery(int groupId, KeyValueReader state, byte[] encodedQuery) {
         KeyedQuery query = Codec.decodeTrusted(KeyedQuery::parseFrom, encodedQuery);
+        KeyRange range = readRange(groupId, state);
+        if ((query.hasKey() && !range.containsKey(query.getKey()))
+                || (query.hasKeysAfter() && query.getRangeCount() != range.rangeCount())) {
+            return query.getOutcomeToken().isEmpty() ? MISROUTED : NO_RESULT;
+        }
+        if (query.hasSplitChunk()) {
+            return SplitChunkReader.readChunk(state, partitioning, query.getSplitChunk())
+                    .toByteArray();
+        }
         if (query.hasKeysAfter() && getReplayId(state) == 0) {
             return CommandResult.newBuilder()
                     .setResult(KeyList.newBuilder()
@@ -205,6 +270,10 @@ public final class KeyedStateMachine implements GroupStateMachine {
     /** Starts a replay. Until it ends, the partition rejects ordinary deliveries, commands and queries. */
     @Override
     public void applyPossibleLoss(int groupId, KeyValueTransaction state, boolean hasLostMajority) {
+        if (readRange(groupId, state).isEmpty()) {
+            SplitChild.recordPossibleLoss(state, hasLostMajority);
+            return;
+        }
         if (getReplayId(state) == 0) {
             writeNumber(
                     state, PartitionLayout.REPLAY_COUNT_KEY, readNumber(state, PartitionLayout.REPLAY_COUNT_KEY) + 1);
@@ -246,14 +315,16 @@ public final class KeyedStateMachine implements GroupStateMachine {
         return NO_RESULT;
     }
 
-    private byte[] applyBatches(int groupId, GroupTransaction state, MergedBatches merged) {
+    private byte[] applyBatches(KeyRange range, GroupTransaction state, MergedBatches merged) {
         long replayId = getReplayId(state);
-        StageTransaction transaction = openTransaction(groupId, state);
+        StageTransaction transaction = openTransaction(range.partitionId(), state);
         BatchOutcomes.Builder outcomes = BatchOutcomes.newBuilder();
         for (ByteString encodedBatch : merged.getBatchesList()) {
             DeliveryBatch batch = Codec.decodeTrusted(DeliveryBatch::parseFrom, encodedBatch.toByteArray());
             outcomes.addOutcomes(
-                    batch.getReplayId() == replayId && ItemApplier.canApply(transaction, batch)
+                    batch.getReplayId() == replayId
+                                    && range.containsKeys(batch)
+                                    && ItemApplier.canApply(transaction, batch)
                             ? applyBatch(state, transaction, batch)
                             : BatchOutcome.BATCH_REJECTED);
         }
@@ -266,7 +337,7 @@ public final class KeyedStateMachine implements GroupStateMachine {
         Map<StreamKey, SequenceSet> appliedByStream = new LinkedHashMap<>();
         Function<StreamKey, SequenceSet> loader = stream -> readAppliedSequences(state, stream);
         for (StreamDeliveries deliveries : batch.getStreamsList()) {
-            if (isClosed(state, deliveries.getStream())) {
+            if (StreamFloors.isClosed(state, deliveries.getStream())) {
                 hasDuplicates = true;
                 continue;
             }
@@ -308,7 +379,8 @@ public final class KeyedStateMachine implements GroupStateMachine {
             records.forEach(record -> applier.applyItems(
                     transaction, record.getKey(), record.getItems(), record.getBodyReference(), record.getLineage()));
         }
-        batch.getFloorsList().forEach(floor -> raiseFloor(state, floor));
+        batch.getFloorsList().forEach(floor -> StreamFloors.raiseFloor(state, floor));
+        batch.getDeletingFloorsList().forEach(floor -> StreamFloors.raiseDeletingFloor(state, floor));
         return hasDuplicates ? BatchOutcome.BATCH_APPLIED_WITH_DUPLICATES : BatchOutcome.BATCH_APPLIED;
     }
 
@@ -320,11 +392,14 @@ public final class KeyedStateMachine implements GroupStateMachine {
         return NO_RESULT;
     }
 
-    private byte[] applyCommand(int groupId, GroupTransaction state, KeyedCommand command) {
+    private byte[] applyCommand(KeyRange range, GroupTransaction state, KeyedCommand command) {
         StreamKey stream = command.getStream();
         byte[] lowestPendingKey = createStreamKey(stream, PartitionLayout.LOWEST_PENDING_COMMAND);
         long lowestPendingId = readNumber(state, lowestPendingKey);
-        if (isClosed(state, stream) || command.getCommandId() < lowestPendingId || getReplayId(state) != 0) {
+        if (range.isEmpty()
+                || StreamFloors.isClosed(state, stream)
+                || command.getCommandId() < lowestPendingId
+                || getReplayId(state) != 0) {
             return NO_RESULT;
         }
         byte[] resultKey = createCommandKey(stream, command.getCommandId());
@@ -333,12 +408,15 @@ public final class KeyedStateMachine implements GroupStateMachine {
         if (storedResult != null) {
             return storedResult;
         }
+        if (!range.containsKey(command.getKey())) {
+            return MISROUTED;
+        }
         if (command.getLowestPendingId() > lowestPendingId) {
             PartitionLayout.deleteCommandResults(state, stream, lowestPendingId, command.getLowestPendingId());
             writeNumber(state, lowestPendingKey, command.getLowestPendingId());
         }
-        byte[] result =
-                applier.applyCommand(openTransaction(groupId, state), command).toByteArray();
+        byte[] result = applier.applyCommand(openTransaction(range.partitionId(), state), command)
+                .toByteArray();
         state.put(resultKey, result);
         return result;
     }
@@ -346,20 +424,5 @@ public final class KeyedStateMachine implements GroupStateMachine {
     private static byte[] removeReleases(KeyValueTransaction state, CompletedReleases releases) {
         releases.getReleaseIdsList().forEach(releaseId -> state.delete(PartitionLayout.createReleaseKey(releaseId)));
         return NO_RESULT;
-    }
-
-    private static void raiseFloor(KeyValueTransaction state, StreamKey floor) {
-        byte[] floorKey = createFloorKey(floor.getNodeId());
-        long storedEpoch = readNumber(state, floorKey);
-        if (floor.getEpoch() > storedEpoch) {
-            writeNumber(state, floorKey, floor.getEpoch());
-            StreamKey storedFloor = floor.toBuilder().setEpoch(storedEpoch).build();
-            PartitionLayout.deleteRange(
-                    state, createStreamKey(storedFloor, (byte) 0), createStreamKey(floor, (byte) 0));
-        }
-    }
-
-    static boolean isClosed(KeyValueReader state, StreamKey stream) {
-        return stream.getEpoch() < readNumber(state, createFloorKey(stream.getNodeId()));
     }
 }

@@ -20,7 +20,8 @@ import java.util.stream.LongStream;
 
 /**
  * The items that a partition passes to other keys. Each position of the graph has a bounded queue, and each queue a
- * channel of consecutive sequences per target partition. The target stores how far it has applied each channel.
+ * channel of consecutive sequences per root partition, so a split changes no channel. The target stores how far it has
+ * applied each channel.
  */
 public final class OutboxTable {
     /** A queue below this length is never full, so an idle one absorbs the start of a burst. */
@@ -28,7 +29,7 @@ public final class OutboxTable {
 
     private static final byte QUEUE_TABLE = 33;
     private static final byte CHANNEL_TABLE = 34;
-    private static final byte ITEM_TABLE = 35;
+    static final byte ITEM_TABLE = 35;
     private static final byte CURSOR_TABLE = 36;
 
     /** Learns of a new item, before the operation that adds it is written. */
@@ -52,6 +53,9 @@ public final class OutboxTable {
     }
 
     public static List<OutboxChannel> listPendingChannels(KeyValueReader state) {
+        if (PartitionLayout.readSplitState(state).hasIncoming()) {
+            return List.of();
+        }
         List<OutboxChannel> channels = new ArrayList<>();
         state.scan(
                 new byte[] {CHANNEL_TABLE},
@@ -84,6 +88,14 @@ public final class OutboxTable {
         state.put(
                 createItemKey(channel, channel.getLastSequence()),
                 item.toBuilder().setLossGeneration(lossGeneration).build().toByteArray());
+    }
+
+    /** Returns a stored item as the child of {@code parentId} keeps it. */
+    static byte[] markInherited(byte[] encodedItem, int parentId) {
+        PendingItem item = Codec.decodeTrusted(PendingItem::parseFrom, encodedItem);
+        return item.hasSourcePartitionId()
+                ? encodedItem
+                : item.toBuilder().setSourcePartitionId(parentId).build().toByteArray();
     }
 
     static void applyProgress(KeyValueTransaction state, OutboxProgress progress) {

@@ -9,12 +9,14 @@ import io.stageflow.cluster.keyed.proto.KeyedCommand;
 import io.stageflow.cluster.keyed.proto.KeyedQuery;
 import io.stageflow.cluster.keyed.proto.PartitionOperation;
 import io.stageflow.cluster.keyed.proto.Restore;
+import io.stageflow.cluster.keyed.proto.UnfinishedRecord;
 import io.stageflow.cluster.log.MessageLog;
 import io.stageflow.cluster.log.StreamId;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.membership.Placement;
 import io.stageflow.cluster.raft.RaftGroups;
+import io.stageflow.core.graph.BodyReference;
 import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.Graph;
 import io.stageflow.core.graph.KeyDirectory;
@@ -30,15 +32,17 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Commands and queries of one keyed stage, from any thread. */
 public final class PartitionClient implements KeyedClient, KeyDirectory {
 
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration REROUTE_DELAY = Duration.ofMillis(100);
+    private static final long MAX_REROUTE_COUNT = TIMEOUT.dividedBy(REROUTE_DELAY);
 
     private final EventLoop eventLoop;
     private final Membership membership;
@@ -92,8 +96,7 @@ public final class PartitionClient implements KeyedClient, KeyDirectory {
 
     @Override
     public CompletableFuture<byte[]> executeCommand(String key, byte[] command) {
-        int partitionId = findPartitionId(key);
-        return runOnEventLoop(() -> {
+        return sendToOwner(key, partitionId -> {
             StreamId streamId = log.getCurrentStream();
             if (streamId == null) {
                 throw new UnavailableException("this node has no open stream");
@@ -115,40 +118,36 @@ public final class PartitionClient implements KeyedClient, KeyDirectory {
                                     .build()
                                     .toByteArray(),
                             TIMEOUT)
-                    .whenComplete((_, _) -> commandIds.pendingIds.remove(commandId))
-                    .thenApply(PartitionClient::decodeResult);
+                    .whenComplete((_, _) -> commandIds.pendingIds.remove(commandId));
         });
     }
 
     @Override
     public CompletableFuture<byte[]> runQuery(String key, byte[] query) {
-        int partitionId = findPartitionId(key);
         byte[] encodedQuery = createQuery(key, query).toByteArray();
-        return runOnEventLoop(() -> groups.runQuery(partitionId, encodedQuery, TIMEOUT))
-                .thenApply(PartitionClient::decodeResult);
+        return sendToOwner(key, partitionId -> groups.runQuery(partitionId, encodedQuery, TIMEOUT));
     }
 
     @Override
     public CompletableFuture<byte[]> runStaleQuery(String key, byte[] query) {
-        int partitionId = findPartitionId(key);
-        return runOnEventLoop(() -> {
+        byte[] encodedQuery = createQuery(key, query).toByteArray();
+        return sendToOwner(key, partitionId -> {
             var state = groups.getLocalState(partitionId);
             return state == null
-                    ? runQuery(key, query)
-                    : CompletableFuture.completedFuture(decodeResult(stateMachine.runQuery(
-                            partitionId, state, createQuery(key, query).toByteArray())));
+                    ? groups.runQuery(partitionId, encodedQuery, TIMEOUT)
+                    : CompletableFuture.completedFuture(stateMachine.runQuery(partitionId, state, encodedQuery));
         });
     }
 
     @Override
     public CompletableFuture<Void> awaitChange(String key, byte[] query, byte[] knownResult) {
-        int partitionId = findPartitionId(key);
+        Graph.checkKeyLength(key);
         ChangeWatch watch = ChangeWatch.newBuilder()
                 .setQuery(createQuery(key, query))
                 .setKnownResult(ByteString.copyFrom(knownResult))
                 .build();
         CompletableFuture<Void> changed = new CompletableFuture<>();
-        eventLoop.execute(() -> watchers.awaitChange(partitionId, watch, changed));
+        eventLoop.execute(() -> watchers.awaitChange(membership.getMap().findPartitionId(key), watch, changed));
         return changed;
     }
 
@@ -169,14 +168,24 @@ public final class PartitionClient implements KeyedClient, KeyDirectory {
 
     @Override
     public CompletableFuture<List<String>> listKeys(int partitionId, int partitionCount, @Nullable String previousKey) {
-        byte[] query = KeyedQuery.newBuilder()
-                .setKeysAfter(KeyList.newBuilder()
-                        .addAllKeys(Stream.ofNullable(previousKey).toList()))
+        return repeatWhileMisrouted(
+                        () -> new KeyListing(groups, membership.getMap().partitioning(), partitionId, partitionCount)
+                                .readPage(previousKey, TIMEOUT))
+                .thenApply(result ->
+                        Codec.decodeTrusted(KeyList::parseFrom, result).getKeysList());
+    }
+
+    /**
+     * Makes {@code key} release a record unless it has applied it. Its stream and the writer's earlier ones are closed.
+     */
+    public CompletableFuture<?> releaseIfUnapplied(BodyReference reference, String key) {
+        byte[] operation = PartitionOperation.newBuilder()
+                .setUnfinishedRecord(UnfinishedRecord.newBuilder()
+                        .setKey(key)
+                        .setBodyReference(ByteString.copyFrom(reference.encoded())))
                 .build()
                 .toByteArray();
-        return runOnEventLoop(() -> groups.runQuery(partitionId, query, TIMEOUT))
-                .thenApply(result -> Codec.decodeTrusted(KeyList::parseFrom, decodeResult(result))
-                        .getKeysList());
+        return sendToOwner(key, partitionId -> groups.replicate(partitionId, operation, TIMEOUT));
     }
 
     /** Declares that the partition has lost acknowledged operations, which raises its loss generation. */
@@ -200,9 +209,28 @@ public final class PartitionClient implements KeyedClient, KeyDirectory {
         stateMachine.setCopyEpochMicros(copyEpochMicros);
     }
 
-    private int findPartitionId(String key) {
+    /** Calls {@code request} with the partition of {@code key}. Its result is a {@link CommandResult}. */
+    private CompletableFuture<byte[]> sendToOwner(String key, IntFunction<CompletableFuture<byte[]>> request) {
         Graph.checkKeyLength(key);
-        return membership.getMap().findPartitionId(key);
+        return repeatWhileMisrouted(() -> request.apply(membership.getMap().findPartitionId(key))
+                .thenApply(result -> Codec.decodeTrusted(CommandResult::parseFrom, result)));
+    }
+
+    private CompletableFuture<byte[]> repeatWhileMisrouted(Supplier<CompletableFuture<CommandResult>> request) {
+        return repeatWhileMisrouted(request, MAX_REROUTE_COUNT);
+    }
+
+    /** A partition gives up keys shortly before the map names their new one. */
+    private CompletableFuture<byte[]> repeatWhileMisrouted(
+            Supplier<CompletableFuture<CommandResult>> request, long remainingRetryCount) {
+        return runOnEventLoop(request).thenCompose(result -> {
+            if (!result.getIsMisrouted() || remainingRetryCount == 0) {
+                return CompletableFuture.completedFuture(decodeResult(result));
+            }
+            CompletableFuture<Void> delay = new CompletableFuture<>();
+            eventLoop.schedule(REROUTE_DELAY.toNanos(), () -> delay.complete(null));
+            return delay.thenCompose(_ -> repeatWhileMisrouted(request, remainingRetryCount - 1));
+        });
     }
 
     private <T> CompletableFuture<T> runOnEventLoop(Supplier<CompletableFuture<T>> task) {
@@ -217,14 +245,13 @@ public final class PartitionClient implements KeyedClient, KeyDirectory {
                 .build();
     }
 
-    private static byte[] decodeResult(byte[] encodedResult) {
-        CommandResult result = Codec.decodeTrusted(CommandResult::parseFrom, encodedResult);
+    private static byte[] decodeResult(CommandResult result) {
         if (result.hasFailure()) {
             throw new StageFailureException("the keyed stage threw " + result.getFailure());
         }
         if (!result.hasResult()) {
             throw new UnavailableException(
-                    "the partition is replaying lost deliveries, has a full outbox or has not switched to the stage, or this node's stream was closed");
+                    "the partition is splitting or replaying lost deliveries, has a full outbox or has not switched to the stage, or this node's stream was closed");
         }
         return result.getResult().toByteArray();
     }

@@ -5,10 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.stageflow.cluster.graph.proto.ItemLineage;
 import io.stageflow.cluster.keyed.proto.GraphVersion;
 import io.stageflow.cluster.keyed.proto.ItemId;
+import io.stageflow.cluster.keyed.proto.SplitState;
 import io.stageflow.cluster.keyed.proto.StageVersion;
 import io.stageflow.cluster.keyed.proto.StreamKey;
 import io.stageflow.cluster.log.MessageId;
 import io.stageflow.cluster.log.StreamId;
+import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.KeyValueReader;
 import io.stageflow.core.graph.KeyValueTransaction;
 import java.nio.ByteBuffer;
@@ -29,7 +31,15 @@ public final class PartitionLayout {
     static final byte[] GAPS_END_KEY = {14};
     static final byte[] STAGE_VERSION_KEY = {15};
     static final byte[] FAILED_ITEM_COUNT_KEY = {17};
+    static final byte[] SPLIT_KEY = {18};
+    static final byte[] PARTIAL_VALUE_KEY = {19};
     static final byte[] RESTORE_TIME_KEY = {30};
+
+    static final byte OUTPUT_TABLE = 2;
+    static final byte DELETING_FLOOR_TABLE = 5;
+    static final byte RELEASE_TABLE = 6;
+    static final byte FAILED_ITEM_TABLE = 16;
+    static final byte FLOOR_TABLE = 20;
 
     static final byte APPLIED_SEQUENCES = 0;
     static final byte LOWEST_PENDING_COMMAND = 2;
@@ -84,7 +94,7 @@ public final class PartitionLayout {
     }
 
     static byte[] createOutputKey(long lastSequence) {
-        return ByteBuffer.allocate(9).put((byte) 2).putLong(lastSequence).array();
+        return ByteBuffer.allocate(9).put(OUTPUT_TABLE).putLong(lastSequence).array();
     }
 
     static byte[] createStreamKey(StreamKey stream, byte field) {
@@ -103,6 +113,10 @@ public final class PartitionLayout {
                 .array();
     }
 
+    static boolean isCommandKey(byte[] entryKey) {
+        return entryKey[0] == 4 && entryKey[13] != APPLIED_SEQUENCES;
+    }
+
     static byte[] createGapsKey(StreamKey stream) {
         return ByteBuffer.allocate(13)
                 .put(GAPS_START_KEY)
@@ -111,17 +125,17 @@ public final class PartitionLayout {
                 .array();
     }
 
-    static byte[] createFloorKey(int nodeId) {
-        return ByteBuffer.allocate(5).put((byte) 5).putInt(nodeId).array();
+    static byte[] createFloorKey(byte table, int nodeId) {
+        return ByteBuffer.allocate(5).put(table).putInt(nodeId).array();
     }
 
     static byte[] createReleaseKey(long releaseId) {
-        return ByteBuffer.allocate(9).put((byte) 6).putLong(releaseId).array();
+        return ByteBuffer.allocate(9).put(RELEASE_TABLE).putLong(releaseId).array();
     }
 
     static byte[] createFailedItemKey(ItemId id) {
         return ByteBuffer.allocate(29)
-                .put((byte) 16)
+                .put(FAILED_ITEM_TABLE)
                 .putInt(id.getStream().getNodeId())
                 .putLong(id.getStream().getEpoch())
                 .putLong(id.getSequence())
@@ -157,6 +171,14 @@ public final class PartitionLayout {
         return generation != 0 ? generation : readNumber(state, LOSS_GENERATION_KEY);
     }
 
+    static SplitState readSplitState(KeyValueReader state) {
+        return Codec.decodeTrusted(SplitState::parseFrom, state.get(SPLIT_KEY));
+    }
+
+    static void scanTable(KeyValueReader state, byte table, KeyValueReader.EntryVisitor visitor) {
+        state.scan(new byte[] {table}, new byte[] {(byte) (table + 1)}, visitor);
+    }
+
     static void writeNumber(KeyValueTransaction state, byte[] entryKey, long number) {
         state.put(entryKey, ByteBuffer.allocate(8).putLong(number).array());
     }
@@ -170,7 +192,7 @@ public final class PartitionLayout {
         }
     }
 
-    static void deleteRange(KeyValueTransaction state, byte[] startKey, byte[] endKey) {
+    private static void deleteRange(KeyValueTransaction state, byte[] startKey, byte[] endKey) {
         List<byte[]> entryKeys = new ArrayList<>();
         state.scan(startKey, endKey, (entryKey, _) -> entryKeys.add(entryKey));
         entryKeys.forEach(state::delete);

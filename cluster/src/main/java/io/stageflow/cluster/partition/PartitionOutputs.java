@@ -8,6 +8,17 @@ import java.util.List;
  * lag behind the leader. Owned by the event loop.
  */
 public interface PartitionOutputs {
+    /** The stage name of an output that only holds its sequence. */
+    String DELETED_STAGE_NAME = "(deleted)";
+
+    /** The stage name of an output whose value is the sequence (8) of one that a split has moved away. */
+    String MOVED_STAGE_NAME = "(moved)";
+
+    /** Whether the local replica has given up {@code key} in a split, or has not received it yet. */
+    default boolean lacksKey(int partitionId, String key) {
+        return false;
+    }
+
     /** Returns the highest local output sequence, or 0 if there is none or this node has no complete replica. */
     long getLastSequence(int partitionId);
 

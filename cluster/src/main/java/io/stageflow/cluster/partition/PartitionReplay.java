@@ -19,6 +19,7 @@ import io.stageflow.cluster.log.repair.StoredRecord;
 import io.stageflow.cluster.log.repair.StoredStream;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.Membership;
+import io.stageflow.cluster.membership.Partitioning;
 import io.stageflow.cluster.raft.RaftGroups;
 import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.KeyValueReader;
@@ -120,7 +121,15 @@ public final class PartitionReplay {
 
     private long getReplayId(int partitionId) {
         KeyValueReader state = groups.isLocalLeader(partitionId) ? groups.getLocalState(partitionId) : null;
-        return state == null ? 0 : KeyedStateMachine.getReplayId(state);
+        long replayId = state == null ? 0 : KeyedStateMachine.getReplayId(state);
+        // The map selects the records, so a replay waits while a split has changed only the map or only the state.
+        Partitioning partitioning = membership.getMap().partitioning();
+        return state != null
+                        && replayId != 0
+                        && KeyRange.readRange(partitioning, partitionId, state).rangeCount()
+                                == partitioning.getRangeCount(partitionId)
+                ? replayId
+                : 0;
     }
 
     private long countLostNodes() {
@@ -200,7 +209,7 @@ public final class PartitionReplay {
             if (state == null || getReplayId(partitionId) != replayId) {
                 throw new UnavailableException("this node no longer leads replayId=" + replayId);
             }
-            if (KeyedStateMachine.isClosed(state, streamKey)) {
+            if (StreamFloors.isClosed(state, streamKey)) {
                 return CompletableFuture.completedFuture(null);
             }
             SequenceSet covered = KeyedStateMachine.readAppliedSequences(state, streamKey);

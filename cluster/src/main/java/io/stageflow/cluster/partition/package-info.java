@@ -2,7 +2,8 @@
  * The keyed stages on Raft partitions: the state machine that deduplicates (I6), and its clients.
  *
  * <p>Entries of a partition. The first byte selects the table; integers are big-endian; values are defined in
- * {@code keyed.proto}. Names, keys and tokens follow their length (2). A new layout takes new table bytes.
+ * {@code keyed.proto}. Names, keys and tokens follow their length (2). A new layout takes new table bytes, and
+ * {@code MovedEntries} must say what a split does with them.
  *
  * <pre>{@code
  * 1 keyLength(2) key entryKey          -> a value of the first stage's state
@@ -11,7 +12,7 @@
  * 4 nodeId(4) epoch(8) 0               -> AppliedSequences
  * 4 nodeId(4) epoch(8) 2               -> lowest pending command id (8)
  * 4 nodeId(4) epoch(8) 3 commandId(8)  -> CommandResult
- * 5 nodeId(4)                          -> floor: lower epochs are closed (8)
+ * 5 nodeId(4)                          -> floor of 0.1.0: lower epochs are closed, and have no entry in table 4 (8)
  * 6 releaseId(8)                       -> Release
  * 7                                    -> last release id (8)
  * 8                                    -> loss generation (8)
@@ -23,6 +24,9 @@
  * 15                                  -> GraphVersion in effect; if absent, version 1 of the first stage
  * 16 nodeId(4) epoch(8) sequence(8) number(8) -> FailedItem
  * 17                                  -> number of failed items (8)
+ * 18                                  -> SplitState
+ * 19                                  -> the first parts of a value that a split is copying
+ * 20 nodeId(4)                        -> floor: lower epochs are closed (8)
  * 32 stateName key entryKey           -> a value of another state
  * 33 vertexName kind(1)               -> OutboxQueue
  * 34 vertexName kind(1) target(4)     -> OutboxChannel
@@ -32,6 +36,7 @@
  * 38 expiryMillis(8) outcomeKey       -> nothing
  * 39                                  -> time before which no outcome expires (8)
  * 40                                  -> last number of a failed item (8)
+ * 41 number(8)                        -> EntryChange, for the child of a split
  * 30                                  -> time of the last Restore (8)
  * }</pre>
  *

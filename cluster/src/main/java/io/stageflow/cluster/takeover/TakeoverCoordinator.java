@@ -115,7 +115,11 @@ public final class TakeoverCoordinator {
     }
 
     public void setStalledPartitions(int writerNodeId, List<Integer> partitionIds) {
-        stalledPartitionIdsByWriter.put(writerNodeId, partitionIds);
+        // The writer's map may be newer.
+        int partitionCount = membership.getMap().getPartitionCount();
+        stalledPartitionIdsByWriter.put(
+                writerNodeId,
+                partitionIds.stream().filter(id -> id < partitionCount).toList());
     }
 
     private void checkStream(OpenStream stream) {

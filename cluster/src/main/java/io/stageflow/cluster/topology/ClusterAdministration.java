@@ -2,12 +2,14 @@ package io.stageflow.cluster.topology;
 
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.membership.ClusterMap;
+import io.stageflow.cluster.membership.FormatVersions;
 import io.stageflow.cluster.membership.MembershipService;
 import io.stageflow.cluster.membership.NodeInfo;
 import io.stageflow.cluster.membership.Placement;
 import io.stageflow.cluster.raft.RaftGroups;
 import io.stageflow.cluster.rpc.Rpc;
 import io.stageflow.core.graph.UnavailableException;
+import io.stageflow.core.metrics.Metrics;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -58,8 +60,30 @@ public final class ClusterAdministration {
                 .getMetrics()
                 .registerGauge("membership_unsettled_copysets", "Copysets with a lost member or a moving slot", () ->
                         (double) countUnsettledCopysets(membership.getMap()));
+        Metrics metrics = environment.getMetrics();
+        metrics.registerGauge(
+                "membership_pending_partitions",
+                "New partitions that are still copying their keys",
+                () -> membership.getMap().partitioning().pendingIds().size());
+        metrics.registerGauge(
+                "membership_format_version",
+                "The format version that the cluster uses",
+                () -> membership.getMap().formatVersion());
+        metrics.registerGauge(
+                "node_format_version", "The newest format version that this build reads", () -> FormatVersions.NEWEST);
         healthProbe.start();
         controller.scheduleRound();
+    }
+
+    /** Throws if this build cannot read the cluster's formats, and stops the node if a later map has such formats. */
+    public void requireKnownFormats() {
+        FormatUpgrade.checkVersion(membership.getMap(), FormatVersions.NEWEST);
+        membership.addMapListener(map -> FormatUpgrade.checkVersion(map, FormatVersions.NEWEST));
+    }
+
+    /** Sets the ratio below which the partitions double while this node leads the map group. */
+    public void setMinPartitionsPerNode(int minPartitionsPerNode) {
+        controller.setMinPartitionsPerNode(minPartitionsPerNode);
     }
 
     public MapGroup getMapGroup() {

@@ -3,6 +3,7 @@ package io.stageflow.cluster.topology;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.Copyset;
+import io.stageflow.cluster.membership.FormatVersions;
 import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.membership.proto.MapRequest;
 import io.stageflow.cluster.membership.proto.NodeHealth;
@@ -30,6 +31,7 @@ final class HealthProbe {
     private final Rpc rpc;
     private final Membership membership;
     private final IntPredicate isCopysetComplete;
+
     private final BooleanSupplier isDegraded;
     private final DegradationTimer degradation = new DegradationTimer();
     private volatile Duration replacementDelay = ClusterAdministration.DEFAULT_REPLACEMENT_DELAY;
@@ -86,6 +88,7 @@ final class HealthProbe {
         map.listPartners(environment.getNodeId()).stream()
                 .filter(partnerId -> membership.getSilenceNanos(partnerId) >= replacementDelay.toNanos())
                 .forEach(health::addDownNodeIds);
-        return health.build();
+
+        return health.setNewestFormatVersion(FormatVersions.NEWEST).build();
     }
 }

@@ -14,14 +14,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * On the leader of the map group, polls the health of all nodes and commits the maps of the {@link MovePlanner}. It
- * keeps no state between rounds, so a new leader continues where the last one stopped. Owned by the event loop.
+ * On the leader of the map group, polls the health of all nodes and commits the planned maps. It keeps no state between
+ * rounds, so a new leader continues where the last one stopped. Owned by the event loop.
  */
 final class MapController {
     private static final Logger LOGGER = LoggerFactory.getLogger(MapController.class);
     private static final Duration TICK_INTERVAL = Duration.ofSeconds(1);
 
-    /** The interval between rounds while the map is unchanged and has no move. */
+    /** The interval between rounds while the map is unchanged and has no move or split. */
     private static final int IDLE_INTERVAL_TICKS = 5;
 
     private final NodeEnvironment environment;
@@ -29,6 +29,7 @@ final class MapController {
     private final RaftGroups groups;
     private final HealthProbe healthProbe;
     private long plannedEpoch;
+    private volatile int minPartitionsPerNode = SplitPlanner.DEFAULT_MIN_PARTITIONS_PER_NODE;
     private long tickCount;
 
     MapController(
@@ -37,6 +38,18 @@ final class MapController {
         this.membership = membership;
         this.groups = groups;
         this.healthProbe = healthProbe;
+    }
+
+    void setMinPartitionsPerNode(int minPartitionsPerNode) {
+        this.minPartitionsPerNode = minPartitionsPerNode;
+    }
+
+    /** Returns the next map. Partitions split only once their slots have spread as far as they can. */
+    static ClusterMap planMap(ClusterMap map, Map<Integer, NodeHealth> healthByNodeId, int minPartitionsPerNode) {
+        ClusterMap plannedMap = FormatUpgrade.raiseVersion(MovePlanner.planMap(map, healthByNodeId), healthByNodeId);
+        return plannedMap.equals(map)
+                ? SplitPlanner.doubleIfOutgrown(map, healthByNodeId, minPartitionsPerNode)
+                : plannedMap;
     }
 
     /** The pause after each round lets the new epoch spread before the next poll. */
@@ -48,6 +61,8 @@ final class MapController {
         ClusterMap map = membership.getMap();
         boolean isDue = ++tickCount % IDLE_INTERVAL_TICKS == 0
                 || map.epoch() != plannedEpoch
+                || !map.partitioning().pendingIds().isEmpty()
+                || SplitPlanner.isOutgrown(map, minPartitionsPerNode)
                 || membership.hasUncommittedDeclarations();
         if (!groups.isLocalLeader(ClusterMap.MAP_GROUP_ID) || (!isDue && countMoves(map) == 0)) {
             scheduleRound();
@@ -66,14 +81,19 @@ final class MapController {
 
     private CompletableFuture<Void> commitPlan(Map<Integer, NodeHealth> healthByNodeId) {
         ClusterMap baseMap = membership.getMap();
-        ClusterMap plannedMap = MovePlanner.planMap(baseMap, healthByNodeId);
+        ClusterMap plannedMap = planMap(baseMap, healthByNodeId, minPartitionsPerNode);
         if (plannedMap.equals(baseMap) && !membership.hasUncommittedDeclarations()) {
             return CompletableFuture.allOf();
         }
         return new MapGroup(membership, groups)
                 .changeMap(map -> map.equals(baseMap) ? plannedMap : map)
-                .thenAccept(map ->
-                        LOGGER.info("Committed mapEpoch={} with movingSlotCount={}", map.epoch(), countMoves(map)));
+                .thenAccept(map -> LOGGER.info(
+                        "Committed mapEpoch={} with movingSlotCount={} partitionCount={} pendingPartitionCount={} formatVersion={}",
+                        map.epoch(),
+                        countMoves(map),
+                        map.getPartitionCount(),
+                        map.partitioning().pendingIds().size(),
+                        map.formatVersion()));
     }
 
     private static long countMoves(ClusterMap map) {

@@ -36,6 +36,12 @@ public final class MapGroup {
                     .thenCompose(result -> {
                         MapRecord committed = MapStateMachine.parseRecord(result);
                         membership.adoptCommittedMap(committed);
+                        // A new Raft group waits until every node has the newest map, and moved keys until their
+                        // senders do.
+                        if (committed.getPendingPartitionIdsCount() > 0
+                                || !baseMap.partitioning().pendingIds().isEmpty()) {
+                            membership.announceEpoch();
+                        }
                         return committed.equals(proposal)
                                 ? CompletableFuture.completedFuture(membership.getMap())
                                 : changeMap(change);

@@ -88,10 +88,7 @@ final class MovePlanner {
     static ClusterMap planMap(ClusterMap map, Map<Integer, NodeHealth> healthByNodeId) {
         MovePlanner planner = new MovePlanner(map, healthByNodeId);
         planner.endCompleteMoves();
-        ClusterMap splitMap = CopysetSplitter.splitCopysets(planner.map, planner.candidates.size(), planner::isSettled);
-        if (splitMap.copysets().size() > map.copysets().size()) {
-            return splitMap;
-        }
+
         planner.replaceLeavingMembers();
         planner.balanceSlots();
         return planner.map;
@@ -155,10 +152,6 @@ final class MovePlanner {
 
     private boolean isDegraded(Candidate candidate) {
         return getHealth(candidate.node.nodeId()).getIsDegraded();
-    }
-
-    private boolean isSettled(Copyset copyset) {
-        return copyset.isSettled(map) && copyset.nodeIds().stream().allMatch(memberId -> isComplete(copyset, memberId));
     }
 
     private List<Slot> listSlotsToTake(Candidate target) {

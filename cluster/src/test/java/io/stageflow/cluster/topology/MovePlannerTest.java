@@ -1,9 +1,11 @@
 package io.stageflow.cluster.topology;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.Copyset;
+import io.stageflow.cluster.membership.FormatVersions;
 import io.stageflow.cluster.membership.MapCodec;
 import io.stageflow.cluster.membership.NodeInfo;
 import io.stageflow.cluster.membership.Placement;
@@ -86,12 +88,15 @@ class MovePlannerTest {
     }
 
     @Test
-    void unplannedTenfoldGrowthGivesEveryNodeTwoSlots() {
+    void unplannedTenfoldGrowthSpreadsThePartitionsEvenly() {
         PlacementTest.createNodes(300, 5).forEach(node -> map = map.withNode(node));
-        assertThat(countMovesUntilStable()).isBetween(540L, 567L);
+        assertThat(countMovesUntilStable()).isLessThanOrEqualTo(567L);
         assertThat(map.nodes().keySet())
-                .allMatch(nodeId -> map.listCopysets(nodeId).size() == 2);
-        assertThat(map.partitionCopysetIds()).hasSize(120).doesNotHaveDuplicates();
+                .allMatch(nodeId ->
+                        List.of(3, 4).contains(map.listCopysets(nodeId).size()));
+        assertThat(map.getPartitionCount())
+                .isEqualTo(960)
+                .isEqualTo(3 * map.copysets().size());
     }
 
     @Test
@@ -111,8 +116,8 @@ class MovePlannerTest {
     }
 
     @Test
-    void threeNodesPlannedFor51GrowTo300ThatAllHoldPartitions() {
-        map = Placement.createInitialMap(PlacementTest.createNodes(3, 5), 51);
+    void threeNodesGrowTo300ThatAllHoldPartitions() {
+        map = Placement.createInitialMap(PlacementTest.createNodes(3, 5), 3);
         for (int nodeCount : List.of(10, 30, 100, 300)) {
             PlacementTest.createNodes(nodeCount, 5).forEach(node -> map = map.withNode(node));
             countMovesUntilStable();
@@ -123,14 +128,44 @@ class MovePlannerTest {
         }
     }
 
+    @Test
+    void splitsOnlyOnceEveryNodeReadsTheFormat() {
+        map = Placement.createInitialMap(PlacementTest.createNodes(3, 5), 3).withFormatVersion(0);
+        PlacementTest.createNodes(8, 5).forEach(node -> map = map.withNode(node));
+        for (int round = 0; round < 20; round++) {
+            Map<Integer, NodeHealth> health = createHealth();
+            boolean isSilent = round >= 10;
+            health.computeIfPresent(
+                    7,
+                    (_, report) -> isSilent
+                            ? null
+                            : report.toBuilder().clearNewestFormatVersion().build());
+            map = planMap(health);
+        }
+        assertThat(map.formatVersion()).isZero();
+        assertThat(map.getPartitionCount()).isEqualTo(12);
+
+        countMovesUntilStable();
+
+        assertThat(map.formatVersion()).isEqualTo(FormatVersions.NEWEST);
+        assertThat(map.getPartitionCount()).isEqualTo(24);
+        assertThat(MapCodec.decodeMap(MapCodec.encodeMap(map))).isEqualTo(map);
+        assertThatThrownBy(() -> FormatUpgrade.checkVersion(map, 0)).hasMessageContaining("Install the newer release");
+    }
+
+    private ClusterMap planMap(Map<Integer, NodeHealth> health) {
+        return MapController.planMap(map, health, SplitPlanner.DEFAULT_MIN_PARTITIONS_PER_NODE);
+    }
+
     private long countMovesUntilStable() {
         long moveCount = 0;
         for (int round = 0; round < 1000; round++) {
-            ClusterMap nextMap = MovePlanner.planMap(map, createHealth());
+            ClusterMap nextMap = planMap(createHealth());
             if (nextMap.equals(map)) {
                 return moveCount;
             }
-            map = nextMap;
+            map = nextMap.withPartitions(
+                    nextMap.copysets(), nextMap.partitionCopysetIds(), /* pendingIds= */ List.of());
             PlacementTest.assertDistinctDomains(map);
             moveCount += map.copysets().stream()
                     .filter(copyset -> copyset.move() != null)
@@ -146,6 +181,7 @@ class MovePlannerTest {
                     nodeId,
                     NodeHealth.newBuilder()
                             .setMapEpoch(map.epoch())
+                            .setNewestFormatVersion(FormatVersions.NEWEST)
                             .addAllCompleteCopysetIds(map.listCopysets(nodeId).stream()
                                     .map(Copyset::copysetId)
                                     .toList())

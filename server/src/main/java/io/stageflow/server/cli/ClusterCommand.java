@@ -198,8 +198,29 @@ final class ClusterCommand {
                                 ? ""
                                 : node.holdsData() ? "; being replaced" : "; can be removed");
             }
+            printTransitions(cluster);
         });
         return cluster.nodes().stream().allMatch(ClusterStatus.Node::ready) ? 0 : 1;
+    }
+
+    private static void printTransitions(ClusterStatus cluster) {
+        long pendingCount = findMaxMetric(cluster, "membership_pending_partitions");
+        if (pendingCount > 0) {
+            System.out.printf(
+                    "Growing to %d partitions; %d are still copying.%n", cluster.partitionCount(), pendingCount);
+        }
+        long formatVersion = findMaxMetric(cluster, "membership_format_version");
+        if (formatVersion < findMaxMetric(cluster, "node_format_version")) {
+            System.out.printf(
+                    "The cluster keeps format version %d until every node runs the new build.%n", formatVersion);
+        }
+    }
+
+    private static long findMaxMetric(ClusterStatus cluster, String name) {
+        return Math.round(cluster.nodes().stream()
+                .mapToDouble(node -> node.sumMetric(name))
+                .max()
+                .orElse(0));
     }
 
     private static String formatMetric(ClusterStatus.Node node, String name) {

@@ -20,7 +20,7 @@ final class ApplicationUpgrade {
 
     /** Installs version 2, and restarts each node at a random time, all within {@code duration}. */
     void scheduleUpgrade(Duration duration) {
-        history.application.hasThrowingItems = true;
+
         cluster.simulation.schedule(cluster.drawDuration(duration.dividedBy(2)), () -> {
             cluster.traceEvent("install version=2");
             history.application.installedVersion = 2;

@@ -1,11 +1,13 @@
 package io.stageflow.simulation.scenario;
 
+import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.core.graph.DeferredStore;
 import io.stageflow.core.util.SequenceSet;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** The deferred stage's store on one machine. The next process sees what the last {@link #commit} saw. */
 final class ChecksumStore implements DeferredStore {
@@ -21,6 +23,12 @@ final class ChecksumStore implements DeferredStore {
             checksums.put(buffer.getLong(), buffer.getInt());
         }
         return checksums;
+    }
+
+    Stream<DeferredStore.Result> streamMovedResults(ClusterMap map) {
+        return partitions.entrySet().stream()
+                .flatMap(entry -> entry.getValue().results().values().stream()
+                        .filter(result -> map.findPartitionId(result.key()) != entry.getKey()));
     }
 
     void discardUncommittedResults() {

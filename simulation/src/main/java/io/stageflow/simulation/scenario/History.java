@@ -56,15 +56,22 @@ final class History {
     }
 
     void onSync(int nodeId, byte[] sectors) {
+        findBodies(sectors).forEach(operation -> operation.durableNodeIds.set(nodeId));
+    }
+
+    /** Returns the operations whose bodies end in {@code sectors}. */
+    List<Operation> findBodies(byte[] sectors) {
+        List<Operation> found = new ArrayList<>();
         ByteBuffer bytes = ByteBuffer.wrap(sectors);
         for (int offset = 0; offset <= sectors.length - Operation.MIN_BODY_SIZE_BYTES; offset++) {
             if (bytes.getLong(offset) == Operation.BODY_MARKER) {
                 int operationId = bytes.getInt(offset + Long.BYTES);
                 if (operationId >= 0 && operationId < operations.size()) {
-                    getOperation(operationId).durableNodeIds.set(nodeId);
+                    found.add(getOperation(operationId));
                 }
             }
         }
+        return found;
     }
 
     void onAcknowledgment(Operation operation) {

@@ -79,7 +79,12 @@ final class Operation {
         return referencesByKey.size() == keys.size();
     }
 
-    /** The log keeps a body to which different keys refer at different locations. */
+    /** A body that a failed command would have attached is never released. */
+    boolean isUnreferenced() {
+        return releasingKeys.size() == referencesByKey.size() && (kind != Kind.ATTACH || isApplied());
+    }
+
+    /** Only a sweep reclaims a body to which different keys refer at different locations. */
     boolean isReclaimable() {
         return releasingKeys.size() == keys.size()
                 && referencesByKey.values().stream().distinct().count() == 1;

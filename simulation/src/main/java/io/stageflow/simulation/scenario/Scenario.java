@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -48,7 +50,14 @@ public final class Scenario {
         this.history = cluster.history;
         this.upgrade = new ApplicationUpgrade(cluster);
         this.hasUpgrade = seed % 4 == 2;
+        history.application.hasThrowingItems = hasUpgrade;
         history.application.needsReleasedBodies = seed % 7 == 3;
+        if (seed % 5 == 2) {
+            cluster.minPartitionsPerNode = OptionalInt.of(seed % 10 == 2 ? 5 : 9);
+        }
+        if (seed % 11 >= 4 && seed % 11 <= 6) {
+            cluster.erasurePeriod = Optional.of(Duration.ofSeconds(30));
+        }
     }
 
     /**
@@ -71,6 +80,18 @@ public final class Scenario {
         Operator operator = new Operator(cluster);
         FaultInjector injector = new FaultInjector(cluster, workload, operator, faults);
         workload.runActionsRepeatedly();
+        if (cluster.minPartitionsPerNode.isPresent()) {
+            // No split begins while a node is down.
+            simulation.runUntil(
+                    () -> cluster.machines
+                                    .getNode(0)
+                                    .node
+                                    .getMembership()
+                                    .getMap()
+                                    .epoch()
+                            > 1,
+                    LIVENESS_TIMEOUT);
+        }
         injector.injectFaultsRepeatedly();
         if (hasUpgrade) {
             upgrade.scheduleUpgrade(faultPhaseDuration);
@@ -87,10 +108,14 @@ public final class Scenario {
                                 cluster.listRedundancyGaps().stream(),
                                 operator.isIdle() ? Stream.empty() : Stream.of("an administrative command"))
                         .toList());
+        checkSplits();
         checkAcceptance();
         checkDelivery();
         checkDeferredCoverage();
+        cluster.minPartitionsPerNode.ifPresent(
+                _ -> awaitLiveness(Invariant.EVERY_SPLIT_ENDS, cluster::listMovedResults));
         checkReclamation();
+        cluster.erasurePeriod.ifPresent(_ -> checkOtherCopies());
         checkBodies();
         long acknowledgedCount = history.listOperations().stream()
                 .filter(operation -> operation.state == Operation.State.ACKNOWLEDGED)
@@ -117,6 +142,24 @@ public final class Scenario {
             Invariant.I14_STATE_CHECKSUMS_AGREE.check(simulation, mismatches.isEmpty(), mismatches::toString);
         }
         simulation.schedule(Duration.ofSeconds(1), this::checkNodesRepeatedly);
+    }
+
+    private void checkSplits() {
+        awaitLiveness(
+                Invariant.EVERY_SPLIT_ENDS,
+                () -> listNodeIds(client -> client.environment.sumMetric("membership_pending_partitions")
+                                + client.environment.sumMetric("keyed_splitting_replicas")
+                        > 0));
+    }
+
+    /** Searches the files for each request that all its keys have released, or that none has applied. */
+    private void checkOtherCopies() {
+        awaitLiveness(
+                Invariant.I5_EVERY_COPY_RECLAIMED,
+                () -> cluster.listMachines().stream()
+                        .flatMap(machine -> history.findBodies(machine.getDisk().readFiles("log")).stream())
+                        .filter(Operation::isUnreferenced)
+                        .toList());
     }
 
     private void checkAcceptance() {

@@ -9,6 +9,7 @@ import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.Copyset;
 import io.stageflow.cluster.membership.NodeExcludedException;
 import io.stageflow.cluster.topology.ClusterAdministration;
+import io.stageflow.core.graph.DeferredStore;
 import io.stageflow.simulation.SimulatedCluster;
 import io.stageflow.simulation.SimulatedKeyValueStore;
 import io.stageflow.simulation.SimulatedMachine;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -42,6 +44,11 @@ final class ScenarioCluster {
 
     /** With a small budget, queues fill, Raft logs are truncated and replicas need state transfers. */
     final boolean hasSmallMemory;
+
+    /** If set before the machines are added, partitions split although the cluster does not grow. */
+    OptionalInt minPartitionsPerNode = OptionalInt.empty();
+
+    Optional<Duration> erasurePeriod = Optional.empty();
 
     private final SplittableRandom random;
     private final Consumer<String> trace;
@@ -89,6 +96,7 @@ final class ScenarioCluster {
             });
         });
         machine.setCoreCount(coreCount);
+        erasurePeriod.ifPresent(machine::setErasurePeriod);
         if (hasSmallMemory) {
             machine.setMemoryBudgetBytes(SMALL_MEMORY_BUDGET_BYTES);
         }
@@ -203,6 +211,14 @@ final class ScenarioCluster {
         return epochs.size() > 1 ? List.of("mapEpochs=" + epochs) : gaps;
     }
 
+    /** Returns the deferred results that a member still stores for a partition that their key has left. */
+    List<DeferredStore.Result> listMovedResults() {
+        return machines.listRunningNodes().stream()
+                .flatMap(client -> stores.getOrDefault(client.environment.getNodeId(), new ChecksumStore())
+                        .streamMovedResults(client.node.getMembership().getMap()))
+                .toList();
+    }
+
     void traceEvent(String description) {
         trace.accept(simulation.getNanoTime() / 1_000_000 + " ms: " + description);
     }
@@ -217,6 +233,7 @@ final class ScenarioCluster {
         ClusterNode<Integer> node =
                 new ClusterNode<>(environment, map, ListGraph.createGraph(environment, history, store));
         node.getAdministration().setReplacementDelay(replacementDelay);
+        minPartitionsPerNode.ifPresent(node.getAdministration()::setMinPartitionsPerNode);
         node.getDeliveryForwarder().setMinRelayNodeCount(minRelayNodeCount);
         node.start();
         return new Client((SimulatedProcess) environment, node, history);

@@ -82,6 +82,11 @@ class RandomGraphTest {
         IntStream.range(0, SESSION_COUNT)
                 .forEach(sessionId -> cluster.scheduleClient(
                         FAULT_PHASE_DURATION, runtime -> runSession(runtime, sessionId, requests)));
+        if (seed % 2 == 1) {
+            cluster.getMachines()
+                    .listRunningNodes()
+                    .forEach(node -> node.getAdministration().setMinPartitionsPerNode(9));
+        }
         cluster.runFaults(FAULT_PHASE_DURATION, 6);
         cluster.scheduleClient(Duration.ofMillis(1), runtime -> runSession(runtime, SESSION_COUNT, requests));
         cluster.waitUntilIdle();

@@ -3,7 +3,6 @@ package io.stageflow.simulation.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.cluster.ClusterNode;
-import io.stageflow.cluster.io.DiskFile;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.core.graph.Admission;
@@ -11,12 +10,9 @@ import io.stageflow.core.graph.SourceSession;
 import io.stageflow.core.graph.Upload;
 import io.stageflow.core.scheduler.Priority;
 import io.stageflow.simulation.SimulatedCluster;
-import io.stageflow.simulation.SimulatedDisk;
 import io.stageflow.simulation.SimulatedMachine;
 import io.stageflow.simulation.Simulation;
 import io.stageflow.simulation.log.ReferenceStage.Element;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -41,11 +37,16 @@ final class LogCluster {
 
     private final List<byte[]> bodies = new ArrayList<>();
 
+    /** The map with which joined nodes start. */
+    private ClusterMap startMap;
+
     LogCluster(long seed, int nodeCount) {
         ClusterMap map = SimulatedCluster.createMap(nodeCount);
         initialMap = map;
+        startMap = map;
         machines = new SimulatedCluster<>(seed, nodeCount, environment -> {
-            ClusterNode<Integer> node = new ClusterNode<>(environment, map, ReferenceStage.createGraph());
+            ClusterNode<Integer> node = new ClusterNode<>(
+                    environment, environment.getNodeId() < nodeCount ? map : startMap, ReferenceStage.createGraph());
             node.start();
             return node;
         });
@@ -171,6 +172,13 @@ final class LogCluster {
         }
     }
 
+    void joinMachine() {
+        SimulatedMachine<ClusterNode<Integer>> machine = machines.addMachine();
+        startMap = runCall(
+                node -> node.getAdministration().joinNode(SimulatedCluster.createNodeInfo(machine.getNodeId())));
+        machine.start();
+    }
+
     void declareLost(int nodeId) {
         waitUntil(() -> findFailure(node -> node.getAdministration().declareLost(nodeId))
                 .isEmpty());
@@ -199,18 +207,7 @@ final class LogCluster {
 
     /** Returns one character for each byte. */
     private String readLogFiles(int nodeId) {
-        SimulatedDisk disk = machines.getMachine(nodeId).getDisk();
-        StringBuilder content = new StringBuilder();
-        for (String name : disk.listFiles("log")) {
-            try (DiskFile file = disk.openFile("log/" + name)) {
-                ByteBuffer bytes = ByteBuffer.allocate((int) file.getSizeBytes());
-                file.read(0, bytes);
-                content.append(new String(bytes.array(), StandardCharsets.ISO_8859_1));
-            } catch (IOException exception) {
-                throw new UncheckedIOException(exception);
-            }
-        }
-        return content.toString();
+        return new String(machines.getMachine(nodeId).getDisk().readFiles("log"), StandardCharsets.ISO_8859_1);
     }
 
     long getTotalLogSizeBytes() {

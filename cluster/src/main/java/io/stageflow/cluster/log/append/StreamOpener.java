@@ -97,7 +97,7 @@ public final class StreamOpener {
         self.currentEpoch =
                 counter << RANDOM_BIT_COUNT | context.environment().getRandom().nextInt(1 << RANDOM_BIT_COUNT);
         return context.streams()
-                .mergeState(StreamState.newBuilder()
+                .addOwnStream(StreamState.newBuilder()
                         .setNodeId(context.getNodeId())
                         .setEpoch(self.currentEpoch)
                         .addAllCopysetIds(copysetIds)

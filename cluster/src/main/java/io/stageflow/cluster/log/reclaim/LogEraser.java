@@ -48,7 +48,9 @@ final class LogEraser {
         }
         if (remainingSegmentIds.isEmpty()) {
             long intervalMillis = context.environment().getErasurePeriod().toMillis() / PASSES_PER_PERIOD;
-            if (getEpochMillis() - Math.max(passStartMillis, completedPassStartMillis) < intervalMillis) {
+            long lastStartMillis = passStartMillis != 0 ? passStartMillis : completedPassStartMillis;
+            // The wall clock may have been set back.
+            if (Math.abs(getEpochMillis() - lastStartMillis) < intervalMillis) {
                 return CompletableFuture.completedFuture(null);
             }
             passStartMillis = getEpochMillis();

@@ -10,7 +10,6 @@ import io.stageflow.cluster.log.append.PairAppender;
 import io.stageflow.cluster.log.proto.BatchHeader;
 import io.stageflow.cluster.log.proto.InventoryRequest;
 import io.stageflow.cluster.log.proto.InventoryResponse;
-import io.stageflow.cluster.log.proto.StreamState;
 import io.stageflow.cluster.log.proto.WindowRequest;
 import io.stageflow.cluster.log.proto.WindowResponse;
 import io.stageflow.cluster.log.read.CopyFinder;
@@ -30,7 +29,8 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Finds the stored records of all streams, finished or not, for the replay of a partition. Owned by the event loop.
+ * Finds the stored records of all streams, finished or not, for the replay of a partition and for the
+ * {@link CopySweeper}. Owned by the event loop.
  *
  * <p>Every operation fails unless each pair answers: with both members, or with one that has finished its repair.
  */
@@ -42,6 +42,9 @@ public final class LogInventory {
      */
     public record Window(
             List<StoredRecord> records, SequenceSet unrelated, SequenceSet missing, long endSequence, boolean isLast) {}
+
+    /** All stored records in a range of sequences, in sequence order. */
+    record CopyWindow(List<CopyGroup> records, long endSequence, boolean isLast) {}
 
     private final LogContext context;
     private final CopyFinder copyFinder;
@@ -105,6 +108,7 @@ public final class LogInventory {
                 .thenCompose(found -> requestInventories(silentNodeIds).thenApply(settled -> {
                     found.values().forEach(inventory -> checkMapEpoch(mapEpoch, inventory.getMapEpoch()));
                     Map<StreamId, StoredStream> streams = new TreeMap<>();
+                    List<Integer> listingNodeIds = List.copyOf(found.keySet());
                     found.values()
                             .forEach(inventory -> Stream.concat(
                                             inventory.getStoredStreamsList().stream(),
@@ -113,6 +117,8 @@ public final class LogInventory {
                                         StoredStream stream = streams.computeIfAbsent(
                                                 new StreamId(state.getNodeId(), state.getEpoch()), StoredStream::new);
                                         stream.hasLostPair |= state.getHasLostPair();
+                                        stream.isClosed |= state.getIsClosed();
+                                        stream.listingNodeIds = listingNodeIds;
                                         stream.finished.addAll(SequenceSet.fromDeltas(state.getCheckpointDeltasList()));
                                         stream.deliverable.addAll(stream.finished);
                                         stream.allowsGaps |= state.getHasLostPair();
@@ -146,51 +152,97 @@ public final class LogInventory {
         SequenceSet coveredInWindow = covered.copy();
         coveredInWindow.removeRange(0, startSequence);
         coveredInWindow.removeRange(endSequence, Long.MAX_VALUE);
-        WindowRequest request = WindowRequest.newBuilder()
+        WindowRequest.Builder request = WindowRequest.newBuilder()
                 .addAllCoveredDeltas(coveredInWindow.toDeltas())
-                .setStream(StreamState.newBuilder()
-                        .setNodeId(stream.streamId.nodeId())
-                        .setEpoch(stream.streamId.epoch()))
                 .setPartitionId(partitionId)
-                .addAllRepairedCopysetIds(listCopysetsOf(stream.silentNodeIds).stream()
-                        .map(Copyset::copysetId)
-                        .toList())
                 .setStartSequence(startSequence)
-                .setEndSequence(endSequence)
-                .build();
-        return callEveryNode(stream.holderNodeIds, LogMethods.WINDOW, request).thenCompose(responses -> {
-            TreeMap<Long, StoredRecord> records = new TreeMap<>();
-            SequenceSet storedOrCovered = covered.copy();
-            checkMapEpoch(stream.mapEpoch, context.getMap().epoch());
-            responses.forEach((nodeId, response) -> {
-                checkMapEpoch(stream.mapEpoch, response.getMapEpoch());
-                response.getBatchesList().stream()
-                        .filter(batch -> isReadableOn(nodeId, RecordLocation.getFirst(batch)))
-                        .forEach(batch -> {
-                            long firstSequence =
-                                    RecordLocation.getFirst(batch).messageId().sequence();
-                            storedOrCovered.addRange(firstSequence, firstSequence + batch.getRecordSizesCount());
-                            addBatch(records, batch);
-                        });
-            });
-            SequenceSet unrelated = new SequenceSet();
-            responses
-                    .values()
-                    .forEach(response -> response.getUnrelatedSequencesList().forEach(unrelated::add));
-            Map<Long, StoredRecord> windowRecords = records.subMap(startSequence, Math.max(startSequence, endSequence));
-            SequenceSet unneeded = covered.copy();
-            unneeded.addAll(unrelated);
+                .setEndSequence(endSequence);
+        return requestWindow(stream, request, listCopysetsOf(stream.silentNodeIds))
+                .thenCompose(responses -> {
+                    TreeMap<Long, StoredRecord> records = new TreeMap<>();
+                    SequenceSet storedOrCovered = covered.copy();
+                    for (BatchHeader batch : listReadableBatches(responses)) {
+                        long firstSequence =
+                                RecordLocation.getFirst(batch).messageId().sequence();
+                        storedOrCovered.addRange(firstSequence, firstSequence + batch.getRecordSizesCount());
+                        addBatch(records, batch);
+                    }
+                    SequenceSet unrelated = new SequenceSet();
+                    responses
+                            .values()
+                            .forEach(response ->
+                                    response.getUnrelatedSequencesList().forEach(unrelated::add));
+                    Map<Long, StoredRecord> windowRecords =
+                            records.subMap(startSequence, Math.max(startSequence, endSequence));
+                    SequenceSet unneeded = covered.copy();
+                    unneeded.addAll(unrelated);
 
-            boolean isLast = endSequence == stream.endSequence
-                    || responses.values().stream().noneMatch(WindowResponse::getHasLaterRecords);
-            return removeCorruptSingleCopies(stream, windowRecords, unneeded)
-                    .thenApply(_ -> new Window(
-                            listDeliverableRecords(stream, windowRecords, unneeded),
-                            unrelated,
-                            stream.findMissingSequences(startSequence, endSequence, isLast, storedOrCovered),
+                    boolean isLast = isLastWindow(stream, endSequence, responses);
+                    return removeCorruptSingleCopies(stream, windowRecords, unneeded)
+                            .thenApply(_ -> new Window(
+                                    listDeliverableRecords(stream, windowRecords, unneeded),
+                                    unrelated,
+                                    stream.findMissingSequences(startSequence, endSequence, isLast, storedOrCovered),
+                                    endSequence,
+                                    isLast));
+                });
+    }
+
+    /**
+     * Lists the copies of the next {@code sequenceCount} sequences. Fails unless each holder has finished its repair.
+     */
+    CompletableFuture<CopyWindow> listNextCopies(StoredStream stream, int sequenceCount) {
+        long startSequence = stream.nextSequence;
+        long endSequence = Math.max(startSequence, Math.min(stream.endSequence, startSequence + sequenceCount));
+        WindowRequest.Builder request = WindowRequest.newBuilder()
+                .addAllCoveredDeltas(SequenceSets.createRange(0, Long.MAX_VALUE).toDeltas())
+                .setStartSequence(startSequence)
+                .setEndSequence(endSequence);
+        return requestWindow(stream, request, listCopysetsOf(stream.holderNodeIds))
+                .thenApply(responses -> {
+                    TreeMap<Long, CopyGroup> records = new TreeMap<>();
+                    for (BatchHeader batch : listReadableBatches(responses)) {
+                        RecordLocation first = RecordLocation.getFirst(batch);
+                        for (int index = 0; index < batch.getRecordSizesCount(); index++) {
+                            RecordLocation location = first.addToSequence(index);
+                            boolean hasInput = batch.getPredecessorDistances(index) >= 0;
+                            records.computeIfAbsent(
+                                            location.messageId().sequence(),
+                                            _ -> new CopyGroup(location.messageId(), hasInput))
+                                    .addCopy(location, batch, index);
+                        }
+                    }
+                    return new CopyWindow(
+                            List.copyOf(
+                                    records.subMap(startSequence, endSequence).values()),
                             endSequence,
-                            isLast));
-        });
+                            isLastWindow(stream, endSequence, responses));
+                });
+    }
+
+    /** Asks each holder, which fails if it is a member of one of {@code repairedCopysets} and has not repaired it. */
+    private CompletableFuture<Map<Integer, WindowResponse>> requestWindow(
+            StoredStream stream, WindowRequest.Builder request, List<Copyset> repairedCopysets) {
+        request.getStreamBuilder().setNodeId(stream.streamId.nodeId()).setEpoch(stream.streamId.epoch());
+        repairedCopysets.forEach(copyset -> request.addRepairedCopysetIds(copyset.copysetId()));
+        return callEveryNode(stream.holderNodeIds, LogMethods.WINDOW, request.build())
+                .thenApply(responses -> {
+                    checkMapEpoch(stream.mapEpoch, context.getMap().epoch());
+                    responses.values().forEach(response -> checkMapEpoch(stream.mapEpoch, response.getMapEpoch()));
+                    return responses;
+                });
+    }
+
+    private List<BatchHeader> listReadableBatches(Map<Integer, WindowResponse> responses) {
+        return responses.entrySet().stream()
+                .flatMap(entry -> entry.getValue().getBatchesList().stream()
+                        .filter(batch -> isReadableOn(entry.getKey(), RecordLocation.getFirst(batch))))
+                .toList();
+    }
+
+    private static boolean isLastWindow(StoredStream stream, long endSequence, Map<Integer, WindowResponse> responses) {
+        return endSequence == stream.endSequence
+                || responses.values().stream().noneMatch(WindowResponse::getHasLaterRecords);
     }
 
     /**

@@ -23,6 +23,10 @@ public final class StoredStream {
     boolean allowsGaps;
 
     boolean hasLostPair;
+    boolean isClosed;
+
+    /** The nodes with data that answered when the streams were listed. */
+    List<Integer> listingNodeIds = List.of();
 
     StoredStream(StreamId streamId) {
         this.streamId = streamId;

@@ -30,6 +30,7 @@ import io.stageflow.cluster.log.read.ReplicaSelector;
 import io.stageflow.cluster.log.read.StoredBody;
 import io.stageflow.cluster.log.reclaim.ReleaseReceiver;
 import io.stageflow.cluster.log.reclaim.ReleaseSender;
+import io.stageflow.cluster.log.repair.CopySweeper;
 import io.stageflow.cluster.log.repair.LogInventory;
 import io.stageflow.cluster.log.repair.LogMaintenance;
 import io.stageflow.cluster.log.repair.StreamScanner;
@@ -52,6 +53,7 @@ import io.stageflow.core.scheduler.Priority;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -106,6 +108,11 @@ public final class ReplicatedLog implements MessageLog {
         EventLoop eventLoop = context.environment().getEventLoop();
         eventLoop.scheduleRepeatedly(STREAM_CHECK_INTERVAL, () -> opener.ensureStream(appender.listOwnCopysetIds()));
         eventLoop.schedule(CHECKPOINT_INTERVAL.toNanos(), this::persistCheckpoints);
+    }
+
+    /** See {@link CopySweeper}. */
+    public void startCopySweeps(BiFunction<BodyReference, String, CompletableFuture<?>> unappliedReleaser) {
+        new CopySweeper(context, getInventory(), copyFinder, releases, unappliedReleaser).start();
     }
 
     public LogInventory getInventory() {

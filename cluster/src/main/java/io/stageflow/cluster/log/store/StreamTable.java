@@ -64,6 +64,8 @@ public final class StreamTable {
     /** The streams that are not durably closed. */
     private final Map<StreamId, KnownStream> activeStreams = new TreeMap<>();
 
+    private long firstOwnEpoch;
+
     public StreamTable(LogStore store) {
         this.store = store;
     }
@@ -84,6 +86,16 @@ public final class StreamTable {
         stream.lastAppendEpochMillis = Math.max(stream.lastAppendEpochMillis, state.getLastAppendEpochMillis());
         stream.isFenced |= state.getIsFenced() || stream.isClosed;
         return stream;
+    }
+
+    /** Returns the epoch of the first stream that this process has created, or 0. */
+    public long getFirstOwnEpoch() {
+        return firstOwnEpoch;
+    }
+
+    public KnownStream addOwnStream(StreamState state) {
+        firstOwnEpoch = firstOwnEpoch == 0 ? state.getEpoch() : firstOwnEpoch;
+        return mergeState(state);
     }
 
     public @Nullable KnownStream findStream(StreamId streamId) {

@@ -32,6 +32,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -151,7 +152,12 @@ public final class MicroRaftGroups implements RaftGroups {
 
     @Override
     public List<Integer> listLocalGroups() {
-        return List.copyOf(replicas.keySet());
+        return List.copyOf(getMappedReplicas().keySet());
+    }
+
+    /** After a start, the stored map may lack a new partition. Its replica only answers probes until the map has it. */
+    private Map<Integer, Replica> getMappedReplicas() {
+        return replicas.headMap(context.membership.getMap().getPartitionCount());
     }
 
     @Override
@@ -167,7 +173,7 @@ public final class MicroRaftGroups implements RaftGroups {
 
     /** Returns the condition of each local replica, in ascending order of group id. */
     public List<ReplicaStatus> listReplicaStatuses() {
-        return replicas.values().stream().map(Replica::getStatus).toList();
+        return getMappedReplicas().values().stream().map(Replica::getStatus).toList();
     }
 
     /**

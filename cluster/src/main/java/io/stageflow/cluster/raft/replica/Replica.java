@@ -104,7 +104,8 @@ final class Replica {
     /** Deletes the state again if the replay rebuilt that of a deleted replica. */
     void endReplay() {
         log.alignWithState();
-        isRemoved &= !context.getCopysetNodeIds(groupId).contains(context.nodeId)
+        isRemoved &= (groupId >= context.membership.getMap().getPartitionCount()
+                        || !context.getCopysetNodeIds(groupId).contains(context.nodeId))
                 && context.highWaterMarks.getMark(groupId).getIndex() == 0;
         if (isRemoved) {
             state.deleteAll();

@@ -1,0 +1,77 @@
+package io.stageflow.cluster.log.repair;
+
+import io.stageflow.cluster.log.MessageId;
+import io.stageflow.cluster.log.RecordCodec;
+import io.stageflow.cluster.log.RecordLocation;
+import io.stageflow.cluster.log.proto.BatchHeader;
+import io.stageflow.cluster.log.proto.RecordHeader;
+import io.stageflow.cluster.log.proto.RecordReleases;
+import io.stageflow.cluster.log.read.CopyFinder;
+import io.stageflow.cluster.log.store.Releases;
+import io.stageflow.core.graph.UnavailableException;
+import io.stageflow.core.scheduler.Priority;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** The copies of one record on all pairs, as their batch headers describe them. */
+final class CopyGroup {
+    final MessageId messageId;
+    final boolean hasInput;
+
+    private final Set<RecordLocation> liveLocations = new LinkedHashSet<>();
+    private RecordReleases releases = RecordReleases.getDefaultInstance();
+
+    CopyGroup(MessageId messageId, boolean hasInput) {
+        this.messageId = messageId;
+        this.hasInput = hasInput;
+    }
+
+    void addCopy(RecordLocation location, BatchHeader batch, int index) {
+        if (!Releases.isDead(batch, index)) {
+            liveLocations.add(location);
+        }
+        if (batch.containsReleases(index)) {
+            // A discard concerns one location.
+            releases = Releases.mergeReleases(
+                    releases,
+                    Releases.getReleases(batch, index).toBuilder()
+                            .clearIsDiscarded()
+                            .build());
+        }
+    }
+
+    /** Returns what the keys have released, at any location. */
+    RecordReleases getReleases() {
+        return releases;
+    }
+
+    List<RecordLocation> listLiveLocations() {
+        return List.copyOf(liveLocations);
+    }
+
+    boolean isLive() {
+        return !releases.getIsReleased() && !liveLocations.isEmpty();
+    }
+
+    /** Whether a live copy may lack some of the releases. */
+    boolean hasUnsharedReleases() {
+        return releases.getIsReleased()
+                || (liveLocations.size() > 1 && !releases.equals(RecordReleases.getDefaultInstance()));
+    }
+
+    /** Returns nothing if no live copy is left. Only {@code BodyReader.WHOLE_BODY} gives the keys. */
+    CompletableFuture<Optional<RecordHeader>> readHeader(CopyFinder copyFinder, int prefixBytes) {
+        if (liveLocations.isEmpty()) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+        return copyFinder
+                .readAnyCopy(listLiveLocations(), prefixBytes, Priority.REPAIR)
+                .thenApply(copy -> Optional.of(RecordCodec.decodeHeader(copy.record())))
+                .exceptionallyCompose(failure -> UnavailableException.isPermanentLoss(failure)
+                        ? CompletableFuture.completedFuture(Optional.empty())
+                        : CompletableFuture.failedFuture(failure));
+    }
+}
