@@ -137,9 +137,11 @@ final class IndexStore implements DeferredStore {
         synchronized (commitLock) {
             List<RangeReader> ranges;
             Deletions committedDeletions;
+            boolean hasEarlyResults;
             List<IndexCoverage.Partition> partitions = new ArrayList<>();
             synchronized (this) {
                 ranges = List.copyOf(buffered);
+                hasEarlyResults = !earlySpans.isEmpty();
                 committedDeletions = deletions;
                 deletions = new Deletions();
                 coverage.forEach((partitionId, sequences) -> partitions.add(IndexCoverage.Partition.newBuilder()
@@ -148,7 +150,7 @@ final class IndexStore implements DeferredStore {
                         .setRetractionCursor(getRetractionCursor(partitionId))
                         .build()));
             }
-            committed.commitChanges(ranges, committedDeletions.createQueries(), partitions);
+            committed.commitChanges(ranges, committedDeletions.createQueries(), partitions, hasEarlyResults);
             synchronized (this) {
                 buffered.subList(0, ranges.size()).clear();
                 updateCommitNeed();

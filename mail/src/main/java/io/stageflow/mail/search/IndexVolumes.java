@@ -60,7 +60,7 @@ final class IndexVolumes implements Closeable {
                     lastNumber = Math.max(lastNumber, Integer.parseInt(name.substring(NAME_PREFIX.length())));
                 }
             }
-            while (volumes.size() <= lastNumber) {
+            while (volumes.size() <= lastNumber || isLastVolumeFull()) {
                 openNextVolume();
             }
         } catch (IOException | RuntimeException failure) {
@@ -86,14 +86,23 @@ final class IndexVolumes implements Closeable {
         }
     }
 
-    /** See {@link CommittedIndex#commitChanges}. {@code partitions} is the coverage of all volumes. */
+    /**
+     * See {@link CommittedIndex#commitChanges}. {@code partitions} is the coverage of all volumes.
+     *
+     * @param hasEarlyResults makes the commit fail at a full volume. The next volume would get the coverage of
+     *     documents in this one, unless the runtime reopens the store and so forgets them.
+     */
     synchronized void commitChanges(
-            List<RangeReader> ranges, List<Query> deletions, List<IndexCoverage.Partition> partitions)
+            List<RangeReader> ranges,
+            List<Query> deletions,
+            List<IndexCoverage.Partition> partitions,
+            boolean hasEarlyResults)
             throws IOException {
-        try (Readers current = acquireReaders()) {
-            if (current.readers().getLast().maxDoc() >= fullDocumentCount) {
-                openNextVolume();
+        if (isLastVolumeFull()) {
+            if (hasEarlyResults) {
+                throw new IOException("the index reopens to start a new volume");
             }
+            openNextVolume();
         }
         List<IndexCoverage.Partition> remaining = new ArrayList<>(partitions);
         for (CommittedIndex volume : volumes.subList(0, volumes.size() - 1)) {
@@ -127,6 +136,12 @@ final class IndexVolumes implements Closeable {
     @Override
     public synchronized void close() throws IOException {
         IOUtils.close(volumes);
+    }
+
+    private boolean isLastVolumeFull() throws IOException {
+        try (Readers current = acquireReaders()) {
+            return current.readers().getLast().maxDoc() >= fullDocumentCount;
+        }
     }
 
     private void openNextVolume() throws IOException {

@@ -30,6 +30,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.util.IOUtils;
+import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -82,6 +83,33 @@ class IndexStoreTest {
         try (DeferredStore store = openSmallVolumes()) {
             assertThat(store.getCoverage()).isEqualTo(Map.of(0, SequenceSets.createRange(5, 6)));
             assertThat(decodeSequences(findHits(store, 0).getMatches())).containsExactly(5);
+        }
+    }
+
+    @Test
+    void coversNoEarlyResultOfAnotherVolume() throws IOException {
+        try (DeferredStore store = openSmallVolumes()) {
+            addMessage(store, 0, 1);
+            store.addEarlyResults(0, SequenceSets.createRange(2, 3), indexMessage(0, 2));
+            store.commit();
+            store.addResults(0, new SequenceSet.Range(2, 3), List.of());
+            Assertions.assertThatIOException().isThrownBy(store::commit);
+        }
+        try (DeferredStore store = openSmallVolumes()) {
+            assertThat(store.getCoverage()).isEqualTo(Map.of(0, SequenceSets.createRange(1, 2)));
+            store.addEarlyResults(0, SequenceSets.createRange(3, 4), indexMessage(0, 3));
+            store.commit();
+        }
+    }
+
+    @Test
+    void removesAnEarlyResultThatIsRetracted() throws IOException {
+        try (DeferredStore store = openStore()) {
+            store.addEarlyResults(0, SequenceSets.createRange(2, 3), indexMessage(0, 2));
+            assertThat(decodeSequences(findHits(store, 0).getMatches())).containsExactly(2);
+            store.removeResults(0, List.of(new DeferredStore.Retraction(2, "user0")));
+            store.commit();
+            assertThat(decodeSequences(findHits(store, 0).getMatches())).isEmpty();
         }
     }
 
@@ -333,10 +361,15 @@ class IndexStoreTest {
     }
 
     private void addMessage(DeferredStore store, int partitionId, long sequence) throws IOException {
+        store.addResults(
+                partitionId, new SequenceSet.Range(sequence, sequence + 1), indexMessage(partitionId, sequence));
+    }
+
+    private List<DeferredStore.Result> indexMessage(int partitionId, long sequence) throws IOException {
         KeyedOutput output = SearchFixture.createOutput(sequence, "user" + partitionId, "\r\ninvoice".getBytes(UTF_8));
         DeferredBatch batch = new IndexStage(directory, 0).startBatch(partitionId);
         batch.addOutput(output, Body.wrap(output.body().encoded()));
-        store.addResults(partitionId, new SequenceSet.Range(sequence, sequence + 1), batch.finishBatch());
+        return batch.finishBatch();
     }
 
     private static long[] decodeSequences(ByteString encoded) throws IOException {
