@@ -33,7 +33,19 @@ public final class ControlSettings {
     /** How often a request waits for an event loop until it is stored, at most. journal/admission-cutoff.md. */
     public static final int QUEUE_VISIT_COUNT = 10;
 
-    /** A longer round trip is a queue in the network or at a disk, so it is load. journal/admission-cutoff.md. */
+    /** A longer round trip of a heartbeat is a queue in the network, so it is load. journal/network-delay.md. */
+    public static final long MAX_ROUND_TRIP_NANOS = 1_000_000_000;
+
+    /**
+     * A delivery waits for the previous request and for its own. Each passes a relay, the leader and a follower.
+     * journal/network-delay.md.
+     */
+    public static final int DELIVERY_ROUND_TRIP_COUNT = 6;
+
+    /**
+     * More time to store a request is a queue in the network or at a disk, unless heartbeats take as long.
+     * journal/admission-cutoff.md.
+     */
     public static final double MAX_NETWORK_DELAY_NANOS = 400e6;
 
     /** Admission closes when most accepted requests wait longer for their partitions. journal/admission-cutoff.md. */
@@ -68,9 +80,9 @@ public final class ControlSettings {
 
     /**
      * The cap of a deferred backlog, as the time in which its nodes could process it with all their CPU. Half of peak
-     * leaves them a third or more, so it then drains within 5 minutes. journal/deferral-pace.md.
+     * leaves them a quarter or more, so it then drains within 5 minutes. journal/deferral-pace.md.
      */
-    public static final long MAX_DEFERRED_WORK_NANOS = 90_000_000_000L;
+    public static final long MAX_DEFERRED_WORK_NANOS = 75_000_000_000L;
 
     /** An overload defers all outputs until the backlog has this age. journal/deferral-pace.md. */
     public static final long FULL_DEFERRAL_NANOS = 60_000_000_000L;

@@ -60,6 +60,7 @@ final class HealthExchange implements Membership.HeartbeatExtension {
         long latenessNanos = nowNanos - lastTickNanos - Membership.HEARTBEAT_INTERVAL.toNanos();
         health.updateLocalReport(
                 environment.getLoadMonitor().getLoad(), latenessNanos > MIN_STALL_NANOS ? latenessNanos : 0);
+        environment.getLoadMonitor().setRoundTrip(getLocalReport().networkDelayNanos());
         lastTickNanos = nowNanos;
     }
 

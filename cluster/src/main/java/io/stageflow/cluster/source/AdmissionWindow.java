@@ -136,6 +136,7 @@ final class AdmissionWindow {
         int tickCount = Math.clamp(
                 Math.min(timerDelayNanos, previousDelayNanos) / ControlSettings.LOAD_TICK_NANOS, 1, MAX_TICK_WEIGHT);
         previousDelayNanos = timerDelayNanos;
+        controller.setRoundTrip(monitor.getRoundTripNanos());
         for (int tick = 0; tick < tickCount; tick++) {
             NodeLoad load =
                     monitor.endTick(timerDelayNanos, getInFlightCount(), stageDelayNanos, backlogAgeNanos, memoryShare);

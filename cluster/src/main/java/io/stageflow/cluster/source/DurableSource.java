@@ -178,8 +178,10 @@ public final class DurableSource {
         if (!isPartitionRefusalEnabled) {
             return null;
         }
-        double lateness =
-                (double) context.router().getLatenessNanos(key) / ControlSettings.PARTITION_LATENESS_PER_PRIORITY_NANOS;
+        double lateness = (double) context.environment()
+                        .getLoadMonitor()
+                        .subtractDeliveryRoundTrips(context.router().getLatenessNanos(key))
+                / ControlSettings.PARTITION_LATENESS_PER_PRIORITY_NANOS;
         if (lateness > 0 && priority <= Math.max(ORDINARY_PRIORITY, getLoad()) + lateness) {
             return countRefusal(OverloadReason.PARTITION_BEHIND);
         }

@@ -55,6 +55,7 @@ public final class AdmissionController {
     private double recentInFlightCount;
     private double recentRefusedPriority;
     private double unexplainedNanos;
+    private double maxNetworkNanos = MAX_NETWORK_DELAY_NANOS;
     private double storeSumNanos;
     private double latencySumNanos;
     private double completionCount;
@@ -87,6 +88,11 @@ public final class AdmissionController {
     /** Whether the window has been full for longer than a burst, so that deferred work must yield. */
     public boolean isOverloaded() {
         return baseCutoff > PRIORITY_STEP / 4;
+    }
+
+    /** Sets the round trip of heartbeats. That of an append, which is larger, may exceed it by a quarter. */
+    public void setRoundTrip(long roundTripNanos) {
+        maxNetworkNanos = Math.max(MAX_NETWORK_DELAY_NANOS, 1.25 * (double) roundTripNanos);
     }
 
     /** Records a request that was stored in {@code storeNanos}, and left the window after {@code latencyNanos}. */
@@ -132,7 +138,7 @@ public final class AdmissionController {
         unexplainedNanos += LOAD_SMOOTHING
                 / 4
                 * (storeSumNanos / (completionCount + 1) - (double) queueDelayNanos - unexplainedNanos);
-        double networkNanos = Math.clamp(unexplainedNanos, 0, MAX_NETWORK_DELAY_NANOS);
+        double networkNanos = Math.clamp(unexplainedNanos, 0, maxNetworkNanos);
         double queueNanos = TARGET_LATENCY_NANOS * (1 + Math.min(1, baseCutoff) / 2)
                 + Math.min(networkNanos, 2.0 * TARGET_LATENCY_NANOS);
         // Halving the queue leaves a deferred stage all the CPU that it can use. A shorter one would leave it idle.
@@ -170,7 +176,8 @@ public final class AdmissionController {
             // While the queue drains, the cutoff is high enough.
             if (trend > -1 && refusedPriority - PRIORITY_STEP > base) {
                 base = refusedPriority - PRIORITY_STEP;
-                size = drainingSize;
+                // Only the first queue of an overload enlarges the window, or each priority would add its burst to it.
+                size = isOverloaded() ? size : drainingSize;
             } else if (trend > -1) {
                 base += CUTOFF_GAIN * Math.min(1, occupancy - 1);
             }

@@ -1,7 +1,9 @@
 package io.stageflow.control.load;
 
+import static io.stageflow.control.ControlSettings.DELIVERY_ROUND_TRIP_COUNT;
 import static io.stageflow.control.ControlSettings.LOAD_SMOOTHING;
 import static io.stageflow.control.ControlSettings.LOAD_TICK_NANOS;
+import static io.stageflow.control.ControlSettings.MAX_ROUND_TRIP_NANOS;
 import static io.stageflow.control.ControlSettings.MIN_WINDOW_SIZE;
 import static io.stageflow.control.ControlSettings.STARVATION_DELAY_NANOS;
 import static io.stageflow.control.ControlSettings.STARVATION_HOLD_NANOS;
@@ -18,6 +20,7 @@ public final class LoadMonitor {
     private final Hysteresis starvedFlag = new Hysteresis(1, STARVATION_HOLD_TICKS, STARVATION_HOLD_TICKS);
     private final AtomicLong frontEndDelayNanos = new AtomicLong();
     private volatile NodeLoad load = NodeLoad.IDLE;
+    private volatile long roundTripNanos;
     private long logDelayNanos;
     private double cpuUtilization;
     private double availableCores = Double.POSITIVE_INFINITY;
@@ -36,6 +39,21 @@ public final class LoadMonitor {
     /** Sets the age of the oldest batch that did not fit into the message log's current write, or 0. */
     public void setLogDelay(long delayNanos) {
         logDelayNanos = delayNanos;
+    }
+
+    /** Returns the value of {@link #setRoundTrip}, up to {@code MAX_ROUND_TRIP_NANOS}. Thread-safe. */
+    public long getRoundTripNanos() {
+        return roundTripNanos;
+    }
+
+    /** Sets the shortest round trip to a partner, without the waits for event loops. */
+    public void setRoundTrip(long nanos) {
+        roundTripNanos = Math.min(nanos, MAX_ROUND_TRIP_NANOS);
+    }
+
+    /** Returns the part of a delivery's age that the network does not explain. Thread-safe. */
+    public long subtractDeliveryRoundTrips(long ageNanos) {
+        return Math.max(0, ageNanos - DELIVERY_ROUND_TRIP_COUNT * roundTripNanos);
     }
 
     /** Returns the mean of {@link #recordAvailableCores}, or infinity before its first call. */
@@ -73,7 +91,7 @@ public final class LoadMonitor {
                         limitSample(Math.max(timerDelayNanos, frontEndDelayNanos.getAndSet(0)))),
                 addSample(previous.logDelayNanos(), (double) logDelayNanos),
                 addSample(previous.stageDelayNanos(), (double) stageDelayNanos),
-                backlogAgeNanos,
+                subtractDeliveryRoundTrips(backlogAgeNanos),
                 memoryShare,
                 cpuUtilization,
                 starvedFlag.isSet());

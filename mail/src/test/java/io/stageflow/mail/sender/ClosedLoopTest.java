@@ -17,7 +17,7 @@ class ClosedLoopTest {
 
     /** The delays apply to each frame between nodes, so a round trip takes twice as long. */
     @ParameterizedTest
-    @CsvSource({"0, 200", "0, 400", "70, 0", "200, 0"})
+    @CsvSource({"0, 200", "0, 400", "70, 0", "200, 0", "400, 0"})
     void servesOneAddressThroughACongestedNetwork(int delayMillis, int maxJitterMillis) {
         MailCluster cluster = new MailCluster(6);
         double peak = SimulatedSenders.computePeak(cluster, Mix.INBOUND);
