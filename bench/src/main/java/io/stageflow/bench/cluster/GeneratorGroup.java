@@ -25,7 +25,11 @@ public final class GeneratorGroup implements AutoCloseable {
     private static final int KEEPALIVE_INTERVAL_SECONDS = 10;
 
     /** The members form a tree, so that none decodes more than this many measurements per step. */
-    private static final int MAX_CHILD_COUNT = 7;
+    private static final int MAX_CHILD_COUNT = 17;
+
+    private interface SocketAction {
+        void run(Socket socket) throws IOException;
+    }
 
     private final int size;
     private final @Nullable Socket parent;
@@ -64,16 +68,15 @@ public final class GeneratorGroup implements AutoCloseable {
      */
     public <T> T combineValues(T value, Class<T> type, Function<List<T>, T> combiner) throws IOException {
         List<T> values = new ArrayList<>(List.of(value));
-        for (Socket child : children) {
-            values.add(receiveValue(child, type));
-        }
+        visitChildren(child -> values.add(receiveValue(child, type)));
         T result = children.isEmpty() ? value : combiner.apply(values);
         if (parent != null) {
-            sendValue(result, List.of(parent));
+            parent.getOutputStream().write(encodeFrame(result));
             result = receiveValue(parent, type);
         }
         if (!children.isEmpty()) {
-            sendValue(result, children);
+            byte[] frame = encodeFrame(result);
+            visitChildren(child -> child.getOutputStream().write(frame));
         }
         return result;
     }
@@ -98,15 +101,25 @@ public final class GeneratorGroup implements AutoCloseable {
         return Stream.concat(Stream.ofNullable(parent), children.stream()).toList();
     }
 
-    private static void sendValue(Object value, List<Socket> sockets) throws IOException {
+    /** Continues without a child that has stopped, so that a large run still gives its figures. */
+    private void visitChildren(SocketAction action) throws IOException {
+        for (Socket child : List.copyOf(children)) {
+            try {
+                action.run(child);
+            } catch (IOException failure) {
+                System.err.println(failure.getMessage());
+                children.remove(child);
+                child.close();
+            }
+        }
+    }
+
+    private static byte[] encodeFrame(Object value) {
         byte[] json = ClusterMonitor.JSON.writeValueAsBytes(value);
-        byte[] frame = ByteBuffer.allocate(Integer.BYTES + json.length)
+        return ByteBuffer.allocate(Integer.BYTES + json.length)
                 .putInt(json.length)
                 .put(json)
                 .array();
-        for (Socket socket : sockets) {
-            socket.getOutputStream().write(frame);
-        }
     }
 
     private static <T> T receiveValue(Socket socket, Class<T> type) throws IOException {

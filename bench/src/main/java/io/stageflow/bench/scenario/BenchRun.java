@@ -220,6 +220,7 @@ public final class BenchRun implements AutoCloseable {
 
     /** Call it after all generators are closed and the peak is known. */
     void finishReport() throws IOException {
+        requireAllGenerators();
         if (localCluster != null && !reportedPhases.isEmpty()) {
             double freeBytes = group.reduceNumbers((double) localCluster.getFreeDiskBytes(), Math::min);
             addFigure("free_disk_gigabytes", freeBytes / 1e9);
@@ -238,6 +239,10 @@ public final class BenchRun implements AutoCloseable {
                     .put(entry.phase().name(), phases.getLast().total().encode());
         }
         PhaseReport.reportPhases(phases, report);
+    }
+
+    private void requireAllGenerators() throws IOException {
+        report.requireValid(group.reduceNumbers(1, Double::sum) == group.getSize(), "A generator has stopped");
     }
 
     void addFigure(String name, double value) {
@@ -265,6 +270,7 @@ public final class BenchRun implements AutoCloseable {
                 MailboxVerifier.verifyHistory(monitor.cluster(), history, searchInterval),
                 HistoryChecker.Result.class,
                 HistoryChecker.Result::combineResults);
+        requireAllGenerators();
         report.figures().put("check", result);
         requireThat(result.deliveryCount() > 0, "No message was delivered");
         report.failures().addAll(result.examples());

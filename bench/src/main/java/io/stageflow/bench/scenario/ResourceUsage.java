@@ -20,7 +20,7 @@ record ResourceUsage(
                     "Only nodeCount=" + sample.statuses().size() + " answered while the peak was measured");
         }
         ResourceUsage local = new ResourceUsage(
-                System.currentTimeMillis() / 1e3 / run.group.getSize(),
+                System.currentTimeMillis() / 1e3,
                 (double) generator.getCompletedCount() - sample.sumMetric(ClusterMonitor.UNDELIVERED),
                 sample.sumMetric(ClusterMonitor.INDEX_BACKLOG),
                 sample.sumCpuSeconds(),
@@ -31,17 +31,17 @@ record ResourceUsage(
                 local,
                 ResourceUsage.class,
                 usages -> usages.stream()
-                        .reduce((sum, usage) -> sum.addUsage(usage, 1))
+                        .reduce((sum, usage) -> sum.addUsage(usage, 1, (sum.seconds + usage.seconds) / 2))
                         .orElseThrow());
     }
 
     ResourceUsage subtract(ResourceUsage earlier) {
-        return addUsage(earlier, -1);
+        return addUsage(earlier, -1, seconds - earlier.seconds);
     }
 
-    private ResourceUsage addUsage(ResourceUsage other, int factor) {
+    private ResourceUsage addUsage(ResourceUsage other, int factor, double resultSeconds) {
         return new ResourceUsage(
-                seconds + factor * other.seconds,
+                resultSeconds,
                 deliveredCount + factor * other.deliveredCount,
                 indexBacklog + factor * other.indexBacklog,
                 cpuSeconds + factor * other.cpuSeconds,

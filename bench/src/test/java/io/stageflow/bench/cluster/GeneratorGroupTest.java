@@ -17,9 +17,9 @@ import org.junit.jupiter.api.Test;
 
 class GeneratorGroupTest {
     @Test
-    void everyMemberGetsTheSum() throws Exception {
+    void everyMemberGetsTheSumOfThoseThatStillRun() throws Exception {
         Set<InetSocketAddress> addresses = new HashSet<>();
-        while (addresses.size() < 10) {
+        while (addresses.size() < 20) {
             try (ServerSocket socket = new ServerSocket(0)) {
                 addresses.add(new InetSocketAddress(InetAddress.getLoopbackAddress(), socket.getLocalPort()));
             }
@@ -28,11 +28,12 @@ class GeneratorGroupTest {
             List<Future<Double>> sums = threads.invokeAll(IntStream.range(0, addresses.size())
                     .<Callable<Double>>mapToObj(index -> () -> {
                         try (GeneratorGroup group = new GeneratorGroup(List.copyOf(addresses), index)) {
-                            return group.reduceNumbers(Math.pow(10, index), Double::sum);
+                            group.awaitMembers();
+                            return index == 19 ? -1 : group.reduceNumbers(1 << index, Double::sum);
                         }
                     })
                     .toList());
-            assertThat(sums).extracting(Future::resultNow).hasSize(10).containsOnly(1_111_111_111.0);
+            assertThat(sums.subList(0, 19)).extracting(Future::resultNow).containsOnly((1 << 19) - 1.0);
         }
     }
 }
