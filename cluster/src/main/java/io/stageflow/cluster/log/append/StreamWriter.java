@@ -28,7 +28,12 @@ import java.util.function.Supplier;
  */
 public final class StreamWriter {
     /** Before compression. */
-    private static final int MAX_BATCH_SIZE_BYTES = 2 * Body.CHUNK_SIZE_BYTES;
+    private static final int MAX_BATCH_SIZE_BYTES = 4 * Body.CHUNK_SIZE_BYTES;
+
+    /**
+     * An upload stops reading while this many of its chunks are not durable, so a batch with as many does not linger.
+     */
+    private static final int MAX_PENDING_CHUNK_COUNT = 2;
     /** Compressing a smaller batch costs less than passing it to a worker. */
     private static final int MIN_WORKER_BATCH_SIZE_BYTES = 32 << 10;
 
@@ -43,6 +48,7 @@ public final class StreamWriter {
     private EventLoop.Timer flushTimer = () -> {};
     private CompletableFuture<Void> flushedBatches = CompletableFuture.completedFuture(null);
     private int batchSizeBytes;
+    private int chunkCount;
     private long lastSequence;
     private long previousBatchStartSequence;
     private int previousBatchRecordCount;
@@ -84,6 +90,7 @@ public final class StreamWriter {
         appends.add(append);
         contents.add(content);
         batchSizeBytes += content.tail().length;
+        chunkCount += content.tail().length / Body.CHUNK_SIZE_BYTES;
         long predecessorIndex = content.predecessorSequence() - previousBatchStartSequence;
         // A session waits for each acknowledgment, so once all have returned, linger would only limit their rate.
         boolean haveAllSessionsReturned = predecessorIndex >= 0
@@ -92,7 +99,7 @@ public final class StreamWriter {
         if (batchSizeBytes >= MAX_BATCH_SIZE_BYTES) {
             flushTimer.cancel();
             flushBatch();
-        } else if (haveAllSessionsReturned || content.tail().length == Body.CHUNK_SIZE_BYTES) {
+        } else if (haveAllSessionsReturned || chunkCount >= MAX_PENDING_CHUNK_COUNT) {
             endLinger();
         } else if (appends.size() == 1) {
             flushTimer = context.schedule(
@@ -140,6 +147,7 @@ public final class StreamWriter {
         contents.clear();
         predecessorDistances.clear();
         batchSizeBytes = 0;
+        chunkCount = 0;
         stream.lastAppendEpochMillis = context.environment().getEventLoop().getEpochMillis();
         linger.recordFlush(context.getNanoTime());
         previousBatchStartSequence = flushed.getFirst().messageId().sequence();
