@@ -38,11 +38,6 @@ public enum Compression {
         };
     }
 
-    /** Whether the content of {@code source}, from {@code offset} on, is known to begin with base64 lines. */
-    public boolean startsWithBase64(byte[] source, int offset) {
-        return this == ZSTD && ZstdCodec.startsWithRun(source, offset);
-    }
-
     /** Decompresses {@code source} from {@code offset} to its end, which must yield {@code sizeBytes}. */
     public byte[] decompressBytes(byte[] source, int offset, int sizeBytes) throws IOException {
         return decompressPrefix(source, offset, sizeBytes, sizeBytes);

@@ -9,11 +9,6 @@ public interface DiskFile extends Closeable {
     /** Writes all remaining bytes of {@code source}. A power loss before {@link #sync} may drop or tear the write. */
     void write(long offset, ByteBuffer source) throws IOException;
 
-    /** Like {@link #write}, for bytes that are unlikely to be read soon and so need no space in the page cache. */
-    default void writeUncached(long offset, ByteBuffer source) throws IOException {
-        write(offset, source);
-    }
-
     /** Fills {@code target}, or reads to the end of the file, and returns the number of bytes read. */
     int read(long offset, ByteBuffer target) throws IOException;
 

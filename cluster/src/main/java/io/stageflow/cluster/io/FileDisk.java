@@ -12,7 +12,6 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.LongAdder;
@@ -45,7 +44,7 @@ public final class FileDisk implements Disk {
             syncDirectory("");
         }
         return new ChannelFile(
-                file,
+                this,
                 FileChannel.open(
                         file,
                         Set.of(StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE),
@@ -116,37 +115,7 @@ public final class FileDisk implements Disk {
         return PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(permissions));
     }
 
-    private final class ChannelFile implements DiskFile {
-        private final Path path;
-        private final FileChannel channel;
-        private Optional<DirectWriter> directWriter = Optional.empty();
-        private boolean hasTriedDirectWriter;
-
-        ChannelFile(Path path, FileChannel channel) {
-            this.path = path;
-            this.channel = channel;
-        }
-
-        @Override
-        public synchronized void writeUncached(long offset, ByteBuffer source) throws IOException {
-            if (!hasTriedDirectWriter && channel.isOpen()) {
-                hasTriedDirectWriter = true;
-                directWriter = DirectWriter.openFile(path);
-            }
-
-            int headBytes = Math.floorMod(-offset, DirectWriter.BLOCK_SIZE_BYTES);
-            int blockBytes = (source.remaining() - headBytes) & -DirectWriter.BLOCK_SIZE_BYTES;
-            if (directWriter.isEmpty() || blockBytes <= 0) {
-                write(offset, source);
-                return;
-            }
-
-            int start = source.position();
-            write(offset, source.slice(start, headBytes));
-            directWriter.get().writeBlocks(offset + headBytes, source.slice(start + headBytes, blockBytes));
-            write(offset + headBytes + blockBytes, source.position(start + headBytes + blockBytes));
-        }
-
+    private record ChannelFile(FileDisk disk, FileChannel channel) implements DiskFile {
         @Override
         public void write(long offset, ByteBuffer source) throws IOException {
             int startPosition = source.position();
@@ -179,16 +148,13 @@ public final class FileDisk implements Disk {
         public void sync() throws IOException {
             long startNanos = System.nanoTime();
             channel.force(false);
-            syncNanos.add(System.nanoTime() - startNanos);
-            syncCount.increment();
+            disk.syncNanos.add(System.nanoTime() - startNanos);
+            disk.syncCount.increment();
         }
 
         @Override
-        public synchronized void close() throws IOException {
-            try (var _ = directWriter.orElse(null)) {
-                directWriter = Optional.empty();
-                channel.close();
-            }
+        public void close() throws IOException {
+            channel.close();
         }
     }
 }

@@ -76,12 +76,6 @@ final class ZstdCodec {
                 : 0;
     }
 
-    /** Whether only the rest of a base64 line precedes the first run of the compressed {@code source}. */
-    static boolean startsWithRun(byte[] source, int offset) {
-        int textLength = measureLeadingText(source, offset);
-        return textLength > 0 && textLength < PROBE_INTERVAL_BYTES;
-    }
-
     /** Returns the text before the first run of {@code source}, whose content has {@code sizeBytes}. */
     byte[] decompressLeadingText(byte[] source, int offset, int sizeBytes) {
         int runsOffset = offset + (int) Zstd.findFrameCompressedSize(source, offset);

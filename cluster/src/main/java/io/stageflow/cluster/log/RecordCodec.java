@@ -73,20 +73,6 @@ public final class RecordCodec {
         return encodeRecord(messageId, new RecordContent(0, List.of(), null, chunks, prefix), Compression.NONE);
     }
 
-    /**
-     * Whether {@code record} continues an attachment, so that only a reader of the whole body needs it. The record need
-     * not be intact.
-     */
-    public static boolean continuesAttachment(byte[] record) {
-        try {
-            return COMPRESSIONS
-                    .get(decodeHeader(record).getCompression())
-                    .startsWithBase64(record, PREFIX_SIZE_BYTES + getHeaderSize(record));
-        } catch (IllegalStateException _) {
-            return false;
-        }
-    }
-
     public static boolean isIntact(MessageId messageId, byte[] record) {
         return record.length >= PREFIX_SIZE_BYTES
                 && ByteBuffer.wrap(record).getInt() == computeChecksum(messageId, record);

@@ -48,6 +48,9 @@ final class SegmentFiles {
     private static final int MAX_HEADER_SIZE_BYTES = 16 << 20;
     static final int SEGMENT_SIZE_BYTES = 128 << 20;
 
+    /** Only this many bytes at the end of a segment can have been written without a successful sync. */
+    private static final int MAX_UNSYNCED_BYTES = 4 << 20;
+
     private final Disk disk;
 
     /** By segment id: the size at the start of the process, or after the last write or detected truncation. */
@@ -62,7 +65,7 @@ final class SegmentFiles {
     private final AtomicLong truncatedSegmentId = new AtomicLong();
 
     private final Runnable damageListener;
-    private final SegmentBuffer buffer = new SegmentBuffer();
+    private ByteBuffer buffer = ByteBuffer.allocate(0);
     private @Nullable DiskFile activeFile;
     private long activeSegmentId;
     private int activeOffset;
@@ -95,7 +98,7 @@ final class SegmentFiles {
      */
     private static void rewriteTail(DiskFile file) throws IOException {
         long sizeBytes = file.getSizeBytes();
-        int tailSizeBytes = (int) Math.min(sizeBytes, SegmentBuffer.MAX_UNSYNCED_BYTES);
+        int tailSizeBytes = (int) Math.min(sizeBytes, MAX_UNSYNCED_BYTES);
         long offset = sizeBytes - tailSizeBytes;
         file.write(offset, ByteBuffer.wrap(readBytes(file, offset, tailSizeBytes)));
         file.sync();
@@ -117,10 +120,7 @@ final class SegmentFiles {
             activeOffset = 0;
             file = openSegment(++activeSegmentId << 32);
             knownSizes.put(activeSegmentId, 0L);
-            buffer.reserveBytes(PREFIX_SIZE_BYTES)
-                    .putInt(MAGIC)
-                    .putInt(FORMAT_VERSION)
-                    .putInt(~FORMAT_VERSION);
+            reserveBytes(PREFIX_SIZE_BYTES).putInt(MAGIC).putInt(FORMAT_VERSION).putInt(~FORMAT_VERSION);
         }
         try {
             long startPosition = activeSegmentId << 32 | activeOffset;
@@ -129,23 +129,29 @@ final class SegmentFiles {
                 int payloadSize = entry.records().stream()
                         .mapToInt(record -> record.length)
                         .sum();
-                int checksum = computeChecksum(startPosition + buffer.getSizeBytes(), payloadSize, header);
-                buffer.reserveBytes(PREFIX_SIZE_BYTES + header.length + payloadSize)
+                int checksum = computeChecksum(startPosition + buffer.position(), payloadSize, header);
+                reserveBytes(PREFIX_SIZE_BYTES + header.length + payloadSize)
                         .putInt(header.length)
                         .putInt(payloadSize)
                         .putInt(checksum)
                         .put(header);
-                visitor.visitEntry(entry.header(), startPosition + buffer.getSizeBytes());
-                entry.records().forEach(buffer::putRecord);
+                visitor.visitEntry(entry.header(), startPosition + buffer.position());
+                entry.records().forEach(buffer::put);
             }
-            buffer.writeDurably(file, activeOffset);
+            buffer.flip();
+            for (int offset = 0; offset < buffer.limit(); offset += MAX_UNSYNCED_BYTES) {
+                file.write(
+                        (long) activeOffset + offset,
+                        buffer.slice(offset, Math.min(MAX_UNSYNCED_BYTES, buffer.limit() - offset)));
+                file.sync();
+            }
             if (activeOffset == 0) {
                 disk.syncDirectory(DIRECTORY);
             }
-            activeOffset += buffer.getSizeBytes();
+            activeOffset += buffer.limit();
             knownSizes.put(activeSegmentId, (long) activeOffset);
             activeFile = activeOffset < SEGMENT_SIZE_BYTES ? file : null;
-            return startPosition + buffer.getSizeBytes();
+            return startPosition + buffer.limit();
         } finally {
             if (activeFile == null) {
                 file.close();
@@ -316,6 +322,13 @@ final class SegmentFiles {
             recordPosition += batch.getRecordSizes(index);
         }
         return true;
+    }
+
+    private ByteBuffer reserveBytes(int sizeBytes) {
+        if (buffer.remaining() < sizeBytes) {
+            buffer = ByteBuffer.allocate(2 * buffer.position() + sizeBytes).put(buffer.flip());
+        }
+        return buffer;
     }
 
     private static int computeChecksum(long position, int payloadSize, byte[] header) {
