@@ -14,6 +14,12 @@ public interface KeyedState extends KeyedView, KeyValueTransaction {
         return emitOutput(codec.encode(value), body);
     }
 
+    /**
+     * Lets the runtime free the output {@code sequence} of an earlier call for this key. A deferred stage that has not
+     * processed it may never get it. Has no effect on any other sequence.
+     */
+    default void deleteOutput(long sequence) {}
+
     /** The untyped part of {@link EmittingStage#emitItem}. */
     default void emitEncodedItem(String key, byte[] item) {
         throw new UnsupportedOperationException("this state belongs to no graph");

@@ -9,6 +9,7 @@ import io.stageflow.core.graph.KeyValueTransaction;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,30 @@ final class OutputTable {
         long lastSequence = PartitionLayout.readNumber(state, LAST_OUTPUT_KEY) + retractions.size();
         state.put(PartitionLayout.createOutputKey(lastSequence), encodeOutputs(retractions));
         PartitionLayout.writeNumber(state, LAST_OUTPUT_KEY, lastSequence);
+    }
+
+    /** Deletes the output {@code sequence} if it belongs to {@code key}. */
+    static void deleteOutput(KeyValueTransaction state, String key, long sequence) {
+        List<Map.Entry<byte[], byte[]>> entries = new ArrayList<>(1);
+        state.scan(
+                PartitionLayout.createOutputKey(sequence),
+                PartitionLayout.createOutputKey(sequence + StageTransaction.MAX_OUTPUTS_PER_ENTRY),
+                (entryKey, value) -> {
+                    entries.add(Map.entry(entryKey, value));
+                    return false;
+                });
+        for (Map.Entry<byte[], byte[]> entry : entries) {
+            List<StoredOutput> outputs = new ArrayList<>(decodeOutputs(entry.getValue()));
+            int index = outputs.size() - 1 - (int) (getLastSequence(entry.getKey()) - sequence);
+            if (index >= 0 && outputs.get(index).getKey().equals(key)) {
+                outputs.set(index, DELETED);
+                if (outputs.stream().allMatch(StoredOutput::getIsDeleted)) {
+                    state.delete(entry.getKey());
+                } else {
+                    state.put(entry.getKey(), encodeOutputs(outputs));
+                }
+            }
+        }
     }
 
     static long getLastSequence(byte[] entryKey) {

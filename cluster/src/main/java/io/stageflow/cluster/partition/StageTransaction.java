@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * share store entries.
  */
 final class StageTransaction {
-    private static final int MAX_OUTPUTS_PER_ENTRY = 64;
+    static final int MAX_OUTPUTS_PER_ENTRY = 64;
 
     final int partitionId;
     final GraphVersion version;
@@ -82,6 +82,15 @@ final class StageTransaction {
         }
     }
 
+    private void deleteStoredOutput(String key, long sequence) {
+        if (sequence > lastOutputSequence - outputs.getOutputsCount()) {
+            flushOutputs();
+        }
+        if (sequence >= 1 && sequence <= lastOutputSequence) {
+            OutputTable.deleteOutput(partition, key, sequence);
+        }
+    }
+
     /** Buffers the changes of one call. */
     final class KeyState extends PrefixedView implements KeyedState {
         final List<GraphItem> emittedItems = new ArrayList<>();
@@ -93,6 +102,7 @@ final class StageTransaction {
         private final OverlayTransaction writes;
         private final List<StoredOutput> newOutputs = new ArrayList<>(1);
         private final List<ByteString> releasedBodies = new ArrayList<>();
+        private final List<Long> deletedSequences = new ArrayList<>();
 
         KeyState(OverlayTransaction writes, String key, StageVersion stage) {
             super(writes, key, PartitionLayout.createStatePrefix(version, stage, key), stage::getNumber);
@@ -103,6 +113,7 @@ final class StageTransaction {
         /** Takes over the writes, outputs and releases. The caller passes on the emitted items and the result. */
         void commitChanges() {
             writes.copyWritesTo(partition);
+            deletedSequences.forEach(sequence -> deleteStoredOutput(getKey(), sequence));
             for (StoredOutput output : newOutputs) {
                 if (outputs.getOutputsCount() == MAX_OUTPUTS_PER_ENTRY) {
                     flushOutputs();
@@ -153,6 +164,11 @@ final class StageTransaction {
                     .setBodyReference(ByteString.copyFrom(body.encoded()))
                     .build());
             return lastOutputSequence + newOutputs.size();
+        }
+
+        @Override
+        public void deleteOutput(long sequence) {
+            deletedSequences.add(sequence);
         }
 
         @Override

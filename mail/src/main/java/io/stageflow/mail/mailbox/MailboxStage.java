@@ -311,7 +311,13 @@ public final class MailboxStage implements KeyedStage<Delivery> {
         } else if (additionalCount == 0) {
             state.delete(entryKey);
         } else {
-            state.emitOutput(IndexOutputs.encodeExpunged(message.getSequence()), getBodyReference(message));
+            byte[] retraction = IndexOutputs.encodeExpunged(message.getSequence());
+            if (state.getStageVersion() == 1) {
+                state.emitOutput(retraction, getBodyReference(message));
+            } else {
+                state.emitOutput(retraction, new BodyReference(new byte[0]));
+                state.deleteOutput(message.getSequence());
+            }
             state.releaseBody(getBodyReference(message));
         }
     }

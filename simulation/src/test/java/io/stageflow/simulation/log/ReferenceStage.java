@@ -7,12 +7,14 @@ import io.stageflow.core.graph.KeyedState;
 import io.stageflow.core.graph.KeyedView;
 import io.stageflow.simulation.SimulatedCluster;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 
 /**
- * A keyed stage that keeps, per key, the ids of its requests and their body references. A command releases a reference.
+ * A keyed stage that keeps, per key, the ids of its requests and their body references. A command releases a reference,
+ * or deletes the output whose sequence is its only byte.
  */
 final class ReferenceStage implements KeyedStage<Integer> {
     record Element(int requestId, BodyReference reference) {}
@@ -49,12 +51,16 @@ final class ReferenceStage implements KeyedStage<Integer> {
                         .putInt(body.encoded().length)
                         .put(body.encoded())
                         .array());
-        state.emitOutput(new byte[0], body);
+        state.emitOutput(("output-" + requestId).getBytes(StandardCharsets.UTF_8), body);
     }
 
     @Override
     public byte[] applyCommand(KeyedState state, byte[] command) {
-        state.releaseBody(new BodyReference(command));
+        if (command.length == 1) {
+            state.deleteOutput(command[0]);
+        } else {
+            state.releaseBody(new BodyReference(command));
+        }
         return new byte[0];
     }
 
