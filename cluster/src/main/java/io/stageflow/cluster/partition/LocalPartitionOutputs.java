@@ -46,18 +46,19 @@ public final class LocalPartitionOutputs implements PartitionOutputs {
                 - firstSequence;
         StoredOutput[] stored = new StoredOutput[(int) Math.max(0, count)];
         Arrays.fill(stored, OutputTable.DELETED);
-        state.scan(
-                PartitionLayout.createOutputKey(firstSequence), PartitionLayout.LAST_OUTPUT_KEY, (entryKey, value) -> {
-                    List<StoredOutput> entry = OutputTable.decodeOutputs(value);
-                    long index = OutputTable.getLastSequence(entryKey) - entry.size() + 1 - firstSequence;
-                    for (StoredOutput output : entry) {
-                        if (index >= 0 && index < stored.length) {
-                            stored[(int) index] = output;
-                        }
-                        index++;
-                    }
-                    return index < stored.length;
-                });
+        byte[] endKey =
+                PartitionLayout.createOutputKey(firstSequence + stored.length + StageTransaction.MAX_OUTPUTS_PER_ENTRY);
+        state.scan(PartitionLayout.createOutputKey(firstSequence), endKey, (entryKey, value) -> {
+            List<StoredOutput> entry = OutputTable.decodeOutputs(value);
+            long index = OutputTable.getLastSequence(entryKey) - entry.size() + 1 - firstSequence;
+            for (StoredOutput output : entry) {
+                if (index >= 0 && index < stored.length) {
+                    stored[(int) index] = output;
+                }
+                index++;
+            }
+            return index < stored.length;
+        });
         for (StoredOutput output : stored) {
             outputs.add(decodeOutput(firstSequence + outputs.size(), output, firstStageName));
         }

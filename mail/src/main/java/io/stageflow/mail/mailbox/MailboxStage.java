@@ -315,7 +315,7 @@ public final class MailboxStage implements KeyedStage<Delivery> {
             if (state.getStageVersion() == 1) {
                 state.emitOutput(retraction, getBodyReference(message));
             } else {
-                state.emitOutput(retraction, new BodyReference(new byte[0]));
+                state.emitOutput(retraction, BodyReference.EMPTY);
                 state.deleteOutput(message.getSequence());
             }
             state.releaseBody(getBodyReference(message));
