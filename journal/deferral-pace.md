@@ -74,14 +74,14 @@ These two were stopped before their second peak, so they have no verdict. The bu
 ## The cost of indexing
 
 A single-purpose benchmark gave 64-93 µs for analysis, 14-20 for sorting and 10-28 per copy, per legitimate message without attachments.
-That is at the [bound](cpu-per-message.md#legitimate-mail) of 139 µs. Term lookups were a quarter of it, and no scan more than 4%, so the Vector API
-was not tried. On a node the same analysis, with decompression, takes 180-200 µs; the likely cause is that other threads evict its tables.
+That is at the [bound](cpu-per-message.md#legitimate-mail) of 139 µs. Term lookups were a quarter of it, and no scan more than about 5%, so the Vector API
+was not tried. On a node the same analysis, with decompression, takes 180-200 µs. All its parts are slower alike; the cause was not isolated.
 Less inlining (`FreqInlineSize=100`) changed nothing. **The cost per message did not fall.**
 
 A range is now read in one step, so that more bodies share a request in a large cluster. Five nodes cannot show that gain.
+The search for retractions took 0.4-0.6% of an overloaded node, and now waits for up to 15 minutes.
 
 | Not built | Most that it could save |
 |---|---|
 | Pausing merges under overload | They run at nice 10, and none ran in the profiled minutes of overload |
-| Pausing the search for retractions | 0.4% of a node |
 | Omitting the file checksum before a merge, because pages have their own | 0.9% of a node during a drain |

@@ -1,6 +1,7 @@
 package io.stageflow.cluster.deferred;
 
 import io.stageflow.cluster.io.AttemptJournal;
+import io.stageflow.cluster.io.Mechanism;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.log.read.RecordPush;
 import io.stageflow.cluster.membership.Membership;
@@ -19,10 +20,16 @@ record DeferredContext(
         PartitionOutputs outputs,
         RecordPush recordPush,
         BooleanSupplier isDiskExhausted,
+        BooleanSupplier isOverloaded,
         AttemptJournal attempts,
         Graph.DeferredVertex vertex) {
     long getNanoTime() {
         return environment.getEventLoop().getNanoTime();
+    }
+
+    /** Whether the node refuses requests, so that work which can wait must. */
+    boolean mustDefer() {
+        return environment.isEnabled(Mechanism.DEFERRAL) && isOverloaded.getAsBoolean();
     }
 
     DeferredTarget createTarget(int partitionId, long lossGeneration) {

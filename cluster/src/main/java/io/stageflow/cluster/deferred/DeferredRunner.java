@@ -42,9 +42,9 @@ public final class DeferredRunner {
             List<Graph.DeferredVertex> vertices) {
         for (Graph.DeferredVertex vertex : vertices) {
             DeferredContext context = new DeferredContext(
-                    environment, rpc, membership, outputs, recordPush, isDiskExhausted, attempts, vertex);
+                    environment, rpc, membership, outputs, recordPush, isDiskExhausted, isOverloaded, attempts, vertex);
             long memoryBytes = MemoryShare.DEFERRED_STAGES.getBytes(environment) / vertices.size();
-            drivers.put(vertex.name(), new StageDriver(context, groups, bodyReader, isOverloaded, memoryBytes));
+            drivers.put(vertex.name(), new StageDriver(context, groups, bodyReader, memoryBytes));
         }
         rpc.registerHandler(
                 DeferredMethods.GET_COVERAGE,

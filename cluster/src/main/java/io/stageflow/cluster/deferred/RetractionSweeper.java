@@ -4,6 +4,7 @@ import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.partition.PartitionOutputs;
 import io.stageflow.cluster.proto.DeferredTarget;
+import io.stageflow.control.ControlSettings;
 import io.stageflow.core.graph.DeferredStore;
 import io.stageflow.core.graph.KeyedOutput;
 import io.stageflow.core.util.SequenceSet;
@@ -33,8 +34,10 @@ final class RetractionSweeper {
     private final ArrayDeque<Integer> remainingPartitionIds = new ArrayDeque<>();
 
     private final Map<DeferredTarget, SequenceSet> skippedOutputs = new HashMap<>();
+    private long overloadStartNanos;
 
     RetractionSweeper(DeferredContext context, LocalStore store) {
+        this.overloadStartNanos = context.getNanoTime();
         this.context = context;
         this.store = store;
     }
@@ -48,9 +51,16 @@ final class RetractionSweeper {
         }
     }
 
+    /** Retractions only free space, so an overload postpones them as long as it postpones outputs. */
     void scheduleNextRound() {
         context.environment().getEventLoop().schedule(PASS_INTERVAL.toNanos(), () -> {
-            remainingPartitionIds.addAll(store.listPartitionIds());
+            if (!context.mustDefer()) {
+                overloadStartNanos = context.getNanoTime();
+            }
+            if (!context.mustDefer()
+                    || context.getNanoTime() - overloadStartNanos > ControlSettings.PACED_DEFERRAL_NANOS) {
+                remainingPartitionIds.addAll(store.listPartitionIds());
+            }
             startNextPass();
         });
     }

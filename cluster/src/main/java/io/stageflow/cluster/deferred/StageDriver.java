@@ -1,6 +1,5 @@
 package io.stageflow.cluster.deferred;
 
-import io.stageflow.cluster.io.Mechanism;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.proto.CoverageRequest;
@@ -21,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /**
@@ -37,7 +35,6 @@ final class StageDriver implements DeferredClient {
     private final DeferredContext context;
     private final NodeEnvironment environment;
     private final RaftGroups groups;
-    private final BooleanSupplier isOverloaded;
     private final Map<Integer, OutputHistory> histories = new TreeMap<>();
     private final Map<Integer, RangeScheduler> schedulers = new TreeMap<>();
     private List<List<Integer>> holderOrders = List.of();
@@ -45,16 +42,11 @@ final class StageDriver implements DeferredClient {
     private long backlogAgeNanos;
     private double fillRatio;
 
-    StageDriver(
-            DeferredContext context,
-            RaftGroups groups,
-            BodyReader bodyReader,
-            BooleanSupplier isOverloaded,
-            long memoryBytes) {
+    StageDriver(DeferredContext context, RaftGroups groups, BodyReader bodyReader, long memoryBytes) {
+
         this.context = context;
         this.environment = context.environment();
         this.groups = groups;
-        this.isOverloaded = isOverloaded;
         this.store = new LocalStore(context, memoryBytes / 5);
         this.processor = new RangeProcessor(context, bodyReader, memoryBytes * 3 / 5);
         this.processors = new ProcessorTable(context);
@@ -190,7 +182,6 @@ final class StageDriver implements DeferredClient {
                 .removeIf(entry -> !groups.isLocalLeader(entry.getKey())
                         || !entry.getValue().coverage.isCurrent(holderOrders.get(entry.getKey())));
         long nowNanos = context.getNanoTime();
-        boolean mustDefer = environment.isEnabled(Mechanism.DEFERRAL) && isOverloaded.getAsBoolean();
         backlogAgeNanos = 0;
         for (int partitionId : partitionIds) {
             long lastSequence = context.outputs().getLastSequence(partitionId);
@@ -211,7 +202,7 @@ final class StageDriver implements DeferredClient {
                             history,
                             processors,
                             this::assignRanges));
-            scheduler.updateBacklog(lastSequence, mustDefer);
+            scheduler.updateBacklog(lastSequence, context.mustDefer());
             backlogAgeNanos = Math.max(backlogAgeNanos, scheduler.getBacklogAgeNanos());
         }
         fillRatio = schedulers.values().stream()

@@ -231,6 +231,19 @@ class DeferredRunnerTest {
         }
     }
 
+    @Test
+    void postponesRetractionsForFifteenMinutesOfOverload() {
+        DeferredFixture run = new DeferredFixture(1, /* keepsResults= */ true);
+        run.retractedSequences.put(101L, 1L);
+        run.emitOutputs(100, 1);
+        run.awaitTwoCopies(Duration.ofSeconds(4));
+        run.isOverloaded = true;
+        run.emitOutputs(10, 60);
+        assertThat(run.stores.values()).anyMatch(store -> store.resultSequences.contains(1));
+        run.simulation.advanceTime(Duration.ofMinutes(15));
+        assertThat(run.stores.values()).noneMatch(store -> store.resultSequences.contains(1));
+    }
+
     private static void injectFault(DeferredFixture run) {
         SimulatedMachine<DeferredRunner> machine =
                 run.cluster.getMachine(run.simulation.getRandom().nextInt(3));
