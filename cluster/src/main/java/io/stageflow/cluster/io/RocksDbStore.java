@@ -43,6 +43,9 @@ import org.slf4j.LoggerFactory;
 public final class RocksDbStore implements KeyValueStore, AutoCloseable {
     private static final int MEMTABLE_COUNT = 3;
     private static final long MAX_MEMTABLE_SIZE_BYTES = 64L << 20;
+    /** The Raft log and the message log force flushes, so level 0 is no larger with larger memtables. */
+    private static final long MAX_FILE_SIZE_BYTES = 24L << 20;
+
     /** A start verifies a store up to this size, in about a second. Damage in a larger one is found by a read. */
     private static final long MAX_VERIFIED_SIZE_BYTES = 1L << 30;
 
@@ -87,6 +90,7 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
     private RocksDbStore(Path directory, long memoryBytes, Duration erasurePeriod) throws RocksDBException {
         this.directory = directory;
         long memtableSizeBytes = Math.min(MAX_MEMTABLE_SIZE_BYTES, memoryBytes / 5);
+        long fileSizeBytes = Math.min(MAX_FILE_SIZE_BYTES, memtableSizeBytes);
         blockCache = new LRUCache(memoryBytes - MEMTABLE_COUNT * memtableSizeBytes, CACHE_SHARD_BITS, false, 0.5);
         options = new Options()
                 .setCreateIfMissing(true)
@@ -97,9 +101,9 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
                 // Writes never wait, so a slowdown would already be a stall.
                 .setLevel0SlowdownWritesTrigger(MAX_LEVEL_0_FILE_COUNT)
                 .setLevel0StopWritesTrigger(MAX_LEVEL_0_FILE_COUNT)
-                .setMaxBytesForLevelBase(4 * memtableSizeBytes)
+                .setMaxBytesForLevelBase(4 * fileSizeBytes)
                 .setMaxBytesForLevelMultiplier(4)
-                .setTargetFileSizeBase(memtableSizeBytes)
+                .setTargetFileSizeBase(fileSizeBytes)
                 // The first flush after this time compacts a deletion down to the value that it hides.
                 .setTtl(Math.max(1, erasurePeriod.toSeconds() / 3))
                 .setAllowConcurrentMemtableWrite(false)
