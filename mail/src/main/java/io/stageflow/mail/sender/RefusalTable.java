@@ -2,6 +2,7 @@ package io.stageflow.mail.sender;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongConsumer;
 
 /**
@@ -29,6 +30,9 @@ final class RefusalTable {
     private final int[] entries = new int[ENTRY_COUNT];
     private final LongArrayFIFOQueue unsharedKeys = new LongArrayFIFOQueue();
     private final LongArrayFIFOQueue unsharedSuspectedKeys = new LongArrayFIFOQueue();
+
+    @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads that fill the cache.
+    private int prefetchedBits;
 
     /** Returns the time since the first refusal of {@code key}, or 0 if none is known. */
     int getWaitSeconds(long key, long epochSecond) {
@@ -58,6 +62,19 @@ final class RefusalTable {
         }
     }
 
+    /** Records the {@code keyCount} refusals of a partner's gossip. */
+    void recordSharedRefusals(IntToLongFunction keys, int keyCount, boolean isSuspected, long epochSecond) {
+        // Each key misses the processor's cache. The misses overlap only in a loop in which no branch depends on them.
+        for (int index = 0; index < keyCount; index++) {
+            int bucketIndex = getBucketIndex(HashCommon.murmurHash3(keys.applyAsLong(index)));
+            prefetchedBits |= entries[bucketIndex] | entries[bucketIndex + BUCKET_SIZE - 1];
+        }
+
+        for (int index = 0; index < keyCount; index++) {
+            recordRefusal(keys.applyAsLong(index), isSuspected, /* isLocal= */ false, epochSecond);
+        }
+    }
+
     /** Removes the keys that partners have not seen, and passes them to {@code consumer}. */
     void takeUnsharedKeys(boolean isSuspected, LongConsumer consumer) {
         LongArrayFIFOQueue keys = isSuspected ? unsharedSuspectedKeys : unsharedKeys;
@@ -68,7 +85,7 @@ final class RefusalTable {
 
     /** Returns the index of the entry for {@code hash}, or else of the entry that it would replace. */
     private int findIndex(long hash, long epochSecond) {
-        int startIndex = (int) (hash >>> Integer.SIZE) & (ENTRY_COUNT - BUCKET_SIZE);
+        int startIndex = getBucketIndex(hash);
         int oldestIndex = startIndex;
         int oldestAge = -1;
         for (int index = startIndex; index < startIndex + BUCKET_SIZE; index++) {
@@ -83,6 +100,10 @@ final class RefusalTable {
             }
         }
         return oldestIndex;
+    }
+
+    private static int getBucketIndex(long hash) {
+        return (int) (hash >>> Integer.SIZE) & (ENTRY_COUNT - BUCKET_SIZE);
     }
 
     private static boolean isMatch(int entry, long hash, long epochSecond) {

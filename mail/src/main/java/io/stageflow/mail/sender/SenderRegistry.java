@@ -230,10 +230,9 @@ public final class SenderRegistry {
             long epochSecond = getEpochSecond();
             gossip.getAddressesList().forEach(history -> addresses.mergeHistory(history, epochSecond));
             gossip.getNetworksList().forEach(history -> networks.mergeHistory(history, epochSecond));
-            gossip.getRefusedKeysList()
-                    .forEach(key -> refusals.recordRefusal(key, false, /* isLocal= */ false, epochSecond));
-            gossip.getRefusedSuspectedKeysList()
-                    .forEach(key -> refusals.recordRefusal(key, true, /* isLocal= */ false, epochSecond));
+            refusals.recordSharedRefusals(gossip::getRefusedKeys, gossip.getRefusedKeysCount(), false, epochSecond);
+            refusals.recordSharedRefusals(
+                    gossip::getRefusedSuspectedKeys, gossip.getRefusedSuspectedKeysCount(), true, epochSecond);
             rules.mergeRules(gossip.getRulesList());
         }
     }
