@@ -85,7 +85,6 @@ public final class LogReplica {
         CompletableFuture<Void> streamStored = stream == null
                 ? CompletableFuture.completedFuture(null)
                 : context.streams().persistIdentity(stream);
-        context.store().recordWriter(location.messageId().streamId().nodeId());
         return context.store().appendBatch(request.getBatch(), records).thenCombine(streamStored, (_, _) -> {
             List<Integer> nodeIds = location.listNodeIds(context.getMap());
             if (!nodeIds.contains(context.getNodeId())) {

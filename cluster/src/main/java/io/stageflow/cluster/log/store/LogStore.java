@@ -11,9 +11,7 @@ import io.stageflow.cluster.log.proto.ReleaseEntry;
 import io.stageflow.cluster.log.proto.ReleaseList;
 import io.stageflow.cluster.log.proto.SegmentEntry;
 import io.stageflow.cluster.log.proto.StreamState;
-import io.stageflow.control.batch.GroupCommitPolicy;
 import io.stageflow.core.graph.UnavailableException;
-import io.stageflow.core.scheduler.EventLoop;
 import io.stageflow.core.scheduler.Priority;
 import io.stageflow.core.scheduler.TaskExecutor;
 import java.io.IOException;
@@ -28,7 +26,6 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -70,7 +67,6 @@ public final class LogStore {
     public final TaskExecutor readExecutor;
     public final SegmentInspector inspector;
     public final StoredBlocks storedBlocks;
-    private final GroupCommitPolicy groupCommit = new GroupCommitPolicy();
     private final ArrayDeque<PendingEntry> pendingEntries = new ArrayDeque<>();
     private Consumer<BatchHeader> corruptionListener = _ -> {};
     private final SegmentReader reader;
@@ -84,7 +80,6 @@ public final class LogStore {
     private long writtenBytesAtFlush;
     private long syncCount;
     private boolean isCommitting;
-    private EventLoop.@Nullable Timer lingerTimer;
     private long freeBytes = Long.MAX_VALUE;
     private int remainingFailureChecks;
 
@@ -159,11 +154,6 @@ public final class LogStore {
 
     public boolean isDiskExhausted() {
         return !reserve.allowsDeferredWrites(freeBytes);
-    }
-
-    /** Precedes the {@link #appendBatch} of a batch that {@code writerId} has just flushed. */
-    void recordWriter(int writerId) {
-        groupCommit.recordBatch(writerId, environment.getEventLoop().getEpochMillis());
     }
 
     /** Completes when the batch and all earlier entries are durable and indexed. */
@@ -310,30 +300,14 @@ public final class LogStore {
         pendingEntries.add(pending);
         lastEntryDurable = pending.durable();
         pendingBytes += pending.sizeBytes();
-        scheduleCommit();
+        if (!isCommitting) {
+            isCommitting = true;
+            environment.getEventLoop().execute(this::commitEntries);
+        }
         return pending.durable();
     }
 
-    private void scheduleCommit() {
-        long delayNanos = groupCommit.getDelayNanos();
-        if (lingerTimer != null && delayNanos == 0) {
-            lingerTimer.cancel();
-            lingerTimer = null;
-        } else if (isCommitting) {
-            return;
-        }
-
-        isCommitting = true;
-        if (delayNanos == 0) {
-            environment.getEventLoop().execute(this::commitEntries);
-        } else {
-            lingerTimer = environment.getEventLoop().schedule(delayNanos, this::commitEntries);
-        }
-    }
-
     private void commitEntries() {
-        lingerTimer = null;
-        groupCommit.recordWrite();
         isCommitting = !pendingEntries.isEmpty();
         if (!isCommitting) {
             return;
