@@ -24,7 +24,10 @@ import java.util.concurrent.atomic.AtomicBoolean;
  */
 final class Deliveries {
     /** One delivery in this many writes a checkpoint, so over 2,000 follow the last one with probability 2^-45. */
-    private static final int MEAN_CHECKPOINT_INTERVAL = 64;
+    static final int CHECKPOINT_INTERVAL = 64;
+
+    /** Sessions write most checkpoints of INBOX, and each one that a delivery writes reads a cold mailbox. */
+    private static final int INBOX_CHECKPOINT_INTERVAL = 4 * CHECKPOINT_INTERVAL;
 
     private Deliveries() {}
 
@@ -37,13 +40,13 @@ final class Deliveries {
         state.put(
                 MailboxLayout.DELIVERY.createKey(folder.getFolderId(), message.getSequence()),
                 message.setReplayCount(state.getReplayCount()).build().toByteArray());
-        if (isCheckpoint(message)) {
+        if (isCheckpoint(message, folder.equals(Folders.INBOX) ? INBOX_CHECKPOINT_INTERVAL : CHECKPOINT_INTERVAL)) {
             countDeliveries(state, folder.getFolderId());
         }
     }
 
-    static boolean isCheckpoint(StoredMessageOrBuilder message) {
-        return HashCommon.murmurHash3(message.getSequence()) % MEAN_CHECKPOINT_INTERVAL == 0;
+    static boolean isCheckpoint(StoredMessageOrBuilder message, int meanInterval) {
+        return HashCommon.murmurHash3(message.getSequence()) % meanInterval == 0;
     }
 
     /** Makes the stored state of a folder include all its deliveries. */

@@ -28,7 +28,7 @@ final class PendingDeliveries {
                 .setReplayCount(state.getReplayCount())
                 .build();
         state.put(MailboxLayout.PENDING.createKey(0, message.getSequence()), delivery.toByteArray());
-        if (Deliveries.isCheckpoint(message)) {
+        if (Deliveries.isCheckpoint(message, Deliveries.CHECKPOINT_INTERVAL)) {
             applyDeliveries(state);
         }
     }
