@@ -34,6 +34,7 @@ time; [the manual](../README.md#documentation) describes the present product.
 - [Fitting MicroRaft into one event loop and one log](raft-integration.md)
 - [Node identity and cluster creation](node-identity.md)
 - [Changing the cluster map](map-changes.md)
+- [Splitting partitions, and format versions](partition-splits.md)
 - [Replay after a partition has lost two members](partition-replay.md)
 - [The transport between nodes](transport.md)
 - [Deliveries in a large cluster](delivery-relay.md)

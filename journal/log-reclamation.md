@@ -56,3 +56,26 @@ repaired release.
 The reserve was only a threshold of free space. When another process filled all disks for 15 s, accepted mail waited 17 s
 because the Raft logs were not writable. A file now holds part of it, and is freed in two halves, since a process that is
 still writing takes the first. Preallocating the Raft segments would not have covered RocksDB's flush.
+
+## Copies that a crash leaves
+
+A writer kept its pending discards in memory, and releases went to one location. After a crash, an expunged message could
+therefore stay on disk for ever.
+
+| Option | Verdict |
+|---|---|
+| Durable discards | A write per hedge, and no help for takeovers or for keys that refer to different locations |
+| Send every release to all nodes | 300 requests per expunge |
+| A periodic sweep of the batch headers that merges the releases of all locations | Chosen. A key releases a request once, wherever its copy is, so the union is exact. It adds nothing to the append path |
+
+**Wrong guess:** that a record outside the checkpoint of a closed stream is unreferenced. A takeover can deliver it from a
+holder that the sealing did not ask, and die before it publishes that. Only the partition knows, and it had deleted its applied
+sequences at the floor. It now keeps them, one small entry per stream, and decides in one operation that also raises the floor.
+Floors of 0.1.0 still delete, so such records from that time stay.
+
+Chunks of an interrupted upload are in no header. An upload can also outlive its stream, so only streams of ended processes are
+searched, once. Records are read only while some chunk is unlisted, and an unreadable one keeps all earlier chunks.
+
+Both tests of `CopySweepTest` fail without the sweep. The simulation now searches the log files for bodies that every key has
+released or none has applied. That check first failed 14 of 1,000 seeds. In the one that was traced, a wall clock had been set
+back, which stopped the erasure passes. With that fixed, all of them passed.

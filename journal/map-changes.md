@@ -42,6 +42,8 @@ The split waits until nodes have under two slots, because it triples the slots a
 nodes to 300 unplanned stays within 5% of the minimum of 540 moves. Partitions still bound how evenly mailbox and index
 work spread: at ten times the size, 360 replicas are on 300 nodes.
 
+[Partition splits](partition-splits.md) have since replaced the split of copysets.
+
 ## Slow and full nodes
 
 The first version put such a node in the draining state. Five of 300 simulated seeds then failed "every node accepts

@@ -52,12 +52,10 @@ nodes, in messages/s; the two values of a pair are from one machine:
 | 204 | 2,141 : 2,454; 1,830 : 1,922; 1,925 : 2,641; 426 : 1,927 | 4.7% |
 
 The runs with 465 and 426 were the last two on one machine, and their cause is not known. Even without them 204 partitions lost
-every pair, so the default stays. Splitting a partition would avoid the choice, but must divide its output sequences, index
-coverage and applied sequences. It is not built.
+every pair, so the default stays. [Splitting partitions](partition-splits.md) later removed the choice.
 
 ## Rolling upgrade
 
 The handshake accepts overlapping ranges of versions. Five nodes under the history check were restarted one by one into a build that
 differed only in announcing versions 5 to 6, with backups running and an erasure period of 20 s. The first three restarts fell within the load.
-The check passed with 87,522 accepted messages. Only the keyed stage's version waits for all members; nothing gates a new
-segment or WAL format yet.
+The check passed with 87,522 accepted messages. [Format versions](partition-splits.md#format-versions) came later.

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The results of a {@link DeferredStage} on one node, with their coverage: the output sequences whose results it holds.
  *
+ * <p>While a partition splits, two partitions have results for the same key and sequence, and each removes only its
+ * own.
+ *
  * <p>The content is recomputable, so a crash may lose anything after the last {@link #commit}, provided that results
  * and coverage are lost together. {@link #runQuery} and {@link #commit} may run concurrently with any method; the
  * runtime calls the other methods one at a time.

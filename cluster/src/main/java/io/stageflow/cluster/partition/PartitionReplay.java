@@ -6,8 +6,11 @@ import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.keyed.proto.BatchOutcome;
 import io.stageflow.cluster.keyed.proto.BatchOutcomes;
+import io.stageflow.cluster.keyed.proto.CommandResult;
 import io.stageflow.cluster.keyed.proto.DeliveryBatch;
 import io.stageflow.cluster.keyed.proto.DeliveryRecord;
+import io.stageflow.cluster.keyed.proto.KeyList;
+import io.stageflow.cluster.keyed.proto.KeyedQuery;
 import io.stageflow.cluster.keyed.proto.MergedBatches;
 import io.stageflow.cluster.keyed.proto.PartitionOperation;
 import io.stageflow.cluster.keyed.proto.ReplayEnd;
@@ -156,6 +159,26 @@ public final class PartitionReplay {
             return getReplayId(partitionId) != replayId || countLostNodes() != lostNodeCount;
         }
 
+        /** A parent that has lost its handover must not serve the keys of a complete child again. */
+        private CompletableFuture<Void> requireIncompleteChild() {
+            Partitioning partitioning = membership.getMap().partitioning();
+            int childId = partitionId + partitioning.getRangeCount(partitionId);
+            if (!partitioning.pendingIds().contains(childId)) {
+                return CompletableFuture.completedFuture(null);
+            }
+            KeyedQuery query = KeyedQuery.newBuilder()
+                    .setKeysAfter(KeyList.getDefaultInstance())
+                    .setRangeCount(0)
+                    .build();
+            return groups.runQuery(childId, query.toByteArray(), REQUEST_TIMEOUT)
+                    .thenAccept(result -> {
+                        if (Codec.decodeTrusted(CommandResult::parseFrom, result)
+                                .getIsMisrouted()) {
+                            throw new UnavailableException("awaiting the activation of partitionId=" + childId);
+                        }
+                    });
+        }
+
         private CompletableFuture<Void> listStreamsOnce() {
             return isListed
                     ? CompletableFuture.completedFuture(null)
@@ -168,7 +191,8 @@ public final class PartitionReplay {
         void run() {
             Futures.handleResult(
                     environment,
-                    listStreamsOnce()
+                    requireIncompleteChild()
+                            .thenCompose(_ -> listStreamsOnce())
                             .thenCompose(_ -> inventory.locateStreams(remainingStreams))
                             .thenCompose(_ -> replayStreams(List.copyOf(remainingStreams)))
                             .thenCompose(_ -> replicateOperation(PartitionOperation.newBuilder()

@@ -23,7 +23,7 @@ final class Deletions {
     private long sizeBytes;
 
     void addPartition(int partitionId) {
-        partitionQueries.add(new TermQuery(new Term(IndexSchema.KEYS, IndexSchema.createPartitionTerm(partitionId))));
+        partitionQueries.add(createPartitionQuery(partitionId));
     }
 
     void addRetraction(int partitionId, DeferredStore.Retraction retraction) {
@@ -37,10 +37,10 @@ final class Deletions {
         return sizeBytes;
     }
 
-    /** Returns queries that match the deleted documents. A sequence is unique among the mailboxes of one partition. */
+    /** Returns queries that match the deleted documents. During a split, two partitions have the same outputs. */
     List<Query> createQueries() {
         List<Query> queries = new ArrayList<>(partitionQueries);
-        for (List<DeferredStore.Retraction> retractions : retractionsByPartition.values()) {
+        retractionsByPartition.forEach((partitionId, retractions) -> {
             List<BytesRef> mailboxes = retractions.stream()
                     .map(DeferredStore.Retraction::key)
                     .distinct()
@@ -50,12 +50,17 @@ final class Deletions {
                     .mapToLong(DeferredStore.Retraction::sequence)
                     .toArray();
             queries.add(new BooleanQuery.Builder()
+                    .add(createPartitionQuery(partitionId), BooleanClause.Occur.FILTER)
                     .add(new TermInSetQuery(IndexSchema.KEYS, mailboxes), BooleanClause.Occur.FILTER)
                     .add(
                             NumericDocValuesField.newSlowSetQuery(IndexSchema.SEQUENCE, sequences),
                             BooleanClause.Occur.FILTER)
                     .build());
-        }
+        });
         return queries;
+    }
+
+    private static Query createPartitionQuery(int partitionId) {
+        return new TermQuery(new Term(IndexSchema.KEYS, IndexSchema.createPartitionTerm(partitionId)));
     }
 }

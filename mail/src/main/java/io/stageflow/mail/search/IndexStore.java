@@ -187,7 +187,8 @@ final class IndexStore implements DeferredStore {
             readers = committed.acquireReaders();
         }
         try {
-            MailboxQuery query = new MailboxQuery(key, indexQuery, /* listsMessages= */ hasEarlyResults, hits);
+            MailboxQuery query =
+                    new MailboxQuery(partitionId, key, indexQuery, /* listsMessages= */ hasEarlyResults, hits);
             for (LeafReaderContext leaf : readers.listLeaves()) {
                 query.searchSegment(leaf.reader(), answerCache);
             }

@@ -114,7 +114,8 @@ public final class IndexedMailSearch implements MailSearch {
             if (indexer == null) {
                 indexer = new EarlyIndexer(reader, partition.partitionId(), mailbox, (sequences, results) -> {
                     index.storeEarlyResults(partition, sequences, results);
-                    MailboxQuery rangeQuery = new MailboxQuery(mailbox, query, /* listsMessages= */ false, hits);
+                    MailboxQuery rangeQuery =
+                            new MailboxQuery(partition.partitionId(), mailbox, query, /* listsMessages= */ false, hits);
                     for (DeferredStore.Result result : results) {
                         rangeQuery.searchRange(new RangeReader(result.value(), new SequenceSet()));
                     }

@@ -16,6 +16,7 @@ final class MailboxQuery {
     /** Several cores share the documents of a segment if each gets at least this many. */
     private static final int MIN_SLICE_LENGTH = 32_768;
 
+    private final int partitionId;
     private final BytesRef mailboxTerm;
     private final IndexQuery query;
     private final List<CompiledCondition> conditions;
@@ -23,7 +24,8 @@ final class MailboxQuery {
     private final boolean listsMessages;
 
     /** The results go to {@code hits}. With {@code listsMessages}, so do the sequences of all searched messages. */
-    MailboxQuery(String mailbox, IndexQuery query, boolean listsMessages, QueryHits hits) {
+    MailboxQuery(int partitionId, String mailbox, IndexQuery query, boolean listsMessages, QueryHits hits) {
+        this.partitionId = partitionId;
         this.mailboxTerm = IndexSchema.createMailboxTerm(mailbox);
         this.query = query;
         this.conditions = query.getConditionsList().stream()
@@ -38,7 +40,8 @@ final class MailboxQuery {
     }
 
     void searchSegment(LeafReader segment, SegmentAnswerCache cache) throws IOException {
-        var key = new SegmentAnswerCache.Key(segment.getCoreCacheHelper().getKey(), mailboxTerm, query, listsMessages);
+        var key = new SegmentAnswerCache.Key(
+                segment.getCoreCacheHelper().getKey(), partitionId, mailboxTerm, query, listsMessages);
         IndexAnswer answer = cache.answers.getIfPresent(key);
         if (answer == null) {
             int[] documents = MailboxSegment.listDocuments(segment, mailboxTerm);
@@ -73,7 +76,12 @@ final class MailboxQuery {
     }
 
     private void searchSlice(MailboxSegment slice, QueryHits target) throws IOException {
-        FixedBitSet messages = slice.selectAll();
+        // During a split, another partition has documents of the mailbox, whose sequences a replay may have reassigned.
+        FixedBitSet messages = slice.filterByTerm(
+                slice.selectAll(),
+                List.of(IndexSchema.KEYS),
+                IndexSchema.createPartitionTerm(partitionId),
+                /* isPrefix= */ false);
         if (listsMessages) {
             slice.collectSequences(messages, target.indexedSequences());
         }

@@ -19,7 +19,12 @@ final class SegmentAnswerCache {
 
     private static final int ENTRY_OVERHEAD_BYTES = 512;
 
-    record Key(IndexReader.CacheKey segment, BytesRef mailboxTerm, IndexQuery query, boolean listsMessages) {}
+    record Key(
+            IndexReader.CacheKey segment,
+            int partitionId,
+            BytesRef mailboxTerm,
+            IndexQuery query,
+            boolean listsMessages) {}
 
     final Cache<Key, IndexAnswer> answers;
 

@@ -278,6 +278,28 @@ class IndexStoreTest {
     }
 
     @Test
+    void keepsTheResultOfAChildWhenItsParentRetractsTheSameOutput() throws IOException {
+        KeyedOutput output = SearchFixture.createOutput(1, "user12", "\r\ninvoice".getBytes(UTF_8));
+        try (DeferredStore store = openStore()) {
+            for (int partitionId : List.of(0, 12)) {
+                DeferredBatch batch = new IndexStage(directory, 0).startBatch(partitionId);
+                batch.addOutput(output, Body.wrap(output.body().encoded()));
+                store.addResults(partitionId, new SequenceSet.Range(1, 2), batch.finishBatch());
+            }
+
+            store.removeResults(0, List.of(new DeferredStore.Retraction(1, "user12")));
+            store.commit();
+
+            assertThat(decodeSequences(findHits(store, 12).getMatches())).containsExactly(1L);
+            assertThat(decodeSequences(IndexAnswer.parseFrom(
+                                    store.runQuery(0, "user12", QUERY).value())
+                            .getHits(0)
+                            .getMatches()))
+                    .isEmpty();
+        }
+    }
+
+    @Test
     void namesAFallbackAsACandidate() throws IOException {
         try (DeferredStore store = openStore()) {
             DeferredBatch batch = new IndexStage(directory, 0).startBatch(0);

@@ -29,6 +29,7 @@ class CopySweepTest {
             cluster.machines.getMachine(nodeId).setDiskStalled(true);
             cluster.sendRequests(nodeId, List.of("a"), 1, 1000);
             cluster.machines.getMachine(nodeId).setDiskStalled(false);
+            cluster.awaitElements("a", nodeId + 1);
             restartMachine(cluster.machines.getMachine(nodeId));
         }
         List<Element> elements = cluster.awaitElements("a", 3);

@@ -1,0 +1,57 @@
+# Splitting partitions, and format versions
+
+## Problem
+
+Three nodes get 12 partitions, so at most 36 nodes could ever hold mailboxes. Creating 204 partitions
+[lowered a small cluster's peak](stored-mail-growth.md#more-partitions-by-default) in every pair of runs, and does nothing for
+existing clusters.
+
+## Options
+
+Only the last was built. The others were rejected on paper.
+
+| Option | Why not |
+|---|---|
+| Many small shards per Raft group | Deduplication and outputs per shard cost what many partitions cost |
+| Each replica forks its state at one log position | The keys are unavailable while gigabytes are copied, and the fork interacts with WAL replay, state transfer and recovery probes |
+| Stop the keys, copy them, start them | The same outage |
+| Move one key at a time | Deduplication is per message and partition, so each key would need its own applied sequences |
+| **The child is an ordinary new group that copies from its parent through queries and operations** | Chosen. Consensus does not change, and all progress is replicated state |
+
+The change log is a table that sorts after the copied ones, so the child's whole progress is one key, and no snapshot is needed.
+The child keeps the parent's output sequences, with gaps, because mailboxes store them. Its index is built from the bodies
+before the handover, since splitting Lucene segments would need a new method of every deferred store.
+
+Pending outbox items were the difficult part. Waiting for them to drain deadlocks if one is for a moving key. Both halves now
+send them under the parent's id, which the targets already deduplicate for a former leader.
+
+## What failed
+
+The longest delivery while 4 simulated nodes grow to 40 (`RebalancingTest`, limit 2 s). One seed; each row includes those above it.
+
+| Change | ms |
+|---|---|
+| The map leader learns of complete children by its health poll | 3,599 |
+| The child's leader asks at once, and the new map is announced to all nodes | 2,096 |
+| Divided queues skip the linger, and the split is polled every 200 ms instead of 500 | 2,262 |
+| Every map is announced while children are pending | 2,526 |
+| Leader hints outside the copyset are dropped, and a failed hop's hint is kept | 1,350 |
+
+The last two maxima were not at a handover. Each stale hint on the path of a delivery costs a round of 600 ms. The fourth change
+instead cut the three doublings from 40 s to 23 s: a new group waits until all nodes report one epoch, and slot moves kept raising it.
+
+- **The cleanup waited for the parent's deferred stages**, so that no release overtook a moved output. That took a 60 s commit
+  per doubling, and seed 437 timed out. The handover now moves the releases too.
+- **The first run on real processes missed 40,679 search hits**, after 3,000 seeds had passed. Lucene deletions named a mailbox and a
+  sequence but no partition, so the parent's cleanup also deleted the child's documents on the same node. The simulation's store is
+  a map per partition, and could not show that.
+
+Queries now name the partition too. Otherwise a pending child's documents would give false hits after its parent has lost
+outputs with two members. That adds one term filter to each search; its cost was not measured.
+
+## Format versions
+
+A handshake with ranges of wire versions lets two releases talk, but says nothing about what a third node, or the same node after a
+downgrade, can read. The map therefore has one number, which its leader raises to the minimum that all nodes report. A command that
+finalizes an upgrade would keep a downgrade possible for longer, but would be one more step to forget, and the keyed stage's version
+already switches by itself.
