@@ -64,12 +64,23 @@ Wrong guesses:
 
 ## Runs
 
-| Build | Scenario | First peak | Goodput by minute | Index complete after |
+| Build | Scenario | Peak before; after | Goodput by minute | Index complete after |
 |---|---|---|---|---|
 | a9e19d2 | `bad-day` | About 970 | 693, 802, 707, 792, 1,015, 951, 839, 783, 725, 640 | Over 275 s |
-| b3dcfe2: the pace, a cap of 90 s, members only | `bad-day` | 782 | 695, 729, 742, 703, 740, 847, 811, 840, 850, 958 | 175 s |
+| 8982dae: the pace, on members only | `bad-day` | 782 | 695, 729, 742, 703, 740, 847, 811, 840, 850, 958 | 175 s, with the wrong age |
+| 56c9468: also on partners | `bad-day` | 814; 1,149 | 794, 689, 644, 705, 705, 825, 779, 815, 714, 717 | 150 s |
+| Shortly before 9091e3e: the same | `storm` | 1,043; 1,228 | 1,563, 1,349, 1,229, 1,282, 1,431, 1,415, 1,394, 1,555, 1,742, 1,646 | 169 s |
+| | `surge`, in the same run | | 1,233, 1,239, 1,337, 1,205, 1,243, 1,078, 1,206, 1,286, 1,092, 1,195 | 175 s |
 
-These two were stopped before their second peak, so they have no verdict. The builds also differ in other changes.
+**None of these is a valid run.** The first two were stopped before their second peak, and the others' peaks differ by more than 10%. The new builds
+still had the cap of 90 s, and differ in other changes too. The shorter drains come mostly from smaller backlogs: 456,000, 281,000 and 250,000
+deliveries in the three bad days. No run lasted until the cap, where goodput should still be about 70% of peak.
+
+The gain of partners by itself is known only from `DeferredRunnerTest`: with members at a third of the speed of two partners, a backlog drains in
+under 9 s, where the members alone would need 20.
+
+`defersUnderOverloadUpToTheCap` was changed for the new design: it reaches the cap after 15 minutes, and allows the cap's 75 s for the larger backlog of its
+single partition, instead of 30 s.
 
 ## The cost of indexing
 
