@@ -56,7 +56,7 @@ final class OverloadScenarios {
     }
 
     /** Observes the ordinary load that follows an overload, until all mail of the overload is indexed. */
-    static void observeRecovery(BenchRun run, LoadGenerator generator) throws IOException, InterruptedException {
+    static Phase observeRecovery(BenchRun run, LoadGenerator generator) throws IOException, InterruptedException {
         List<Phase> steps = new ArrayList<>(List.of(run.observePhase("recovery", NORMAL_DURATION, generator)));
         Phase recovery = steps.getFirst();
         while (hasOlderBacklog(recovery) && recovery.getTotal().seconds() < MAX_INDEXING_DURATION.toSeconds() - 1) {
@@ -67,6 +67,7 @@ final class OverloadScenarios {
                 run.reportPhase(recovery).name() + ".seconds",
                 recovery.getTotal().seconds());
         run.requireThat(!hasOlderBacklog(recovery), "Indexing is incomplete 5 minutes after the overload");
+        return recovery;
     }
 
     private static boolean hasOlderBacklog(Phase phase) {

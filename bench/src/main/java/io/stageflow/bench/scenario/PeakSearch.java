@@ -5,7 +5,6 @@ import io.stageflow.bench.load.LoadStatistics.Counter;
 import io.stageflow.bench.load.LoadStatistics.Interval;
 import io.stageflow.bench.load.Traffic;
 import io.stageflow.bench.mix.InboundMix;
-import io.stageflow.bench.mix.Recipients;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,12 +27,8 @@ final class PeakSearch {
     private static final int WARM_UP_BURST_INTERVAL_SECONDS = 10;
     private static final double WARM_UP_BURST_FACTOR = 6;
 
-    /**
-     * One peak.
-     *
-     * @param indexSecondsPerByte the CPU time of draining the index backlog, per delivery and byte of mean message size
-     */
-    record Measurement(double messagesPerSecond, double cpuSecondsPerMessage, double indexSecondsPerByte) {}
+    /** One peak. */
+    record Measurement(double messagesPerSecond, double cpuSecondsPerMessage) {}
 
     private PeakSearch() {}
 
@@ -70,13 +65,7 @@ final class PeakSearch {
         run.addFigure(name + ".compiler_share_of_cpu", used.getCompilerShare());
         run.addFigure(name + ".disk_bytes_per_message_byte", used.writtenBytes() / acceptedBytes);
         run.addFigure(name + ".network_bytes_per_message_byte", used.sentBytes() / acceptedBytes);
-        // Indexing is a part of a message's cost, which bounds the error of a drain that had little to do.
-        double indexSeconds =
-                Math.min(drainCpuSeconds / end.indexBacklog(), cpuSecondsPerMessage / Recipients.MEAN_COUNT);
-        return new Measurement(
-                usedCoreCount / cpuSecondsPerMessage,
-                cpuSecondsPerMessage,
-                indexSeconds / phase.getTotal().getRatio(Counter.ACCEPTED_BYTES, Counter.ACCEPTED));
+        return new Measurement(usedCoreCount / cpuSecondsPerMessage, cpuSecondsPerMessage);
     }
 
     /**

@@ -5,6 +5,7 @@ import io.stageflow.bench.cluster.NodeFaults;
 import io.stageflow.bench.load.LoadGenerator;
 import io.stageflow.bench.load.LoadStatistics;
 import io.stageflow.bench.load.LoadStatistics.Counter;
+import io.stageflow.bench.report.TimelinePoint;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -58,6 +59,7 @@ final class SlowNodeScenarios {
                 selectSlowNodes(run, run.listNodeIds().size() < MIN_NODE_COUNT_FOR_SLOW_PAIR ? 1 : 2);
         PeakSearch.Measurement peak = PeakScenario.measureFirstPeak(run);
         Phase phase;
+        Phase recovery;
         try (LoadGenerator generator = run.startLoad(run.traffic, peak.messagesPerSecond() / 2)) {
             run.observePhase("before", RECOVERY_DURATION, generator);
             generator.setRate(peak.messagesPerSecond() * run.options.overloadFactor);
@@ -67,21 +69,29 @@ final class SlowNodeScenarios {
                     PhaseReport.GoodputRule.forOverload(
                             reportOwnShare(run, "bad_day", slowNodeIds, getSlowSpeed(run))));
             generator.setRate(peak.messagesPerSecond() / 2);
-            OverloadScenarios.observeRecovery(run, generator);
+            recovery = OverloadScenarios.observeRecovery(run, generator);
         }
-        run.finalMeasurements.add(() -> reportGoodputPerCore(run, phase, peak));
+        run.finalMeasurements.add(() -> reportGoodputPerCore(run, phase, computeDrainSecondsPerItem(recovery, peak)));
+    }
+
+    /** Attributes to the index backlog all CPU time of {@code recovery} beyond what its new mail would cost at peak. */
+    private static double computeDrainSecondsPerItem(Phase recovery, PeakSearch.Measurement peak) {
+        double drainCores =
+                recovery.computeMean(TimelinePoint::nodeCores) - recovery.getGoodput() * peak.cpuSecondsPerMessage();
+        return Math.max(0, drainCores) * recovery.getTotal().seconds() / Math.max(1, -computeBacklogGrowth(recovery));
+    }
+
+    private static double computeBacklogGrowth(Phase phase) {
+        return phase.points().getLast().indexBacklog()
+                - phase.points().getFirst().indexBacklog();
     }
 
     /** Charges the index backlog and the postponed mailbox writes at the CPU cost of completing them. */
-    private static void reportGoodputPerCore(BenchRun run, Phase phase, PeakSearch.Measurement peak)
+    private static void reportGoodputPerCore(BenchRun run, Phase phase, double drainSecondsPerItem)
             throws IOException, InterruptedException {
         LoadStatistics.Interval total = phase.getTotal();
         double messageCount = phase.getGoodput() * total.seconds();
-        double backlogGrowth = phase.points().getLast().indexBacklog()
-                - phase.points().getFirst().indexBacklog();
-        double postponedSeconds = Math.max(0, backlogGrowth)
-                        * peak.indexSecondsPerByte()
-                        * total.getRatio(Counter.ACCEPTED_BYTES, Counter.ACCEPTED)
+        double postponedSeconds = Math.max(0, computeBacklogGrowth(phase)) * drainSecondsPerItem
                 + messageCount * PostponedWrites.measureSecondsPerMessage(run);
         double goodputPerCore = messageCount / (run.getAllottedCores() * total.seconds() + postponedSeconds);
         run.addFigure("bad_day.postponed_core_seconds", postponedSeconds);
