@@ -51,3 +51,24 @@ The four were not read back, and that probe did not record whether a poll failed
 | The messages were lost | Not excluded for the three. At that rate, about 14 of the 98,956 deliveries that were read back would have been missing, and none was |
 
 A probe that times out now prints the result of its last poll, and its mailbox is always read back, so a loss would fail the run.
+
+## Peaks that agree, and the price of the backlog
+
+Most runs on half-core nodes were invalid, with a second peak 11-26% above the first. The JIT compiler was exempt from the CPU limit only
+on whole cores.
+
+| Five half-core nodes, one run each | Compiler's share in the two peaks | Second peak against the first |
+|---|---|---|
+| Each quota grows by its compiler's use during the search; 120 s of warm-up | 7.8%; 4.4% | +16% |
+| The same with [less inlining](jit-options.md) and 270 s of warm-up | 4.1%; 1.0% | -2% |
+
+The exemption alone was expected to suffice, and did not: methods that run once per batch reach the compiler's thresholds only after minutes.
+The two changes of the second row were not separated. The controller also lowered its rate after every second with few arrivals; it now
+compares accepted with offered mail.
+
+The index backlog was charged at the cost per byte of the short drain after the first peak, which includes lingering and idle CPU. In one
+run that came to 474 core-seconds, although the whole recovery used 300. The charge is now the recovery's CPU time, less what its new mail
+would cost at peak. That is still an upper bound, and it applies to every build.
+
+A large run costs too much to repeat, so several scenarios can share one warm-up and one pair of peaks. The generators form a tree, and go
+on without one that has stopped.

@@ -1,8 +1,8 @@
 # Comparing the example with Kafka
 
 The target was twice the goodput of Kafka with fsync with a slow node and at 10x load, and no less without faults. Results
-and method are in `docs/kafka-comparison.md`. The overload target was missed: 1.66x, 1.33x and 1.2x in three measurements.
-The last two sections describe the second and the third.
+and method are in `docs/kafka-comparison.md`. The overload target was missed: 1.66x, 1.33x, 1.2x and 1.4x in four measurements.
+The last three sections describe all but the first.
 
 ## Why overload shows no extra gain
 
@@ -71,4 +71,22 @@ overload. The overload pairs were 1.34, 1.36 and 1.20, so that target is missed 
 
 Both systems were slower on the new machines. The earlier build did not run on them, so its share of the difference is unknown.
 In a 12 s profile of one overloaded node, the hash took 69% of the process, Raft entries 7%, HTTP 4% and the graph's edges 0.3%.
-A runtime that cost nothing would gain a factor of 1.45, and reach 1.97 at best. Nothing further was tried.
+A runtime that cost nothing would gain a factor of 1.45, and reach 1.97 at best.
+
+## Pausing reads after a refusal
+
+The process profile hid the cost of packets: of an overloaded machine, the process had two thirds, and the kernel, the tunnel and the
+hypervisor most of the rest. Each burst of a client cost a wake-up, a read and a write, only to be refused. A connection now reads nothing
+for 100 ms after a refusal, so about five bursts share those.
+
+A temporary build switched the pause on and off between runs of 32 s, on one warm cluster per system. Both systems use this front end.
+
+| Events/s at 110,000 offered | Without the pause | With it |
+|---|---|---|
+| Stageflow | 6,534; 10,434; 10,441 | 12,160; 11,932; 12,535 |
+| Kafka with fsync | 6,973; 8,597; 9,035 | 7,917; 10,014; 8,847 |
+| Ratio of the medians | 1.2 | 1.4 |
+
+The first run of each system was its first at that rate, and probably included compilation. The pause gains Stageflow 16%, and is kept.
+Its price is that a request behind a refused one may wait 100 ms. The target of 2 stays out of reach, because the hash, which both
+systems run, takes most of the CPU.
