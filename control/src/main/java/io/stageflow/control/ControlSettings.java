@@ -116,6 +116,18 @@ public final class ControlSettings {
     /** It stays so for at least this many heartbeat intervals without the cause. journal/peer-health.md. */
     public static final int CONDITION_HOLD_TICKS = 25;
 
+    /** Below this CPU utilization, a node leaves no work to its partners. journal/load-balancing.md. */
+    public static final double MIN_OFFLOAD_UTILIZATION = 0.7;
+
+    /** Only from this CPU utilization, it leaves them all movable work. journal/load-balancing.md. */
+    public static final double MAX_OFFLOAD_UTILIZATION = 0.9;
+
+    /** A smaller excess over the partners' CPU utilization moves no work. journal/load-balancing.md. */
+    public static final double OFFLOAD_MARGIN = 0.05;
+
+    /** The change of the offload level per heartbeat interval and unit of that excess. journal/load-balancing.md. */
+    public static final double OFFLOAD_GAIN = 0.2;
+
     // Retries.
 
     /** Appends, reads and stage batches, for which a client waits. journal/retries.md. */

@@ -1,5 +1,6 @@
 package io.stageflow.simulation;
 
+import io.stageflow.control.load.LoadMonitor;
 import io.stageflow.core.scheduler.Priority;
 import io.stageflow.core.scheduler.PriorityTaskQueue;
 import io.stageflow.core.scheduler.TaskExecutor;
@@ -45,11 +46,15 @@ final class SharedCores implements TaskExecutor {
     private double eventLoopNanos;
 
     private boolean isRunning;
+    private long sampleStartNanos;
+    /** The CPU time of the event loop and of the foreground tier since {@link #sampleStartNanos}. */
+    private double sampleCpuNanos;
 
     SharedCores(Simulation simulation, SimulatedProcess process, int coreCount) {
         this.simulation = simulation;
         this.process = process;
         this.coreCount = coreCount;
+        this.sampleStartNanos = simulation.getNanoTime();
     }
 
     @Override
@@ -81,7 +86,18 @@ final class SharedCores implements TaskExecutor {
     /** Returns the time in which the event loop gets {@code cpuNanos} of CPU time. */
     long chargeEventLoop(long cpuNanos) {
         eventLoopNanos += (double) cpuNanos;
+        sampleCpuNanos += (double) cpuNanos;
+        reportUtilizationIfDue();
         return (long) ((double) cpuNanos / getEventLoopShare());
+    }
+
+    private void reportUtilizationIfDue() {
+        long elapsedNanos = simulation.getNanoTime() - sampleStartNanos;
+        if (elapsedNanos >= LoadMonitor.CPU_SAMPLE_NANOS) {
+            process.getLoadMonitor().setCpuUtilization(Math.min(1, sampleCpuNanos / coreCount / (double) elapsedNanos));
+            sampleStartNanos += elapsedNanos;
+            sampleCpuNanos = 0;
+        }
     }
 
     private double getEventLoopShare() {
@@ -122,7 +138,9 @@ final class SharedCores implements TaskExecutor {
         double nanosPerWeight = (coreCount * sliceNanos - chargedNanos) / sumWeights();
         for (Tier tier : tiers) {
             for (Job job : tier.jobs()) {
-                job.remainingNanos -= Math.min(sliceNanos, tier.weight() * nanosPerWeight);
+                double cpuNanos = Math.min(sliceNanos, tier.weight() * nanosPerWeight);
+                job.remainingNanos -= cpuNanos;
+                sampleCpuNanos += tier.weight() > LOW_PRIORITY_WEIGHT ? cpuNanos : 0;
                 if (job.remainingNanos < 1) {
                     process.execute(job.completion);
                 }

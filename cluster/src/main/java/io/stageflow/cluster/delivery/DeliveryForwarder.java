@@ -230,7 +230,6 @@ public final class DeliveryForwarder {
                         }),
                 result -> {
                     failureCountsByPartitionId.put(partitionId, failureCount / 2);
-                    channel.forgetLeader(partitionId);
                     leaderlessPartitionIds.clear(partitionId);
                     waitingBatches.forEach(this::forwardToLeader);
                     BatchOutcomes outcomes = Codec.decodeTrusted(BatchOutcomes::parseFrom, result);

@@ -57,7 +57,6 @@ final class HopChannel {
     private final RaftGroups groups;
     private final Map<Long, SentRequest> incompleteRequests = new HashMap<>();
     private final Map<Integer, Integer> heldBytesByPartitionId = new HashMap<>();
-    private final Map<Integer, Integer> reportedLeaderIds = new HashMap<>();
     private long heldBytes;
     private long nextRequestId;
     private long sentRequestCount;
@@ -85,19 +84,12 @@ final class HopChannel {
                         (double) heldBytes);
     }
 
-    /** Returns the leader that the last delivery to the partition reported, or else this node's guess. */
     int getLeaderId(int partitionId) {
-        Integer leaderId = reportedLeaderIds.get(partitionId);
-        int hintId =
-                leaderId == null || groups.isLocalLeader(partitionId) ? groups.getLeaderHint(partitionId) : leaderId;
+        int hintId = groups.getLeaderHint(partitionId);
         // Each wrong hint costs the writer a round.
         return membership.getMap().getGroupCopyset(partitionId).holdsData(hintId)
                 ? hintId
                 : groups.getPreferredLeaderId(partitionId);
-    }
-
-    void forgetLeader(int partitionId) {
-        reportedLeaderIds.remove(partitionId);
     }
 
     /** The batches of one request are all urgent, or none is. */
@@ -138,7 +130,7 @@ final class HopChannel {
                         health.getLatencyNanos(nodeId, Resource.DELIVERY),
                         health.getMedianLatencyNanos(Resource.DELIVERY)),
                 0);
-        SentRequest request = new SentRequest(batches, timeoutNanos);
+        SentRequest request = new SentRequest(nodeId, batches, timeoutNanos);
         HopRequest.Builder message = HopRequest.newBuilder().setRequestId(request.requestId);
         batches.forEach(batch -> message.addBatches(batch.batch()));
         long lingerNanos = isUrgent(message) ? 0 : maxLingerNanos;
@@ -183,7 +175,9 @@ final class HopChannel {
         addHeldBytes(batch.getPartitionId(), batch.getSerializedSize());
         receiver.accept(new PendingBatch(batch, outcome -> {
             addHeldBytes(batch.getPartitionId(), -batch.getSerializedSize());
-            request.progress.setLeaderIds(index, getLeaderId(batch.getPartitionId()));
+            request.progress
+                    .setLeaderIds(index, groups.getLeaderHint(batch.getPartitionId()))
+                    .setLeaderTerms(index, groups.getLeaderTerm(batch.getPartitionId()));
             request.setOutcome(index, outcome);
         }));
     }
@@ -195,12 +189,14 @@ final class HopChannel {
 
     private final class SentRequest {
         final long requestId = nextRequestId++;
+        private final int receiverId;
         private final List<PendingBatch> batches;
         private final long timeoutNanos;
         private final BitSet completedIndexes = new BitSet();
         private EventLoop.Timer silenceTimer = () -> {};
 
-        SentRequest(List<PendingBatch> batches, long timeoutNanos) {
+        SentRequest(int receiverId, List<PendingBatch> batches, long timeoutNanos) {
+            this.receiverId = receiverId;
             this.timeoutNanos = timeoutNanos;
             this.batches = batches;
         }
@@ -208,7 +204,15 @@ final class HopChannel {
         void applyProgress(HopProgress progress) {
             silenceTimer.cancel();
             for (int index = 0; index < Math.min(batches.size(), progress.getOutcomesCount()); index++) {
-                completeBatch(index, progress.getOutcomes(index), progress.getLeaderIds(index));
+                int partitionId = batches.get(index).getPartitionId();
+                BatchOutcome outcome = progress.getOutcomes(index);
+                // A relay whose request failed knows no better leader, unless it is a member.
+                if (outcome == BatchOutcome.BATCH_FAILED
+                        ? membership.getMap().getGroupCopyset(partitionId).holdsData(receiverId)
+                        : outcome != BatchOutcome.BATCH_PENDING) {
+                    groups.recordLeader(partitionId, progress.getLeaderIds(index), progress.getLeaderTerms(index));
+                }
+                completeBatch(index, outcome);
             }
             if (completedIndexes.cardinality() == batches.size()) {
                 incompleteRequests.remove(requestId);
@@ -222,22 +226,13 @@ final class HopChannel {
         void failPendingBatches() {
             incompleteRequests.remove(requestId);
             for (int index = 0; index < batches.size(); index++) {
-                completeBatch(
-                        index,
-                        BatchOutcome.BATCH_FAILED,
-                        getLeaderId(batches.get(index).getPartitionId()));
+                completeBatch(index, BatchOutcome.BATCH_FAILED);
             }
         }
 
-        private void completeBatch(int index, BatchOutcome outcome, int leaderId) {
+        private void completeBatch(int index, BatchOutcome outcome) {
             if (outcome != BatchOutcome.BATCH_PENDING && !completedIndexes.get(index)) {
                 completedIndexes.set(index);
-                int partitionId = batches.get(index).getPartitionId();
-                if (outcome == BatchOutcome.BATCH_FAILED && leaderId == getLeaderId(partitionId)) {
-                    forgetLeader(partitionId);
-                } else {
-                    reportedLeaderIds.put(partitionId, leaderId);
-                }
                 batches.get(index).onOutcome().accept(outcome);
             }
         }
@@ -259,6 +254,7 @@ final class HopChannel {
             this.progress = HopProgress.newBuilder()
                     .setRequestId(request.getRequestId())
                     .addAllLeaderIds(Collections.nCopies(pendingCount, 0))
+                    .addAllLeaderTerms(Collections.nCopies(pendingCount, 0))
                     .addAllOutcomes(Collections.nCopies(pendingCount, BatchOutcome.BATCH_PENDING));
             this.outcomeDelayNanos = Math.max(PROGRESS_INTERVAL_NANOS, lingerNanos / 2);
             this.reportIntervalNanos = outcomeDelayNanos;

@@ -14,19 +14,14 @@ import java.util.Map;
 
 /** Carries {@link HealthReport}s in heartbeats, and measures the heartbeats' round trips. Owned by the event loop. */
 final class HealthExchange implements Membership.HeartbeatExtension {
-    private static final long MIN_STALL_NANOS = Membership.HEARTBEAT_INTERVAL.toNanos() * 3 / 2;
-
     private final NodeEnvironment environment;
     private final PeerHealth health;
     /** By partner: the send time of its last heartbeat on its clock, less the arrival time on this node's. */
     private final Map<Integer, Long> clockOffsetNanos = new HashMap<>();
 
-    private long lastTickNanos;
-
     HealthExchange(NodeEnvironment environment, PeerHealth health) {
         this.environment = environment;
         this.health = health;
-        this.lastTickNanos = getNanoTime();
         Metrics metrics = environment.getMetrics();
         metrics.registerGauge(
                 "event_loop_delay_seconds",
@@ -41,6 +36,14 @@ final class HealthExchange implements Membership.HeartbeatExtension {
                 "Shortest round trip to a partner",
                 () -> (double) getLocalReport().networkDelayNanos() / 1e9);
         metrics.registerGauge(
+                "node_cpu_utilization_ratio",
+                "Share of the node's available CPU time that work other than deferred stages uses",
+                () -> getLocalReport().cpuUtilization());
+        metrics.registerGauge(
+                "node_offload_level",
+                "Up to 1, the share of its partners' work that the node declines; above 1, it also sends its own away",
+                () -> getLocalReport().offloadLevel());
+        metrics.registerGauge(
                 "node_busy",
                 "1 while this node takes over no leadership, because its partners have more spare CPU",
                 () -> getLocalReport().condition() == NodeCondition.BUSY ? 1 : 0);
@@ -54,16 +57,6 @@ final class HealthExchange implements Membership.HeartbeatExtension {
                 () -> environment.getLoadMonitor().getLoad().isStarved() ? 1 : 0);
     }
 
-    /** Called before each round of heartbeats. */
-    void onTick() {
-        long nowNanos = getNanoTime();
-        long latenessNanos = nowNanos - lastTickNanos - Membership.HEARTBEAT_INTERVAL.toNanos();
-        health.updateLocalReport(
-                environment.getLoadMonitor().getLoad(), latenessNanos > MIN_STALL_NANOS ? latenessNanos : 0);
-        environment.getLoadMonitor().setRoundTrip(getLocalReport().networkDelayNanos());
-        lastTickNanos = nowNanos;
-    }
-
     @Override
     public ByteString createPayload(int partnerNodeId) {
         HealthReport report = getLocalReport();
@@ -72,6 +65,8 @@ final class HealthExchange implements Membership.HeartbeatExtension {
                 .setCpuDelayNanos(report.cpuDelayNanos())
                 .setDiskDelayNanos(report.diskDelayNanos())
                 .setNetworkDelayNanos(report.networkDelayNanos())
+                .setCpuUtilization((float) report.cpuUtilization())
+                .setOffloadLevel((float) report.offloadLevel())
                 .setCondition(HealthPayload.Condition.valueOf(report.condition().name()))
                 .setSendTimeNanos(nowNanos);
         Long offsetNanos = clockOffsetNanos.remove(partnerNodeId);
@@ -98,6 +93,8 @@ final class HealthExchange implements Membership.HeartbeatExtension {
                         payload.getCpuDelayNanos(),
                         payload.getDiskDelayNanos(),
                         payload.getNetworkDelayNanos(),
+                        payload.getCpuUtilization(),
+                        payload.getOffloadLevel(),
                         NodeCondition.valueOf(payload.getCondition().name())));
     }
 

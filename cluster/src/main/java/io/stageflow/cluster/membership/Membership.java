@@ -41,18 +41,12 @@ public interface Membership {
 
     void registerHeartbeatExtension(HeartbeatTopic topic, HeartbeatExtension extension);
 
-    /**
-     * Returns the time since the last heartbeat of a partner, not counting pauses of this node. Returns 0 for this node
-     * and for nodes that are not partners.
-     */
-    long getSilenceNanos(int nodeId);
-
     PeerHealth getPeerHealth();
 
     PeerSelector getPeerSelector();
 
     /** Whether a partner has missed three heartbeats. Suspicion affects routing only, never safety. */
     default boolean isSuspected(int nodeId) {
-        return getSilenceNanos(nodeId) > 3 * HEARTBEAT_INTERVAL.toNanos();
+        return getPeerHealth().isSuspected(nodeId);
     }
 }

@@ -15,6 +15,7 @@ import io.stageflow.cluster.membership.proto.MapRequest;
 import io.stageflow.cluster.membership.proto.NodeHeartbeat;
 import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.cluster.rpc.Rpc;
+import io.stageflow.control.load.LoadMonitor;
 import io.stageflow.control.peer.PeerHealth;
 import io.stageflow.control.peer.PeerSelector;
 import io.stageflow.core.metrics.Metrics;
@@ -43,10 +44,8 @@ public final class MembershipService implements Membership {
     private final NodeEnvironment environment;
     private final Rpc rpc;
     private final long incarnation;
-    private final FailureDetector failureDetector;
     private final PeerHealth peerHealth;
     private final PeerSelector peerSelector;
-    private final HealthExchange healthExchange;
     private final MapFile mapFile;
     private final Map<HeartbeatTopic, HeartbeatExtension> extensions = new EnumMap<>(HeartbeatTopic.class);
     private final List<Consumer<ClusterMap>> listeners = new ArrayList<>();
@@ -70,12 +69,10 @@ public final class MembershipService implements Membership {
         this.environment = environment;
         this.rpc = rpc;
         this.incarnation = environment.getRandom().nextLong() | 1;
-        this.failureDetector = new FailureDetector(environment.getEventLoop());
         this.peerHealth =
-                new PeerHealth(environment.getNodeId(), environment.getEventLoop()::getNanoTime, this::isSuspected);
+                new PeerHealth(environment.getNodeId(), environment.getEventLoop()::getNanoTime, HEARTBEAT_INTERVAL);
         this.peerSelector = new PeerSelector(peerHealth, environment.getRandom());
-        this.healthExchange = new HealthExchange(environment, peerHealth);
-        extensions.put(HeartbeatTopic.HEALTH, healthExchange);
+        extensions.put(HeartbeatTopic.HEALTH, new HealthExchange(environment, peerHealth));
         this.mapFile = new MapFile(environment, this::encodeKnowledge);
         MapKnowledge stored = MapFile.readKnowledge(environment.getDisk());
         this.committedMap = stored.getCommittedMap().getEpoch() > initialMap.epoch()
@@ -130,11 +127,6 @@ public final class MembershipService implements Membership {
         if (extensions.putIfAbsent(topic, extension) != null) {
             throw new IllegalStateException("topic=" + topic + " is registered twice");
         }
-    }
-
-    @Override
-    public long getSilenceNanos(int nodeId) {
-        return failureDetector.getSilenceNanos(nodeId);
     }
 
     @Override
@@ -198,8 +190,7 @@ public final class MembershipService implements Membership {
         map = newMap;
         environment.getTransport().setPeers(map.createPeerDirectory());
         partnerIds = map.listPartners(environment.getNodeId());
-        failureDetector.setPartners(partnerIds);
-        peerHealth.retainPartners(partnerIds);
+        peerHealth.setPartners(partnerIds);
         try {
             List.copyOf(listeners).forEach(listener -> listener.accept(map));
         } catch (RuntimeException failure) {
@@ -242,8 +233,8 @@ public final class MembershipService implements Membership {
     }
 
     private void sendHeartbeats() {
-        failureDetector.onTick();
-        healthExchange.onTick();
+        LoadMonitor monitor = environment.getLoadMonitor();
+        monitor.setRoundTrip(peerHealth.updateLocalReport(monitor.getLoad()).networkDelayNanos());
         for (int partnerId : partnerIds) {
             NodeHeartbeat.Builder heartbeat = createHeartbeat();
             for (HeartbeatTopic topic : TOPICS) {
@@ -287,7 +278,7 @@ public final class MembershipService implements Membership {
         if (map.isLost(senderId)) {
             return;
         }
-        failureDetector.onHeartbeat(senderId);
+        peerHealth.recordHeartbeat(senderId);
 
         // On an older map, a declaration could make a repaired pair look lost. It arrives with the fetched map instead.
         if (heartbeat.getMapEpoch() <= map.epoch()) {

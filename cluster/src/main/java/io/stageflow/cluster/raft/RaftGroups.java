@@ -27,6 +27,12 @@ public interface RaftGroups {
     /** Returns the node that most probably leads the group. */
     int getLeaderHint(int groupId);
 
+    /** Returns the term in which {@link #getLeaderHint} is known to lead, or 0 if that is a guess. */
+    int getLeaderTerm(int groupId);
+
+    /** Updates {@link #getLeaderHint} with another node's knowledge, unless a later term is known. */
+    void recordLeader(int groupId, int leaderId, int term);
+
     /** Returns the node that leads the group while all are healthy. Nodes with the same map agree on it. */
     int getPreferredLeaderId(int groupId);
 

@@ -86,7 +86,8 @@ final class HealthProbe {
                 .filter(isCopysetComplete)
                 .forEach(health::addCompleteCopysetIds);
         map.listPartners(environment.getNodeId()).stream()
-                .filter(partnerId -> membership.getSilenceNanos(partnerId) >= replacementDelay.toNanos())
+                .filter(partnerId ->
+                        membership.getPeerHealth().getSilenceNanos(partnerId) >= replacementDelay.toNanos())
                 .forEach(health::addDownNodeIds);
 
         return health.setNewestFormatVersion(FormatVersions.NEWEST).build();

@@ -3,6 +3,7 @@ package io.stageflow.control.peer;
 import static io.stageflow.control.ControlSettings.CONDITION_HOLD_TICKS;
 import static io.stageflow.control.ControlSettings.CONDITION_ONSET_TICKS;
 import static io.stageflow.control.ControlSettings.LOOP_WAITS_PER_REQUEST;
+import static io.stageflow.control.ControlSettings.MIN_OFFLOAD_UTILIZATION;
 import static io.stageflow.control.ControlSettings.REMOTE_COST_FACTOR;
 import static io.stageflow.control.ControlSettings.SIGNIFICANT_DELAY_NANOS;
 import static io.stageflow.control.ControlSettings.SLOW_DELAY_FACTOR;
@@ -11,13 +12,13 @@ import static io.stageflow.control.ControlSettings.UNRESPONSIVE_LATENCY_NANOS;
 
 import io.stageflow.control.load.Hysteresis;
 import io.stageflow.control.load.NodeLoad;
+import java.time.Duration;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.DoubleStream;
@@ -29,28 +30,30 @@ import java.util.stream.DoubleStream;
  */
 public final class PeerHealth {
     private static final int MAX_HOLD_DOUBLING_COUNT = 4;
+    private static final double BUSY_OFFLOAD_LEVEL = 0.5;
     /** Admission regulates the delay of an overloaded node, so a lower one would feign spare CPU. */
     private static final long MIN_OVERLOADED_DELAY_NANOS = STARVATION_DELAY_NANOS / 4;
 
     final int localNodeId;
-    final IntPredicate isSuspected;
-    private final LongSupplier clock;
+    final LongSupplier clock;
+    private final FailureDetector failureDetector;
     private final Map<Resource, Map<Integer, LatencyEstimate>> estimates = new EnumMap<>(Resource.class);
     private final Map<Integer, HealthReport> partnerReports = new HashMap<>();
     private final Hysteresis busyFlag = new Hysteresis(
             CONDITION_ONSET_TICKS, CONDITION_HOLD_TICKS, CONDITION_HOLD_TICKS << MAX_HOLD_DOUBLING_COUNT);
     private final Hysteresis slowFlag =
             new Hysteresis(CONDITION_ONSET_TICKS, CONDITION_HOLD_TICKS, CONDITION_HOLD_TICKS);
+    private final OffloadController offload = new OffloadController();
     private BooleanSupplier isOverloaded = () -> false;
     private HealthReport localReport = HealthReport.UNKNOWN;
     /** The reports of the live partners. A node that has lost them all still compares itself with the last ones. */
     private List<HealthReport> referenceReports = List.of();
 
-    /** {@code clock} returns nanoseconds. {@code isSuspected} says whether a node's heartbeats have stopped. */
-    public PeerHealth(int localNodeId, LongSupplier clock, IntPredicate isSuspected) {
+    /** {@code clock} returns nanoseconds. */
+    public PeerHealth(int localNodeId, LongSupplier clock, Duration heartbeatInterval) {
         this.localNodeId = localNodeId;
         this.clock = clock;
-        this.isSuspected = isSuspected;
+        this.failureDetector = new FailureDetector(clock, heartbeatInterval.toNanos());
     }
 
     /** {@code isOverloaded} says whether this node refuses requests for lack of capacity. */
@@ -82,7 +85,7 @@ public final class PeerHealth {
                 estimate.recordSample((double) (nowNanos - startNanos), nowNanos);
             } else {
                 estimate.pendingStartNanos.removeFirstOccurrence(startNanos);
-                estimate.recordSample(UNRESPONSIVE_LATENCY_NANOS, nowNanos);
+                recordFailure(nodeId, resource);
             }
         });
     }
@@ -96,18 +99,35 @@ public final class PeerHealth {
     /** Returns the median of {@link #getLatencyNanos} among the nodes that have a sample, or 0 if none has. */
     public double getMedianLatencyNanos(Resource resource) {
         long nowNanos = clock.getAsLong();
-        return findQuantile(
-                getEstimates(resource).values().stream().mapToDouble(estimate -> estimate.getMeanNanos(nowNanos)),
-                0.5,
-                0);
+        return findMedian(
+                getEstimates(resource).values().stream().mapToDouble(estimate -> estimate.getMeanNanos(nowNanos)), 0);
     }
 
     public void recordReport(int partnerId, HealthReport report) {
         partnerReports.put(partnerId, report);
     }
 
-    public void retainPartners(List<Integer> partnerIds) {
+    public void recordHeartbeat(int partnerId) {
+        failureDetector.recordHeartbeat(partnerId);
+    }
+
+    /** Sets the nodes from which heartbeats are expected. */
+    public void setPartners(List<Integer> partnerIds) {
+        failureDetector.setPartners(partnerIds);
         partnerReports.keySet().retainAll(partnerIds);
+    }
+
+    /**
+     * Returns the time since the last heartbeat of a partner, not counting pauses of this node. Returns 0 for this node
+     * and for nodes that are not partners.
+     */
+    public long getSilenceNanos(int nodeId) {
+        return failureDetector.getSilenceNanos(nodeId);
+    }
+
+    /** Whether a partner has missed three heartbeats. */
+    public boolean isSuspected(int nodeId) {
+        return failureDetector.isSuspected(nodeId);
     }
 
     /** Returns the last report of this node or a partner. Any other node counts as healthy and idle. */
@@ -126,7 +146,7 @@ public final class PeerHealth {
 
     /** Whether the node should get no work that another node can do, or that can wait. */
     public boolean isAvoided(int nodeId) {
-        return isSlow(nodeId) || isSuspected.test(nodeId);
+        return isSlow(nodeId) || isSuspected(nodeId);
     }
 
     /**
@@ -154,20 +174,14 @@ public final class PeerHealth {
         return busyFlag.isCausePersistent();
     }
 
-    /** Whether work waits so much longer for the CPU of {@code nodeId} that moving it to {@code otherId} pays. */
-    public boolean isBusier(int nodeId, int otherId) {
-        return exceedsCpuDelay(
-                getReport(nodeId).cpuDelayNanos(), (double) getReport(otherId).cpuDelayNanos());
-    }
-
     /**
-     * Compares this node with its partners, once per heartbeat interval, and returns the report for them.
-     * {@code stallNanos} is the lateness of this call if the node has stalled, and otherwise 0. The other conditions
-     * are relative, so a uniform overload moves no work.
+     * Compares this node with its partners, once per heartbeat interval, and returns the report for them. All
+     * conditions but a stall are relative, so a uniform overload moves no work.
      */
-    public HealthReport updateLocalReport(NodeLoad load, long stallNanos) {
+    public HealthReport updateLocalReport(NodeLoad load) {
+        long stallNanos = failureDetector.recordTick();
         List<HealthReport> liveReports = partnerReports.keySet().stream()
-                .filter(partnerId -> !isSuspected.test(partnerId))
+                .filter(partnerId -> !isSuspected(partnerId))
                 .map(this::getReport)
                 .toList();
         referenceReports = liveReports.isEmpty() ? referenceReports : liveReports;
@@ -192,19 +206,31 @@ public final class PeerHealth {
                 || exceedsMedian(networkNanos, report -> (double) report.networkDelayNanos());
         // A node that lacks CPU has few ticks, so two in a row suffice.
         slowFlag.recordTick(isSlow, lacksCpu ? CONDITION_ONSET_TICKS / 2 : 1);
+        double partnerUtilization = liveReports.stream()
+                .filter(report -> report.condition() == NodeCondition.HEALTHY)
+                .mapToDouble(HealthReport::cpuUtilization)
+                .average()
+                .orElse(1);
+        double offloadLevel = offload.updateLevel(load.cpuUtilization(), partnerUtilization);
+        // One saturated thread overloads a node with many cores at a low utilization.
+        boolean isOverloadedAlone = isOverloaded.getAsBoolean() && partnerUtilization < MIN_OFFLOAD_UTILIZATION;
         // After one pause, the mean delay falls by a third per tick. Those ticks are no new evidence.
         boolean isDecaying = cpuNanos < localReport.cpuDelayNanos() * 4 / 5;
-        // The lower quartile still finds spare CPU when half of the nodes lack it.
         busyFlag.recordTick(
-                isSlow
-                        || exceedsCpuDelay(
-                                cpuNanos, findPartnerQuantile(report -> (double) report.cpuDelayNanos(), 0.25)),
+                isSlow || offloadLevel > BUSY_OFFLOAD_LEVEL || isOverloadedAlone || isInterrupted(load, cpuNanos),
                 isDecaying ? 0 : 1);
+
         NodeCondition condition = busyFlag.isSet() ? NodeCondition.BUSY : NodeCondition.HEALTHY;
         if (isStalled || slowFlag.isSet()) {
             condition = isStalled ? NodeCondition.STALLED : NodeCondition.SLOW;
         }
-        localReport = new HealthReport(cpuNanos, diskNanos, networkNanos, condition);
+        localReport = new HealthReport(
+                cpuNanos,
+                diskNanos,
+                networkNanos,
+                isOverloaded.getAsBoolean() ? 1 : load.cpuUtilization(),
+                offloadLevel,
+                condition);
         return localReport;
     }
 
@@ -212,25 +238,29 @@ public final class PeerHealth {
         return Math.max(0, (long) latencyNanos - LOOP_WAITS_PER_REQUEST * cpuDelayNanos);
     }
 
-    private static boolean exceedsCpuDelay(long delayNanos, double otherDelayNanos) {
-        return (double) delayNanos
-                > REMOTE_COST_FACTOR * otherDelayNanos + SIGNIFICANT_DELAY_NANOS / LOOP_WAITS_PER_REQUEST;
+    /** Frequent short pauses delay a node whose utilization is low. A higher one would explain the delay. */
+    private boolean isInterrupted(NodeLoad load, long cpuDelayNanos) {
+        double medianNanos = findMedian(
+                referenceReports.stream().mapToDouble(report -> (double) report.cpuDelayNanos()),
+                Double.POSITIVE_INFINITY);
+        return load.cpuUtilization() < MIN_OFFLOAD_UTILIZATION / 2
+                && (double) cpuDelayNanos
+                        > REMOTE_COST_FACTOR * medianNanos + SIGNIFICANT_DELAY_NANOS / LOOP_WAITS_PER_REQUEST;
     }
 
     /** The partners' CPU delay widens the margin, because it is the error of the other delays. */
     private boolean exceedsMedian(long delayNanos, ToDoubleFunction<HealthReport> getDelayNanos) {
-        double medianNanos = findPartnerQuantile(
-                report -> Math.max(getDelayNanos.applyAsDouble(report), (double) report.cpuDelayNanos()), 0.5);
+        double medianNanos = findMedian(
+                referenceReports.stream()
+                        .mapToDouble(report ->
+                                Math.max(getDelayNanos.applyAsDouble(report), (double) report.cpuDelayNanos())),
+                Double.POSITIVE_INFINITY);
         return (double) delayNanos > SLOW_DELAY_FACTOR * medianNanos + SIGNIFICANT_DELAY_NANOS;
     }
 
-    private double findPartnerQuantile(ToDoubleFunction<HealthReport> getDelayNanos, double quantile) {
-        return findQuantile(referenceReports.stream().mapToDouble(getDelayNanos), quantile, Double.POSITIVE_INFINITY);
-    }
-
-    private static double findQuantile(DoubleStream values, double quantile, double defaultValue) {
+    private static double findMedian(DoubleStream values, double defaultValue) {
         double[] sortedValues = values.sorted().toArray();
-        return sortedValues.length == 0 ? defaultValue : sortedValues[(int) (quantile * (sortedValues.length - 1))];
+        return sortedValues.length == 0 ? defaultValue : sortedValues[(sortedValues.length - 1) / 2];
     }
 
     private Map<Integer, LatencyEstimate> getEstimates(Resource resource) {

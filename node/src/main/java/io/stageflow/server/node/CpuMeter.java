@@ -17,6 +17,8 @@ import org.slf4j.LoggerFactory;
 /** Measures {@link NodeLoad#cpuUtilization}. One thread at a time may use it. */
 final class CpuMeter {
     private static final Logger LOGGER = LoggerFactory.getLogger(CpuMeter.class);
+    /** Set in bin/node.options. */
+    private static final int DEFERRED_NICE_VALUE = 10;
 
     private record Sample(
             long timeNanos,
@@ -64,8 +66,7 @@ final class CpuMeter {
                             / 1e9);
             availableCores =
                     availableTicks / ThreadStatus.TICKS_PER_SECOND * 1e9 / (double) (nowNanos - previous.timeNanos());
-            utilization = Math.clamp(
-                    (double) countTicks(previous, sample, process.niceValue()) / Math.max(1, availableTicks), 0, 1);
+            utilization = Math.clamp((double) countTicks(previous, sample) / Math.max(1, availableTicks), 0, 1);
         }
         return utilization;
     }
@@ -92,12 +93,12 @@ final class CpuMeter {
         return threads;
     }
 
-    /** Returns the CPU time between two samples of the threads whose nice value is at most {@code maxNiceValue}. */
-    private static long countTicks(Sample start, Sample end, int maxNiceValue) {
+    /** Returns the CPU time between two samples of the threads that run no deferred work. */
+    private static long countTicks(Sample start, Sample end) {
         long tickCount = 0;
         for (Map.Entry<Integer, ThreadStatus> entry : end.threads().entrySet()) {
             ThreadStatus earlier = start.threads().get(entry.getKey());
-            if (entry.getValue().niceValue() <= maxNiceValue) {
+            if (entry.getValue().niceValue() < DEFERRED_NICE_VALUE) {
                 tickCount += entry.getValue().cpuTicks() - (earlier == null ? 0 : earlier.cpuTicks());
             }
         }

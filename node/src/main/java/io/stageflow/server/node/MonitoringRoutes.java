@@ -130,7 +130,8 @@ public final class MonitoringRoutes {
 
     private List<Integer> listLivePartnerIds() {
         return node.getMembership().getMap().listPartners(environment.getNodeId()).stream()
-                .filter(partnerId -> node.getMembership().getSilenceNanos(partnerId) < MAX_HEARTBEAT_AGE.toNanos())
+                .filter(partnerId ->
+                        node.getMembership().getPeerHealth().getSilenceNanos(partnerId) < MAX_HEARTBEAT_AGE.toNanos())
                 .toList();
     }
 

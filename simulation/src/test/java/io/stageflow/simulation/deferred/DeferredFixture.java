@@ -257,6 +257,14 @@ final class DeferredFixture {
         }
 
         @Override
+        public int getLeaderTerm(int groupId) {
+            return 0;
+        }
+
+        @Override
+        public void recordLeader(int groupId, int reportedLeaderId, int term) {}
+
+        @Override
         public int getPreferredLeaderId(int groupId) {
             return getLeaderHint(groupId);
         }

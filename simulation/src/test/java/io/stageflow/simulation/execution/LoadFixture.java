@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -74,6 +75,18 @@ final class LoadFixture {
             boolean isBlocking,
             BiConsumer<NodeEnvironment, Integer> work,
             Mechanism... disabledMechanisms) {
+        this(
+                nodeCount,
+                isBlocking,
+                work,
+                machine -> Stream.of(disabledMechanisms).forEach(machine::disableMechanism));
+    }
+
+    LoadFixture(
+            int nodeCount,
+            boolean isBlocking,
+            BiConsumer<NodeEnvironment, Integer> work,
+            Consumer<SimulatedMachine<?>> configureMachine) {
         map = SimulatedCluster.createMap(nodeCount);
         cluster = new SimulatedCluster<>(1, nodeCount, environment -> {
             ClusterNode<Integer> node = new ClusterNode<>(
@@ -86,7 +99,7 @@ final class LoadFixture {
         entryNodeCount = nodeCount;
         cluster.listMachines().forEach(machine -> {
             machine.setCoreCount(1);
-            Stream.of(disabledMechanisms).forEach(machine::disableMechanism);
+            configureMachine.accept(machine);
         });
         cluster.startNodes();
         simulation.advanceTime(Duration.ofSeconds(5));

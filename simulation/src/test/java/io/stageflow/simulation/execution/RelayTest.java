@@ -122,6 +122,24 @@ class RelayTest {
                 .isLessThan(2000);
     }
 
+    @Test
+    void queriesUseTheLeadersThatDeliveriesHaveFound() {
+        fixture.keys = () -> "key" + fixture.simulation.getRandom().nextInt(10_000);
+        fixture.cluster.getMachine(FAULTY_NODE_ID).kill();
+        fixture.runLoad(RATE, 6);
+        double retryCount = fixture.sumMetric("raft_request_retries", nodeId -> nodeId != FAULTY_NODE_ID);
+
+        for (int index = 0; index < 600; index++) {
+            fixture.simulation.awaitResult(fixture.cluster
+                    .getNode(index % FAULTY_NODE_ID)
+                    .getKeyedClient()
+                    .runQuery("key" + index, new byte[1]));
+        }
+
+        assertThat(fixture.sumMetric("raft_request_retries", nodeId -> nodeId != FAULTY_NODE_ID))
+                .isEqualTo(retryCount);
+    }
+
     private void useDefaultRound() {
         fixture.cluster
                 .listRunningNodes()

@@ -13,12 +13,12 @@ import org.junit.jupiter.api.Test;
 
 /** Node 0 reads about two bodies per writer, as an index range in a large cluster does. */
 class ScatteredReadTest {
-    private static final int NODE_COUNT = 40;
+    private static final int CLUSTER_SIZE = 40;
 
-    private final LoadFixture fixture = new LoadFixture(NODE_COUNT, false, (_, _) -> {});
-    private final List<BodyReference> references = IntStream.range(0, 2 * NODE_COUNT)
+    private final LoadFixture fixture = new LoadFixture(CLUSTER_SIZE, false, (_, _) -> {});
+    private final List<BodyReference> references = IntStream.range(0, 2 * CLUSTER_SIZE)
             .mapToObj(_ -> fixture.simulation.awaitResult(fixture.cluster
-                    .getNode(fixture.simulation.getRandom().nextInt(NODE_COUNT))
+                    .getNode(fixture.simulation.getRandom().nextInt(CLUSTER_SIZE))
                     .getLog()
                     .append(new RecordContent(0, List.of("key"), null, List.of(), new byte[0]))
                     .durable()))

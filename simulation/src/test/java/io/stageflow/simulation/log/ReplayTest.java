@@ -220,6 +220,8 @@ class ReplayTest {
                 .isGreaterThanOrEqualTo(expectedIds.size());
 
         lostIds.forEach(nodeId -> cluster.machines.getMachine(nodeId).kill());
+        // Until its timeout, a relay could still deliver the writer's first batch, whose bodies may be lost.
+        cluster.simulation.advanceTime(Duration.ofSeconds(4));
         memberIds.forEach(nodeId -> cluster.machines.getMachine(nodeId).start());
         cluster.clientNodeId = memberIds.getFirst();
         lostIds.forEach(cluster::declareLost);

@@ -1,6 +1,7 @@
 package io.stageflow.cluster.raft.group;
 
 import io.stageflow.cluster.raft.proto.FollowerLimits;
+import io.stageflow.control.ControlSettings;
 
 /**
  * Limits the share of a congested node's event loop that its followers use. The node measures its time per byte of
@@ -10,7 +11,7 @@ import io.stageflow.cluster.raft.proto.FollowerLimits;
  */
 public final class FollowerBudget {
     private static final double EVENT_LOOP_SHARE = 0.4;
-    private static final double CONGESTED_LOOP_DELAY_NANOS = 80e6;
+    private static final double CONGESTED_LOOP_DELAY_NANOS = ControlSettings.STARVATION_DELAY_NANOS;
     /** Averages over about 5 s, because under a CPU quota only a few messages meet a stall. */
     private static final double DECAY_PER_TICK = 0.98;
 

@@ -59,8 +59,7 @@ public final class LeadershipBalancer {
                 && health.hasExcessLoad()
                 && ticksUntilShedding == 0
                 && groupId != ClusterMap.MAP_GROUP_ID) {
-            transferToBestMember(
-                    leadership, copyset, preferredId, id -> isHealthy(id) && health.isBusier(context.nodeId, id));
+            transferToBestMember(leadership, copyset, preferredId, this::isHealthy);
         } else if (ticksUntilReturn == 0 && leadership.canTransferTo(preferredId) && isHealthy(preferredId)) {
             delayNextReturn();
             transferLeadership(leadership, preferredId);
@@ -75,9 +74,7 @@ public final class LeadershipBalancer {
     }
 
     private boolean isHealthy(int partnerId) {
-        return !usesHealth
-                || (health.getCondition(partnerId) == NodeCondition.HEALTHY
-                        && !health.isBusier(partnerId, context.nodeId));
+        return !usesHealth || health.getCondition(partnerId) == NodeCondition.HEALTHY;
     }
 
     private void transferToBestMember(
@@ -86,6 +83,7 @@ public final class LeadershipBalancer {
                 .filter(id -> leadership.canTransferTo(id) && isEligible.test(id))
                 .min(Comparator.comparing(health::getCondition)
                         .thenComparing(id -> id != preferredId)
+                        .thenComparingDouble(id -> health.getReport(id).cpuUtilization())
                         .thenComparingLong(id -> health.getReport(id).cpuDelayNanos()))
                 .ifPresent(id -> transferLeadership(leadership, id));
     }

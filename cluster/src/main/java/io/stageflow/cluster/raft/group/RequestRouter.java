@@ -115,6 +115,10 @@ public final class RequestRouter {
         return getRoute(groupId).targetId;
     }
 
+    public int getLeaderTerm(int groupId) {
+        return getRoute(groupId).term;
+    }
+
     public CompletableFuture<byte[]> submitRequest(
             RpcMethod<GroupRequest, LeaderHint> method, int groupId, byte[] payload, Duration timeout) {
         Route route = getRoute(groupId);

@@ -135,6 +135,16 @@ public final class MicroRaftGroups implements RaftGroups {
     }
 
     @Override
+    public int getLeaderTerm(int groupId) {
+        return router.getLeaderTerm(groupId);
+    }
+
+    @Override
+    public void recordLeader(int groupId, int leaderId, int term) {
+        router.updateLeader(groupId, leaderId, term);
+    }
+
+    @Override
     public int getPreferredLeaderId(int groupId) {
         return context.leaderPlacement.getPreferredLeaderId(groupId);
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.raft.proto.RaftEntry;
 import io.stageflow.cluster.raft.proto.WalRecord;
 import io.stageflow.control.peer.PeerHealth;
@@ -26,7 +27,7 @@ class WriteAheadLogTest {
         wal = new WriteAheadLog(
                 environment,
                 environment.createBlockingExecutor("background", 1),
-                new PeerHealth(0, environment.getEventLoop()::getNanoTime, _ -> false),
+                new PeerHealth(0, environment.getEventLoop()::getNanoTime, Membership.HEARTBEAT_INTERVAL),
                 new LargeCheckpointOwner());
     }
 
