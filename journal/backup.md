@@ -66,3 +66,10 @@ No byte distinguishes a copy from the original. A gap after every restart of all
 spend a million UIDs at each power cut. A file's inode number and creation time do differ in a copy. The members report that
 in the recovery probe, and the leader's first operation starts the existing replay, so no delivery comes first.
 `BackupTest` got UID 2 again without this. Volume snapshots keep inodes, and need `cluster declare-restore`.
+
+## Shards
+
+A backup that costs only what changed needs a change mark per mailbox, which is one more write per delivery, and snapshots without a directory
+per mailbox. It was not built: at 15 messages per mailbox and day, nearly every mailbox changes between daily backups. `--shard K/N` divides
+the work instead. It selects by a hash of the key, since a split between two commands would make partition ranges overlap or leave gaps.
+At the rate above, 32 shards would visit 40 million changed mailboxes in under an hour, plus the time for their bytes. That was not measured.

@@ -149,3 +149,40 @@ In one run of `bench failover`, p99.9 on the other nodes was 174 to 270 ms. The 
 200 ms, some caused by class loading after a restart, and several coincided with the slowest seconds. With a larger
 metaspace threshold, larger survivor spaces and the other changes of that hour, two runs gave 114 to 204 ms. Three runs on
 be82753 gave 117 to 253 ms. Full collections of about 120 ms remain.
+
+## Pacing, not CPU, limited repair
+
+The guess was that a repaired byte cost too much CPU. In a profile of a saturated target, repair's own methods had 0.9% of the samples.
+After a map change the JIT compiler (21%), state copies and RocksDB (10%) and the index keep the survivors saturated for about a
+minute, and the pause of 20 step durations held each at 3.5 MB/s. A step already waits for the event loops far longer than it
+computes, so one step at a time per node is pacing enough.
+
+`bench repair --nodes 5 --pin` on one 8-core virtual machine. The builds also differ by other changes. A run needs about 25 GB, and those
+marked * filled the disk; their figures end there.
+
+| Pause at saturation, in step durations | Peak | MB/s | Goodput cost |
+|---|---|---|---|
+| 20 | About 3,650 | 28* | 1.4% |
+| The node's number of copies | 4,031 | 49.5 | 0.7% |
+| One less, which is one step per node | 4,682 | 74* | 1.3% |
+| The same, with that peak assumed and colder nodes | | 42* | 4.2% |
+| The same, with only 555 MB to copy | | 50 for the bodies; 15 as reported | 2.1% |
+
+In the last run, 133 MB of partition state took 41 s and the bodies 11 s. Acknowledgment p99 rose from 75-92 ms to 178-202 ms in the two complete runs.
+
+## Overlapping steps
+
+Each copy read, sent and wrote in turn. Up to eight steps per node now overlap. A fixed eight made `SlotMoveTest` fail: the bodies were copied, but
+new Raft members still awaited the node that the test had stopped, probably because repair had filled their slow disks' queues.
+The count now starts at one and grows only while steps take under 50 ms.
+
+An emptied node of three idle ones, from its first repaired byte, in MB/s:
+
+| Storage | Its own rate | a9e19d2 | Overlapping |
+|---|---|---|---|
+| Disk, 2.8 GB | | 165 | 170; 138 under a profiler |
+| Disk, 3.6 GB | `dd` with `dsync`: 1,300-1,600 for 1 GB, then 260-312 | 201 | 241 |
+| tmpfs, 3.3 GB | `cp`: 1,391-2,143 | 377 | 528, 470, 417 |
+
+The disk is throttled after a burst, so the earlier "quarter of the disk's rate" probably compared repair with that burst. On tmpfs the first
+3 to 4 s copy little, while the cold JVM applies the Raft logs. The rest runs at 700 to 1,300 MB/s, against 500 to 1,280 before.

@@ -11,7 +11,9 @@ only if a corrupt header hides batches.
 The first end-to-end test passed without the index part: with three documents, Lucene merges by itself.
 `SegmentMergeTest` deletes one of 100. With the period set to 15 s, 2,000 simulation seeds passed.
 
-Outputs are not deleted: an index rebuild and `list-lost` read them. They are part of the 57 bytes of state per delivery.
+An index rebuild and `list-lost` read the outputs of live messages, so only an expunge deletes one. Its retraction, a mailbox name
+and a sequence, stays: a member with an old index needs it. Deleting retractions behind a horizon would need a test for stale
+indexes, and a rebuild looks stale by every cheap test.
 
 ## One and ten million deliveries
 
@@ -59,3 +61,44 @@ every pair, so the default stays. [Splitting partitions](partition-splits.md) la
 The handshake accepts overlapping ranges of versions. Five nodes under the history check were restarted one by one into a build that
 differed only in announcing versions 5 to 6, with backups running and an erasure period of 20 s. The first three restarts fell within the load.
 The check passed with 87,522 accepted messages. [Format versions](partition-splits.md#format-versions) came later.
+
+## Digests of the log index
+
+The comparison after a start listed every batch. The index now keeps the sum of the batches' hashes per stream, pair and 16,384 sequences.
+The requester sends its sums inside the existing list request, so an older peer just lists everything. A Merkle tree was not needed:
+640,000 digests, about those of 20 TB, compare in 1.4 s within one process. Each group commit updates one more cached entry per stream
+and pair. Its effect on the peak was not measured by itself.
+
+Equal digests say nothing about the files. The index therefore stores each segment's expected size, and a start still verifies one
+batch per segment. With 160,000 small segments on ext4:
+
+| Seconds | Cold page cache | Warm |
+|---|---|---|
+| List them and read their sizes | 14.6 | 2.2 |
+| Verify one batch of each | 59 | 10.4 |
+| Compare sizes, as `check-stop` does | | 0.4-0.7 |
+
+Compaction read every segment's live bytes every 5 s. It now keeps a set of changed segments.
+
+## Index volumes
+
+One index per partition would multiply the flushes, and still overflow. A new Lucene index now follows each 2^28 documents. Each volume commits
+its own coverage, so damage costs only that volume. The tests use volumes of two documents; no run has reached the real limit.
+Reading the code also showed that a damaged segment above 256 MiB was never discarded, because the reopened index did not verify it.
+
+## A hundred million deliveries
+
+Three two-core nodes on one 8-core virtual machine, one of them on tmpfs for lack of disk, on 1a1a0a6. Messages of seven words went to
+100 of 12,000 mailboxes, all in one partition, at 65,000 to 93,000 deliveries/s. `docs/sizing.md` has the table. That is only a million
+messages, so it tests the state and the search index more than the log. Each of the six restarts compared 0 batches.
+
+- The machine's time ran out before the restarts at 100 million.
+- The first restart at 10 million took 47 s until a partner could stop, the next two 6 s. The log was intact after 7 s. The likely
+  cause is the replay of the Raft log, which was near its bound.
+- **Search still grows.** At 100 million it took 36-40 ms in a mailbox of 92 messages and 36-54 ms in one of 8,021, with 33 to 53 segments
+  per node. At 10 million, with 19 to 38 segments, it took 6-11 ms. So the cost is neither the mailbox's nor the segment count's. It was
+  not profiled. Each answer carries the member's whole coverage of the partition, which gains a gap whenever the third member stands in. The
+  nodes were also still busy right after the load.
+
+A first attempt on three machines, with recipients in all partitions, reached only 35,000 deliveries/s. It was abandoned at 60 million, after
+a write stall had halted a node (fixed in 5b25a8b). While that node was down, both survivors took over the same 4,600 records every 2 s.
