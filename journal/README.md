@@ -18,6 +18,7 @@ time; [the manual](../README.md#documentation) describes the present product.
 ## Slow nodes
 
 - [One table of peer health](peer-health.md)
+- [Balancing unequal nodes](load-balancing.md)
 - [Deciding that a leader is slow](leadership-transfer.md)
 - [Two slow members of one partition](cpu-starved-nodes.md)
 - [Reading from two copies in proportion to their speed](replica-selection.md)

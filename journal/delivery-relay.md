@@ -280,3 +280,22 @@ Forty machines got `inbound` mail with 10% spam: 32,000/s for 70 s, then 4,000/s
 
 The spool spent the CPU of an overload, and did not shorten the drain. The guess had been that it pays from about 40 nodes. b05992b
 deletes it, although that commit's subject names only a fixture. At 300 machines a read shares its request even less often; that was not measured.
+
+## What still grows with the cluster
+
+These are calculations for 300 half-core nodes against 10, at 1,400 µs per message. None was measured on real nodes.
+
+| Cost | Cause | Share of the CPU |
+|---|---|---|
+| Body reads of a deferred index | [Few share a request](replica-selection.md#reads-in-a-large-cluster) | 6% before, about 3% now |
+| Deduplication | A batch has 1.07 deliveries, so each delivery rewrites a stream's applied sequences on three replicas | About 4%. One entry per partition could halve that, with a new format |
+| Relay requests and progress reports | 33 peers per round instead of 9 | About 2% |
+| Pushed records | Two hops | About 1% |
+
+The hottest mailbox gets 0.66% of all deliveries and readers, so its partition has nine times the mean load. Its three members apply
+two thirds more entries than other nodes, and its leader answers three times the queries. Only its indexing can leave the copyset.
+
+Deliveries and queries used to keep separate tables of leaders. Each of 300 nodes queries a given partition about once in 80 s, so its
+first query after a transfer went to the former leader, which is often slow. Delivery responses now update the one table, by term.
+
+A profile of `bin/simulate --scale 300` was meant to check this list. The run did not finish in 15 minutes with a heap of 5 GiB.

@@ -20,8 +20,12 @@ idled. Each forgot its estimate in order to probe, and the probes alone [overloa
 The constants were chosen from the delays above and not varied. Scoring, appends, ranges and leadership were changed together;
 their separate gains were not measured.
 
-Three estimators remain. `FailureDetector` measures silence and `DegradationTimer` duration, and both feed or read the table.
-A relay need not be a partner and then sends no heartbeats, so a failed one still gets an empty request every 10 s.
+[CPU utilization](load-balancing.md) has since replaced the delay as the measure of spare CPU, and the table owns the `FailureDetector`.
+Three mechanisms remain beside it:
+
+- `DegradationTimer` and `FollowerBudget` estimate no peer. They turn the node's own condition into a request for replacement and a byte rate.
+- A relay need not be a partner and then sends no heartbeats, so a failed one gets an empty request every 10 s. Letting its latency
+  decay instead would test it with real deliveries, at one timeout each.
 
 ## Peak
 

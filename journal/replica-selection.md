@@ -23,3 +23,19 @@ of that change was not measured by itself.
 ## Not built
 
 A replica does not favour the reader that lags most; it serves by priority and then in arrival order.
+
+## Reads in a large cluster
+
+An index range reads bodies from all nodes. At 300 nodes, 150 reads need 118 requests on paper, and a reader has no recent latency of most peers.
+Each figure is from one simulated run.
+
+| Change | Case | Before | After |
+|---|---|---|---|
+| A copy that already has a request in this iteration wins | Requests for 80 reads on 40 nodes | 34 | 29 |
+| The hedge delay follows the latency of all peers | Hedges of 80 reads with 50 ms of delay each way | 90 | 3 |
+
+With the first change, n reads need about N * n / (N + n) requests, so longer ranges matter more: 0.37 per body at 512.
+
+`DeclusteringTest` failed after an unrelated change, at 1.17. Its first burst had been split evenly between two unmeasured copies, and
+161 of the 256 reads were hedged. The first guess, that both copies were silent, changed nothing. A read is now hedged only if the other copy's
+queue is shorter than the wait so far.
