@@ -17,6 +17,7 @@ import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.mail.proto.MailboxReply;
 import io.stageflow.mail.proto.StoredMessage;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.OffsetDateTime;
@@ -32,6 +33,9 @@ import java.util.stream.LongStream;
 final class AppendCommand {
     private static final Duration RETRY_DELAY = Duration.ofMillis(100);
     private static final Duration UPLOAD_STALL_TIMEOUT = Duration.ofMinutes(2);
+
+    private static final int MAX_ADMISSION_ATTEMPT_COUNT = 5;
+    private static final Duration ADMISSION_RETRY_DELAY = Duration.ofMillis(700);
 
     private AppendCommand() {}
 
@@ -53,11 +57,7 @@ final class AppendCommand {
         int folderId = client.findFolderId(folderName, MailboxReply.Status.NO_SUCH_TARGET);
         FolderCommands.checkQuota(client, account, () -> sizeBytes);
         Source<Envelope> source = context.runtime().getSource(MailGraph.APPEND_STAGE, MailGraph.ENVELOPE);
-        if (source.checkKey(account.mailbox()) == OverloadReason.PARTITION_BEHIND
-                || !(source.openSession().admitRequest(sizeBytes, SourceSession.MAX_LOAD)
-                        instanceof Admission.Admitted<Envelope>(Upload<Envelope> upload))) {
-            throw ImapException.createNo("[UNAVAILABLE] The server is overloaded; try again later");
-        }
+        Upload<Envelope> upload = awaitAdmission(source, account.mailbox(), sizeBytes);
         MailboxReply target;
         try {
             reader.startLiteral();
@@ -138,6 +138,27 @@ final class AppendCommand {
             }
             if (endUid > reply.getState().getLastUid()) {
                 return "";
+            }
+        }
+    }
+
+    /** A partition that has just recovered still counts as behind, until this node repeats its waiting deliveries. */
+    private static Upload<Envelope> awaitAdmission(Source<Envelope> source, String mailbox, long sizeBytes)
+            throws InterruptedIOException {
+        for (int attempt = 1; ; attempt++) {
+            if (source.checkKey(mailbox) != OverloadReason.PARTITION_BEHIND
+                    && source.openSession().admitRequest(sizeBytes, SourceSession.MAX_LOAD)
+                            instanceof Admission.Admitted<Envelope>(Upload<Envelope> upload)) {
+                return upload;
+            }
+            if (attempt == MAX_ADMISSION_ATTEMPT_COUNT) {
+                throw ImapException.createNo("[UNAVAILABLE] The server is overloaded; try again later");
+            }
+            try {
+                Thread.sleep(ADMISSION_RETRY_DELAY);
+            } catch (InterruptedException _) {
+                Thread.currentThread().interrupt();
+                throw new InterruptedIOException("the server is stopping");
             }
         }
     }

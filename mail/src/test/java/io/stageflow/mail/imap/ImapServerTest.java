@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.BodyReclaimedException;
+import io.stageflow.core.graph.OverloadReason;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.mail.MailGraph;
 import io.stageflow.mail.TestCertificate;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -76,6 +78,19 @@ class ImapServerTest {
                         "FETCH 1 (BODY[1]<1.9> BODY[2.1] BODY[2.HEADER] BODY[HEADER.FIELDS (x-a)] BODY[3])"))
                 .isEqualTo(
                         "* 1 FETCH (FLAGS (\\Seen \\Recent) BODY[1]<1> {2}\nne BODY[2.1] {5}\ntwo\n BODY[2.HEADER] {18}\nSubject: inner\n\n BODY[HEADER.FIELDS (X-A)] {10}\nX-A: 1\n\n BODY[3] {0}\n)\n");
+    }
+
+    @Test
+    void appendWaitsBrieflyForAPartitionThatIsBehind() throws IOException {
+        Client client = fixture.selectInbox();
+        var source = fixture.runtime.getSource(MailGraph.APPEND_STAGE, MailGraph.ENVELOPE);
+        source.setKeyRefusal(ImapFixture.USER, OverloadReason.PARTITION_BEHIND);
+        assertThat(client.tryCommand("APPEND INBOX {1+}\nx")).startsWith("tag NO [UNAVAILABLE]");
+
+        CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS)
+                .execute(() -> source.setKeyRefusal(ImapFixture.USER, null));
+
+        assertThat(client.tryCommand("APPEND INBOX {1+}\nx")).contains("tag OK");
     }
 
     @Test
