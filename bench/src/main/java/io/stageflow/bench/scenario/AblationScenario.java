@@ -23,8 +23,8 @@ final class AblationScenario {
         List<ClusterFile.Node> nodes = run.monitor.cluster().nodes();
         List<Integer> slowNodeIds = List.of(run.listNodeIds().getLast());
         Traffic unevenTraffic = run.traffic.withEntryNodes(nodes.subList(0, Math.ceilDiv(nodes.size(), 4)));
-        runPhase(run, "fault_free", duration, run.traffic, HIGH_LOAD_FACTOR * peak, List.of());
-        runPhase(run, "uneven_entry", duration, unevenTraffic, HIGH_LOAD_FACTOR * peak, List.of());
+        runPhase(run, "fault_free", duration, run.traffic, peak, HIGH_LOAD_FACTOR, List.of());
+        runPhase(run, "uneven_entry", duration, unevenTraffic, peak, HIGH_LOAD_FACTOR, List.of());
         try (LoadGenerator ordinary = run.startLoad(run.traffic, peak / 2);
                 LoadGenerator flood = run.createGenerator(
                         run.traffic.withRecipients(new Recipients(1, run.options.seed)), Long.MAX_VALUE)) {
@@ -32,14 +32,22 @@ final class AblationScenario {
             run.reportPhase(run.observePhase("flood", duration, ordinary, flood));
         }
         var _ = run.waitUntilDrained();
-        runPhase(run, "slow_node", duration, run.traffic, HIGH_LOAD_FACTOR * peak, slowNodeIds);
-        runPhase(run, "slow_node_surge", duration, run.traffic, run.options.overloadFactor * peak, slowNodeIds);
+        runPhase(run, "slow_node", duration, run.traffic, peak, HIGH_LOAD_FACTOR, slowNodeIds);
+        runPhase(run, "slow_node_surge", duration, run.traffic, peak, run.options.overloadFactor, slowNodeIds);
     }
 
     private static void runPhase(
-            BenchRun run, String name, Duration duration, Traffic traffic, double rate, List<Integer> slowNodeIds)
+            BenchRun run,
+            String name,
+            Duration duration,
+            Traffic traffic,
+            double peak,
+            double loadFactor,
+            List<Integer> slowNodeIds)
             throws IOException, InterruptedException {
-        try (LoadGenerator generator = run.startLoad(traffic, rate)) {
+        try (LoadGenerator generator = run.startLoad(traffic, HIGH_LOAD_FACTOR * peak)) {
+            // An overload adds no readers.
+            generator.setRate(loadFactor * peak);
             generator.setFaultyNodes(slowNodeIds);
             Phase phase = slowNodeIds.isEmpty()
                     ? run.observePhase(name, duration, generator)
