@@ -13,7 +13,6 @@ import static io.stageflow.control.ControlSettings.STARVATION_DELAY_NANOS;
 import static io.stageflow.control.ControlSettings.TARGET_LATENCY_NANOS;
 
 import io.stageflow.control.load.NodeLoad;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Turns a node's load into one cutoff: a request is admitted if its priority is above it.
@@ -39,9 +38,6 @@ public final class AdmissionController {
 
     private static final double DEFERRED_PRESSURE_GAIN = 5;
     private static final double MEMORY_TICK_COUNT = 60e9 / LOAD_TICK_NANOS;
-
-    /** The refusals of this tick at {@code maxRefusedPriority}. */
-    private final AtomicInteger refusalCount = new AtomicInteger();
 
     private volatile double windowSize = INITIAL_WINDOW_SIZE;
     private volatile double baseCutoff;
@@ -85,9 +81,6 @@ public final class AdmissionController {
         boolean isAdmitted = priority > computeCutoff(inFlightCount);
         if (!isAdmitted && priority > maxRefusedPriority) {
             maxRefusedPriority = priority; // A lost update delays the base by one tick.
-            refusalCount.set(1);
-        } else if (!isAdmitted && priority == maxRefusedPriority) {
-            refusalCount.incrementAndGet();
         }
         return isAdmitted;
     }
@@ -168,16 +161,6 @@ public final class AdmissionController {
         return Math.max(Math.max(loadedSize, retainedSize), (1 - pressure) * Math.max(idleSize, drainableCount));
     }
 
-    /**
-     * Returns a base closer to one step below {@code refusedPriority}. Whole steps are immediate. The rest takes a
-     * window of refusals, so that a burst does not cancel a smaller advantage, such as that of an open connection.
-     */
-    private double raiseBase(double refusedPriority) {
-        double maxBase = refusedPriority - PRIORITY_STEP;
-        double minBase = Math.max(baseCutoff, maxBase - maxBase % PRIORITY_STEP);
-        return Math.min(maxBase, minBase + PRIORITY_STEP * refusalCount.get() / windowSize);
-    }
-
     private void moveCutoff(double fittingSize, int inFlightCount) {
         double trend = inFlightCount - recentInFlightCount;
         recentInFlightCount += 2 * LOAD_SMOOTHING * trend;
@@ -192,7 +175,7 @@ public final class AdmissionController {
         if (occupancy > 1) {
             // While the queue drains, the cutoff is high enough.
             if (trend > -1 && refusedPriority - PRIORITY_STEP > base) {
-                base = raiseBase(refusedPriority);
+                base = refusedPriority - PRIORITY_STEP;
                 // Only the first queue of an overload enlarges the window, or each priority would add its burst to it.
                 size = isOverloaded() ? size : drainingSize;
             } else if (trend > -1) {

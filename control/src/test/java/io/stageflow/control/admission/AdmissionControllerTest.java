@@ -37,16 +37,6 @@ class AdmissionControllerTest {
     }
 
     @Test
-    void keepsAnAdvantageOfLessThanOneStepAfterABurst() {
-        runQueue(1, 1);
-        int burstCount = 3 * controller.getWindowSize();
-        assertThat(controller.admitPriority(1.24, burstCount)).isFalse();
-        controller.endTick(NodeLoad.IDLE, burstCount, 0, 0);
-        assertThat(controller.admitPriority(1.24, controller.getWindowSize() * 5 / 4))
-                .isTrue();
-    }
-
-    @Test
     void closesWhileTheEventLoopStaysLateWithoutRequests() {
         NodeLoad starved = new NodeLoad(100_000_000, 0, 0, 0, 0, 0, true);
         IntStream.range(0, 400).forEach(_ -> controller.endTick(starved, 0, 0, 0));
