@@ -61,6 +61,8 @@ time; [the manual](../README.md#documentation) describes the present product.
 - [IMAP memory, connections and CPU](imap-resources.md)
 - [The cost of FETCH](fetch-cost.md)
 - [The cost of a reader's session](reader-sessions.md)
+- [Envelopes without body reads](header-excerpts.md)
+- [Searching mail that is not indexed yet](search-backlog.md)
 
 ## Accounts and scoring
 

@@ -52,3 +52,24 @@ per core against 675 and 944, which is within the machines' drift. It stays.
 At first a scan of dirty keys wrote all dirty entries back, which was less code. That made the message log's seek per body
 read dearer (6.0% of the CPU instead of 3.4%). Worse, the history check filled all disks and three of seven nodes stopped,
 because callers do not expect a read to fail for lack of space. Scans now merge the dirty entries.
+
+## Never moving a delivery
+
+The benchmark charged 221 µs per message for postponed writes. In a profile, 82% of applying pending deliveries was reading them: the first
+access to a cold mailbox, on three replicas. Any layout pays that read at the folder's next change, so the charge overstated what was postponed, for 0.1.0 too.
+
+A delivery now stays under its folder and sequence. The folder's state is a checkpoint that lists the sequences of its last 64 UIDs, and a
+change of the folder writes it anyway. A command that names no folder reads no deliveries.
+
+`peak --nodes 3 --spam-share 0.2`, one run each on one host:
+
+| | Before | After |
+|---|---|---|
+| Charge per message | 330 µs | 30 µs |
+| Applying operations, queries and store writes, share of the CPU | 8.9% | 7.9% |
+
+**Most of that gain is accounting; the CPU saved is the second row.** No write is left to measure, so the 30 µs are probably the estimate's noise.
+
+- The check for deliveries of version 1 was a second seek at a mailbox's first use. The keys of INBOX now follow them, so one seek does both. Not measured by itself.
+- In a bad day on 40 machines, checkpoints by deliveries took 2% of a node. Sessions write most checkpoints of INBOX, so its interval rose from 64 to 256.
+  The price is a longer scan in each query of an INBOX that nobody changes. Not measured afterwards.

@@ -76,3 +76,22 @@ at the floor above.
 | Keep a delivery under its sequence, and store only its UID later | Saves one write and one deletion. In a profile of first changes, writes took 3% and reads of pending deliveries 10%. The benchmark still charges 210-230 µs per message for first changes, against 200-240 before |
 | Queries on another thread | Two more thread switches per query on one core, and commands would still read on the event loop |
 | Sessions on the event loop's thread | Java has no public scheduler API for virtual threads |
+
+## With header excerpts and unmoved deliveries: still a miss
+
+The same three cores, alternately. Each of 6,000 mailboxes got two messages per round, and a session fetched eight envelopes.
+The nodes had served 48,000 sessions before; JIT compilers are excluded.
+
+| CPU per session, three rounds | Dovecot | a9e19d2 | With [excerpts](header-excerpts.md) and [unmoved deliveries](delivery-writes.md#never-moving-a-delivery) |
+|---|---|---|---|
+| As above | 3.00; 2.76; 2.91 ms | 2.16; 2.32; 2.21 ms | 1.97; 2.21; 2.01 ms |
+| Eight new messages, after only 21,000 sessions | 3.99; 3.32; 3.12 ms | 3.91; 3.41; 3.67 ms | 3.90; 3.16; 3.31 ms |
+
+The profile is flat: mailbox state on three replicas 24%, IMAP threads 21%, the client's socket 15%, and the Raft log's thread 7%.
+
+| Not built | Estimated share of a node | Reason |
+|---|---|---|
+| Claims of `\Recent` in one node's memory, stored with the next change | 2.5% | Weaker after a failure, and it saves an operation only if a change follows soon |
+| Virtual threads on the event loop, through a JDK-internal constructor | 2% | A search would delay the loop |
+| Read a small mailbox whole at its first access | 1% | It helps only the benchmark's nearly empty mailboxes |
+| Merge a search's six sequential requests into three | Latency only | Searches are 1.4% of commands, so this may lower the p99, but not to 250 ms |
