@@ -72,3 +72,5 @@ would cost at peak. That is still an upper bound, and it applies to every build.
 
 A large run costs too much to repeat, so several scenarios can share one warm-up and one pair of peaks. The generators form a tree, and go
 on without one that has stopped.
+
+Readers used to search for one of four words, which would flatter a cache of answers. They now draw from 12,000, without the 60 most common.

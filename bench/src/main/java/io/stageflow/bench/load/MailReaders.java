@@ -4,9 +4,9 @@ import io.stageflow.bench.client.ImapClient;
 import io.stageflow.bench.cluster.ClusterFile;
 import io.stageflow.bench.load.LoadStatistics.Counter;
 import io.stageflow.bench.load.LoadStatistics.Latency;
+import io.stageflow.bench.mix.TextGenerator;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -29,7 +29,6 @@ final class MailReaders implements AutoCloseable {
     private static final int RECENT_MAILBOX_COUNT = 16_384;
     private static final int MAX_SESSION_COUNT = 2_000;
     private static final Duration TICK_INTERVAL = Duration.ofMillis(10);
-    private static final List<String> SEARCH_WORDS = List.of("people", "time", "invoice", "about");
 
     private final LoadGenerator generator;
     private final AtomicIntegerArray recentMailboxes = new AtomicIntegerArray(RECENT_MAILBOX_COUNT);
@@ -115,7 +114,7 @@ final class MailReaders implements AutoCloseable {
             client.runCommand("STORE " + messageCount + " +FLAGS (\\Seen)");
         }
         if (random.nextInt(SESSIONS_PER_SEARCH) == 0) {
-            client.runCommand("UID SEARCH TEXT " + SEARCH_WORDS.get(random.nextInt(SEARCH_WORDS.size())));
+            client.runCommand("UID SEARCH TEXT " + TextGenerator.drawSearchWord(random));
         }
         client.runCommand("LOGOUT");
     }

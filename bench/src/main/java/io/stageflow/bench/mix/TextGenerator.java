@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
  * Builds one ASCII message. Word frequencies follow Zipf's law with a steeper tail, so the vocabulary keeps growing.
  * The constants are fitted to the SpamAssassin corpus: see {@code journal/load-generator.md}.
  */
-final class TextGenerator {
+public final class TextGenerator {
     private static final List<String> COMMON_WORDS = List.of(
             ("the of and to a in is that for it you was with on as have be at this not are or from by but we an they "
                             + "will all your can if there one has more about would so what when which out up their time do my been like just some new our no other people")
@@ -43,6 +43,12 @@ final class TextGenerator {
     TextGenerator(SplittableRandom random, int capacityBytes) {
         this.random = random;
         this.bytes = new byte[capacityBytes];
+    }
+
+    /** Returns a word of the head by its frequency, but none of the most common ones, for which nobody searches. */
+    public static String drawSearchWord(SplittableRandom random) {
+        double rank = Math.exp(random.nextDouble(Math.log(COMMON_WORDS.size()), Math.log(HEAD_WORD_COUNT)));
+        return new String(spellWord((int) Math.round(rank)), UTF_8);
     }
 
     String drawWord() {
