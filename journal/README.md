@@ -6,6 +6,7 @@ time; [the manual](../README.md#documentation) describes the present product.
 ## Overload control
 
 - [One priority cutoff](admission-cutoff.md)
+- [Admission under network delay](network-delay.md)
 - [Admission window](admission-window.md)
 - [Whose mail is refused](sender-admission.md)
 - [Refusing and accepting SMTP connections cheaply](smtp-refusal.md)

@@ -87,6 +87,74 @@ half-core nodes and separate machines.
 On eight separate machines, an 8-minute `bad-day` had 85-128% of the first peak in each minute, and reached the index cap after
 about four. With a 400 ms round trip between three machines, a surge kept 1,440-1,570 messages/s against an assumed peak of 1,800.
 
+## Good senders in a storm
+
+`storm` refused 0.9-1.6% of the mail of good senders. The cutoff was the suspect. But a run that refused 0.38% logged no refusal of theirs at connect
+or at MAIL, which leaves RCPT: a partition that was 1 s late refused every sender alike, while the node still admitted spam. Lateness now raises the
+cutoff for that partition's keys, by 1 per 3 s. A good sender thus gets 3 s more in a storm, and nothing in a surge, where the cutoff is at its priority.
+
+| Half-core nodes | Good history, first attempt | All legitimate mail, by the second |
+|---|---|---|
+| Before: three on one host, 200 s | 99.62% | 100% |
+| Before: five machines, 300 s | 100% | 100% |
+| After: three on one host, 480 s, assumed peak, two runs | 99.97%; 99.95% | 100% |
+| After: five machines, 600 s | 99.99% | 100% |
+
+The accept thread and a new pace of deferral came at the same time, and the old build's 10-minute runs were not repeated. This table does not separate the three.
+
+## The step and the oscillation
+
+A trace of every tick showed the base moving between 1.0 and 2.0 every 15 s of a surge, and the window between 32 and 124. Each jump of the base also enlarged
+the window to the current queue, so that spam would not exclude good senders, and the next class then added its own burst.
+Acknowledgments in each second after a simulated `inbound` step, whose steady rate is 750:
+
+| A jump enlarges the window | Seconds 1 to 6 | Largest window | Good mail in a storm's first second |
+|---|---|---|---|
+| Always | 925, 768, 902, 173, 319, 637 | 374 | Passes its test |
+| Never | 810, 687, 704, 698, 774, 686 | 48 | 88% |
+| Only below priority 1 | 925, 844, 549, 628, 686, 703 | 217 | 100% |
+| Chosen: only the first of an overload | 975, 785, 697, 608, 637, 750 | 156 | 100% |
+
+The last three rows also had jumps in whole steps, described next.
+
+A single burst that refused an open connection also raised the base to 1.99, which cancelled the advantage of all open connections. They then
+got about one 451 per six accepted messages, and were closed after their handshake had been paid for.
+
+| Option | Outcome |
+|---|---|
+| Jump only to a priority that was also refused 0.4 s earlier | A third of the 451s on real nodes. Spam rose from just under 10% to 12% of a simulated step's first 15 s |
+| Jump in whole steps only | A `corpus` step closes its excess connections too slowly for `ClosedLoopTest`, also with more closes per refusal |
+| A window smoothed over 3 s | No measurable change |
+| A rise by less than a step takes a window of refusals (25a4f9c, removed in 97cab5d) | Switched every 20 s for 240 s on three machines: 22,427 such 451s against 49,977, but 1,065 messages/s against 1,053 |
+
+## The price of a shorter queue
+
+Two clusters of three half-core nodes on one host ran a surge of 350 s each, in which the settings took turns every 20 s.
+
+| Target; minimum window | Messages/s | Acknowledgment p99, ms | IMAP p99, ms | Idle CPU |
+|---|---|---|---|---|
+| 150 ms; 32 (kept) | 963; 1,003 | 569; 720 | 975; 1,050 | 5%; 4% |
+| The same with the smoothed window | 890; 936 | 581; 609 | 806; 850 | 5%; 4% |
+| 100 ms; 20 | 848; 955 | 422; 416 | 622; 617 | 5%; 3% |
+| 60 ms; 12 | 803; 936 | 315; 325 | 377; 493 | 8%; 7% |
+
+Index bursts had a similar period, so the rates are uncertain by several points. An earlier pair of runs lost 2-7% at 100 ms. No setting meets 250 ms for
+IMAP: these nodes had 293 ms at peak, where they refuse nothing. A sender does not notice 200 ms, and a refused one waits for minutes, so the target stays.
+Messages above 256 KB are 2% of the mail, and have a p99 of 1-3 s.
+
+## Variance or oscillation
+
+Few seconds are within 10% of the mean, but little of that is the controller's. The CPU is 95-99% busy throughout, so what varies is the cost per message.
+
+| Case | Seconds within 10% |
+|---|---|
+| `carabao-day`: 2,000 small messages/s, below peak | 98% |
+| `inbound` at 1,850/s, nothing refused | 93-97% |
+| `inbound` at peak, 715/s, nothing refused; the benchmark adjusts the rate | 53% |
+| Surge at 600-1,000/s, with each of the settings above | 22-53% |
+
+In the trace, one node alternated between about 650 and 130 messages/s, while its event loop had 50% and 28% of its CPU and other threads the rest.
+
 ## Open
 
 - Tail latency under overload is worse than the release's. IMAP commands share the event loop with SMTP, without a priority.
@@ -95,4 +163,4 @@ about four. With a 400 ms round trip between three machines, a surge kept 1,440-
 - In a simulated storm, one second at 55% speed followed by 80% speed refuses a fifth of good mail for some seconds.
 - At the cap, the index of those eight machines still fell behind slowly. At 1.5 times the cap a node admits nothing until it has
   caught up; no run with the final rules was that long.
-- A simulated delay of 400 ms each way gave 64% of peak.
+- A real [delay of 400 ms each way](network-delay.md) gives half of peak.

@@ -26,7 +26,7 @@ could close most of the last gap, but needs a parser of our own; it is not built
 
 - One `SO_REUSEPORT` listener per event loop, so no connection changes threads. The first binds without the option,
   or a second server would silently share the port.
-- The refusal budget is half of the loop's elapsed time. A share of process CPU time was rejected without being built:
+- The refusal budget, [since removed](#a-thread-for-the-accept-loop), was half of the loop's elapsed time. A share of process CPU time was rejected without being built:
   a node that waits for its disks spends all its CPU on refusals and would stop answering for no gain.
 - A session handles no input while it waits. DATA needs its 354 anyway, so a reply queue would add no concurrency, and
   the 250 leaves in one write with the replies to the next pipelined envelope.
@@ -122,3 +122,49 @@ Server µs per TLS 1.3 handshake in memory, with ECDSA P-256 and Netty's client.
 
 OpenSSL needs 29 µs for the signature and 46 for one X25519 operation on that machine. The only large saving is to drop the post-quantum
 key exchange, which would weaken the encryption. It is 3 µs per legitimate message, so the default stays.
+
+## A thread for the accept loop
+
+Cold nodes at 10% speed left 13-56% of their attempts in `carabao-day` unanswered. The first guess was that they admit sessions and then
+time out. In fact the listen backlog was full. Such a node's event loop makes about one iteration per second, and the refusal budget
+carried at most 25 ms of credit into each. The accept loop now has its own thread, and the budget is gone.
+
+Five one-core nodes on separate machines, with an assumed peak. The counts are those of the slow node's own generator, through all three phases.
+
+| Accept loop | Attempts | Unanswered |
+|---|---|---|
+| On the event loop, cold | 71,373 | 9,953 |
+| Own thread, cold | 71,423 | 0 |
+| Own thread with the backoff below, cold and then warm | 143,360 | 0 |
+
+The thread took 15 of that node's 100 ms per second. `storm_with_kill.faulty_unanswered_share` stays at 16-18%, because it includes the killed node.
+
+### What it cost on a bad day
+
+The kernel's fair share was expected to be a sufficient bound. In `bad-day`, a node has 50 ms per second, and refusing its 1,200 connections
+would take 40. Sixteen half-core nodes, two per machine, had 38,000 messages/s for 120 s; one run each, with other commits between them:
+
+| | Fair share | `AcceptBackoff` |
+|---|---|---|
+| Unanswered attempts on the slow nodes | 39% | 91% |
+| Oldest undelivered message at the onset, s | 35 | 22 |
+| Afterwards, s | Up to 74 | 2-7 |
+| Delivery p99, s | 3.7 | 9.2 |
+| Delivery p99.9, s | 44.6 | 27.5 |
+
+The lower p99 is no gain: the stalled partitions refused their mail. A node cannot both answer and commit here, and commits come first. The loop
+therefore pauses, increasingly, once it has failed to empty the backlog for seconds while the node admits nobody. It then has 4% of the node.
+
+| Rejected on paper | Reason |
+|---|---|
+| A fixed 25% of the CPU | Too little for `carabao-day` on a slow host, and still a quarter of a node that cannot keep up |
+| Nice 4 | The same |
+| Pausing after 2,048 sockets in a row | One garbage collection would start a backlog that never ends |
+
+Between the two cases lies a node that just keeps up. In `carabao-day` on 40 half-core nodes, the slow ones answered everything, and the
+oldest undelivered message reached 38 s, and 57 s beside the killed node. That run was not traced, and has no control.
+
+The onset's 20 s remain. A slow node admitted 84 messages before its first late ticks closed it, which explains perhaps 3 s.
+
+On a healthy node the thread takes 9-10% of the CPU at ten times peak, about 23 µs per refusal. Our decision is 1 point of that, and
+the three system calls 7.4. Behind the PROXY protocol, the header is still read on the event loop; that path was not measured.
