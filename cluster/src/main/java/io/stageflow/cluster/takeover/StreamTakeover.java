@@ -18,6 +18,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs the unfinished records of one stream through the graph, in passes. Owned by the event loop.
@@ -30,6 +32,7 @@ import java.util.stream.Stream;
  * fallback.
  */
 final class StreamTakeover {
+    private static final Logger LOGGER = LoggerFactory.getLogger(StreamTakeover.class);
     private static final int MAX_CONCURRENT_RECORD_COUNT = 64;
 
     private final ExecutionContext context;
@@ -75,6 +78,11 @@ final class StreamTakeover {
         if (pass.waitingRequests.isEmpty()) {
             return CompletableFuture.completedFuture(unfinishedCount);
         }
+        LOGGER.info(
+                "Taking over recordCount={} of streamId={}, which has unfinishedCount={}",
+                pass.waitingRequests.size(),
+                streamId,
+                unfinishedCount);
         return attempts.beginAttempt(streamId, AttemptRegistry.ALL_SEQUENCES)
                 .thenCompose(pass::run)
                 .thenApply(_ -> unfinishedCount);

@@ -196,7 +196,7 @@ public final class TakeoverCoordinator {
     }
 
     private CompletableFuture<Integer> takeOverStream(StreamId streamId, Watch watch) {
-        return recovery.scanStream(streamId).thenCompose(scan -> runPass(streamId, watch, scan));
+        return recovery.scanStream(streamId).thenCompose(scan -> runPass(watch, scan));
     }
 
     /**
@@ -205,7 +205,7 @@ public final class TakeoverCoordinator {
      */
     private CompletableFuture<?> sealStream(StreamId streamId, Watch watch) {
         return recovery.fenceAndScanStream(streamId)
-                .thenCompose(scan -> runPass(streamId, watch, scan))
+                .thenCompose(scan -> runPass(watch, scan))
                 .thenCompose(unfinishedCount -> unfinishedCount > 0
                         ? CompletableFuture.completedFuture(unfinishedCount)
                         : closeStream(streamId))
@@ -222,11 +222,10 @@ public final class TakeoverCoordinator {
         });
     }
 
-    private CompletableFuture<Integer> runPass(StreamId streamId, Watch watch, StreamRecovery.StreamScan scan) {
+    private CompletableFuture<Integer> runPass(Watch watch, StreamRecovery.StreamScan scan) {
         return watch.takeover.runPass(scan).thenApply(unfinishedCount -> {
             if (unfinishedCount > 0) {
                 passCount++;
-                LOGGER.info("Took over unfinishedCount={} records of streamId={}", unfinishedCount, streamId);
             }
             return unfinishedCount;
         });

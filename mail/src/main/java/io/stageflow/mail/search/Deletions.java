@@ -6,12 +6,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.lucene.document.NumericDocValuesField;
-import org.apache.lucene.index.Term;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.TermInSetQuery;
-import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.util.BytesRef;
 
 /** The deletions that await a commit. Not thread-safe. */
@@ -23,7 +21,7 @@ final class Deletions {
     private long sizeBytes;
 
     void addPartition(int partitionId) {
-        partitionQueries.add(createPartitionQuery(partitionId));
+        partitionQueries.add(new PartitionQuery(partitionId));
     }
 
     void addRetraction(int partitionId, DeferredStore.Retraction retraction) {
@@ -50,7 +48,7 @@ final class Deletions {
                     .mapToLong(DeferredStore.Retraction::sequence)
                     .toArray();
             queries.add(new BooleanQuery.Builder()
-                    .add(createPartitionQuery(partitionId), BooleanClause.Occur.FILTER)
+                    .add(new PartitionQuery(partitionId), BooleanClause.Occur.FILTER)
                     .add(new TermInSetQuery(IndexSchema.KEYS, mailboxes), BooleanClause.Occur.FILTER)
                     .add(
                             NumericDocValuesField.newSlowSetQuery(IndexSchema.SEQUENCE, sequences),
@@ -58,9 +56,5 @@ final class Deletions {
                     .build());
         });
         return queries;
-    }
-
-    private static Query createPartitionQuery(int partitionId) {
-        return new TermQuery(new Term(IndexSchema.KEYS, IndexSchema.createPartitionTerm(partitionId)));
     }
 }

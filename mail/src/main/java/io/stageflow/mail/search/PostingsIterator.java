@@ -6,7 +6,7 @@ import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
-/** The documents of one term. {@code advance} skips whole entries without decoding them. */
+/** The documents of one term. {@code advance} skips whole entries without reading them. */
 final class PostingsIterator extends PostingsEnum {
     final TermIterator owner;
     private final EntryCursor cursor;
@@ -27,7 +27,7 @@ final class PostingsIterator extends PostingsEnum {
 
     void startTerm(EntryCursor firstEntry) {
         term.startEntry(firstEntry.bytes, firstEntry.termOffset, firstEntry.termLength, 0);
-        cursor.seekEntry(firstEntry.getEntryOffset());
+        cursor.seekEntry(firstEntry);
         estimatedCount = firstEntry.gapsLength + 1;
         lastDocument = -1;
         document = -1;
@@ -41,9 +41,7 @@ final class PostingsIterator extends PostingsEnum {
     @Override
     public int advance(int target) throws IOException {
         if (target > lastDocument) {
-            do {
-                readEntry();
-            } while (hasEntry && cursor.lastDocument < target);
+            readEntry(target);
             decodeEntry();
         }
         while (document < target) {
@@ -58,7 +56,7 @@ final class PostingsIterator extends PostingsEnum {
             target.set(document - offset);
             if (document == lastDocument) {
                 // Whole entries need no array of documents.
-                while (readEntry() && cursor.lastDocument < endDocument) {
+                while (readEntry(0) && cursor.lastDocument < endDocument) {
                     cursor.setDocumentBits(target.getBits(), offset);
                 }
                 decodeEntry();
@@ -67,8 +65,8 @@ final class PostingsIterator extends PostingsEnum {
         }
     }
 
-    private boolean readEntry() throws IOException {
-        hasEntry = cursor.readEntry() && cursor.compareTerms(term) == 0;
+    private boolean readEntry(int target) throws IOException {
+        hasEntry = cursor.advanceEntry(term, target) && cursor.compareTerms(term) == 0;
         return hasEntry;
     }
 

@@ -10,11 +10,13 @@ final class PostingsWriter {
     /** An entry has at most this many bytes of gaps, and therefore one more document. */
     static final int MAX_GAPS_BYTES = 1024;
 
-    static final int MAX_ENTRY_BYTES = IndexSchema.MAX_TERM_BYTES + 16 + MAX_GAPS_BYTES;
+    static final int MAX_HEADER_BYTES = IndexSchema.MAX_TERM_BYTES + 16;
+    static final int MAX_ENTRY_BYTES = MAX_HEADER_BYTES + MAX_GAPS_BYTES;
+    static final int SEEK_INTERVAL_BYTES = 2048;
+    static final int SEEK_POINT_BYTES = 2 * Long.BYTES;
     /** Entries of a term are joined up to this size. A query skips those without a document of its mailbox. */
     private static final int JOINED_GAPS_BYTES = 512;
 
-    private static final int SEEK_INTERVAL_BYTES = 2048;
     private static final int BUFFER_BYTES = 64 * 1024;
 
     private final IndexOutput output;
@@ -90,7 +92,7 @@ final class PostingsWriter {
         trailer.addFieldsBuilder()
                 .setEntriesOffset(entriesOffset)
                 .setSeekTableOffset(bufferOffset)
-                .setSeekPointCount((int) (seekPoints.size() / (2 * Long.BYTES)));
+                .setSeekPointCount((int) (seekPoints.size() / SEEK_POINT_BYTES));
         seekPoints.copyTo(output);
         seekPoints.reset();
         bufferOffset = output.getFilePointer();

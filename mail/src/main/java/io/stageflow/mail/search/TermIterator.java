@@ -13,8 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The terms of one field of a {@link PostingsReader}. */
 final class TermIterator extends BaseTermsEnum {
-    private static final int SEEK_POINT_BYTES = 2 * Long.BYTES;
-
     private final IndexInput input;
     private final PostingsTrailer.Field layout;
     /** At the first entry of the current term. */
@@ -24,7 +22,7 @@ final class TermIterator extends BaseTermsEnum {
     private final BytesRef term = new BytesRef(current.bytes);
 
     TermIterator(IndexInput input, PostingsTrailer.Field layout) {
-        this.input = input.clone();
+        this.input = input;
         this.layout = layout;
         // A lookup reads about 1 KiB, and each further page would cost a system call.
         this.cursor = new EntryCursor(input, layout, 2 * PostingsWriter.MAX_ENTRY_BYTES);
@@ -32,19 +30,8 @@ final class TermIterator extends BaseTermsEnum {
 
     @Override
     public SeekStatus seekCeil(BytesRef target) throws IOException {
-        long head = TermBytes.readHead(TermBytes.addPadding(target), 0, Math.min(target.length, Long.BYTES));
-        long startOffset = layout.getEntriesOffset();
-        for (int low = 0, high = layout.getSeekPointCount(); low < high; ) {
-            int middle = (low + high) >>> 1;
-            input.seek(layout.getSeekTableOffset() + (long) SEEK_POINT_BYTES * middle);
-            if (Long.compareUnsigned(input.readLong(), head) < 0) {
-                startOffset = input.readLong();
-                low = middle + 1;
-            } else {
-                high = middle;
-            }
-        }
-        cursor.seekEntry(startOffset);
+        current.startEntry(TermBytes.addPadding(target), 0, Math.min(target.length, IndexSchema.MAX_TERM_BYTES), 0);
+        cursor.seekBefore(current);
         current.head = 0;
         while (next() != null) {
             int order = term.compareTo(target);
@@ -57,14 +44,12 @@ final class TermIterator extends BaseTermsEnum {
 
     @Override
     public @Nullable BytesRef next() throws IOException {
-        while (cursor.readEntry()) {
-            if (cursor.compareTerms(current) != 0) {
-                current.startEntry(cursor.bytes, cursor.termOffset, cursor.termLength, 0);
-                term.length = cursor.termLength;
-                return term;
-            }
+        if (!cursor.advanceEntry(current, DocIdSetIterator.NO_MORE_DOCS)) {
+            return null;
         }
-        return null;
+        current.startEntry(cursor.bytes, cursor.termOffset, cursor.termLength, 0);
+        term.length = cursor.termLength;
+        return term;
     }
 
     @Override
