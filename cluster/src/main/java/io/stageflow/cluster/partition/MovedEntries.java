@@ -60,7 +60,10 @@ final class MovedEntries {
     static Optional<EntryChange> selectChange(KeyRange childRange, byte[] entryKey, byte @Nullable [] value) {
         if (entryKey[0] == PartitionLayout.OUTPUT_TABLE) {
             return Optional.of(createChange(
-                    entryKey, value == null ? null : OutputTable.retainOutputs(value, childRange::containsKey)));
+                    entryKey,
+                    value == null
+                            ? null
+                            : OutputTable.retainOutputs(value, output -> childRange.containsKey(output.getKey()))));
         }
         return Arrays.equals(entryKey, PartitionLayout.LAST_OUTPUT_KEY) || isInRange(childRange, entryKey)
                 ? Optional.of(createChange(entryKey, value))

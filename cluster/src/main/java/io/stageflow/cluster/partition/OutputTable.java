@@ -20,10 +20,10 @@ final class OutputTable {
 
     private OutputTable() {}
 
-    /** Returns the entry with only the outputs of the keys that {@code keyFilter} accepts, or null if it has none. */
-    static byte @Nullable [] retainOutputs(byte[] entryValue, Predicate<String> keyFilter) {
+    /** Returns the entry with only the outputs that {@code filter} accepts, or null if it has none. */
+    static byte @Nullable [] retainOutputs(byte[] entryValue, Predicate<StoredOutput> filter) {
         List<StoredOutput> outputs = decodeOutputs(entryValue).stream()
-                .map(output -> keyFilter.test(output.getKey()) ? output : DELETED)
+                .map(output -> filter.test(output) ? output : DELETED)
                 .toList();
         return outputs.stream().allMatch(StoredOutput::getIsDeleted) ? null : encodeOutputs(outputs);
     }
@@ -46,7 +46,8 @@ final class OutputTable {
         if (retractions.isEmpty()) {
             return;
         }
-        byte[] remainder = retainOutputs(entryValue, hasMoved.negate());
+        byte[] remainder =
+                retainOutputs(entryValue, output -> output.getFollowsDeletion() || !hasMoved.test(output.getKey()));
         if (remainder == null) {
             state.delete(entryKey);
         } else {

@@ -118,7 +118,10 @@ final class StageTransaction {
                 if (outputs.getOutputsCount() == MAX_OUTPUTS_PER_ENTRY) {
                     flushOutputs();
                 }
-                outputs.addOutputs(output);
+                outputs.addOutputs(
+                        deletedSequences.isEmpty()
+                                ? output
+                                : output.toBuilder().setFollowsDeletion(true).build());
                 lastOutputSequence++;
             }
             releasedBodies.forEach(bodyReference -> addRelease(getKey(), bodyReference));
