@@ -66,3 +66,17 @@ The last row saves about 0.5% of a node's CPU once, and takes 3.5% more space fo
 
 A profile may show zstd inside RocksDB's library. Both libraries export its symbols, and zstd-jni binds to whichever the class
 loader finds first, which varies between starts. The two gave the same sizes and were within 4% in speed.
+
+## Faster levels with Huffman coding
+
+Negative levels skip bytes in the match search, and also leave literals uncoded. Forcing Huffman coding on was expected to keep most of the
+ratio. Best of four passes over 2,000 legitimate messages without attachments, of 19.5 KB on average:
+
+| Parameters | Bytes | Compress, µs |
+|---|---|---|
+| Level 1 (kept) | 6,413 | 52 |
+| Level -1 | 8,682 | 46 |
+| Level -3, Huffman, `minMatch` 7, `hashLog` 12 | 7,009 | 40 |
+| The same at level -6 | 7,613 | 34 |
+
+Each 1% of a node's CPU would cost 10% or more of the text's disk space.

@@ -53,7 +53,7 @@ message without postponed writes. The bounds come from single-purpose benchmarks
 
 The guess that per-byte work sets the cost of large mail was half right: the first five steps were 39%. All array copies
 together were under 2%, and the largest one 0.2%, so the buffers stayed as they are. Decompressing chunks again for scoring was 0.9%,
-and fell below 0.35% with the new codec, so no cache of chunks was built.
+and fell below 0.35% with the new codec, so no cache of chunks was built then.
 
 In isolation the changes save 88 µs, or 5% of a message. Whole runs could not resolve that. One machine had peaks of 880/s per
 core with them and then 545 without; the other had 548 without and then 420 with them. Both became slower between the runs, for an unknown reason.
@@ -142,6 +142,18 @@ Eight million mailbox entries in a single-purpose benchmark, with 12.8 MB memtab
 
 Universal compaction can need free space as large as the store, which the disk reserve does not cover.
 
+### Clusters side by side
+
+Options of the JVM cannot be switched during a run. For them, two or three 3-node clusters take the same fixed rate on one host, and
+their nodes move to the next of six cores every 2 s. The host's drift then affects all alike: the event loop's CPU time per message follows
+the other clusters' within about 2%, while it varies by 20% between periods. With a fixed assignment of cores, the cluster that shared them most lost whatever its options.
+
+| Tried this way, one run each | Result |
+|---|---|
+| `SCHED_BATCH` for all threads | A quarter fewer thread switches, but only 1-2% less CPU on the event loop. Not kept |
+| Huge pages for `malloc`, with Netty's pooled allocator | No difference in two periods, after which the disk was full |
+| Delivery rounds twice as long | The same |
+
 ## The page cache of a virtual machine
 
 Our hosts take free memory back, so each new page of the page cache costs a fault in the hypervisor, even on a machine that has
@@ -165,6 +177,24 @@ CPU µs per message by thread on saturated one-core nodes, one run each.
 
 No function has more than 4% of a profile. zstd is the largest single part, at about a tenth for `inbound`, and
 [its alternatives cost disk space](body-compression.md). Small nodes and large clusters pay more, because their batches are smaller.
+
+A healthy half-core node in minute 4 of a `bad-day` on 40 machines (9091e3e), from one profile:
+
+| Work | Share of the CPU |
+|---|---|
+| Raft, its log and mailbox state | 16% |
+| Index, with the log's reads | 12% |
+| Refusals, and their gossip | 11% |
+| SMTP, TLS and socket reads | 10% |
+| Writes and syncs of the message log | 9% |
+| Scoring | 6% |
+| zstd | 5% |
+| IMAP sessions | 5% |
+| JIT compiler and garbage collection | 5% |
+| Transport, timers and scheduling | The rest |
+
+Merging gossiped refusals took 1.4%, one cache miss after another. A first pass now only loads their buckets. With a cold cache, a key
+takes 145-242 ns instead of 397-467, in two alternating runs each.
 
 ## One client for Postfix and Stageflow
 

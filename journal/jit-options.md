@@ -12,16 +12,33 @@ over the first 265 s of one run:
 
 | Options | Compiler | Everything else |
 |---|---|---|
-| Defaults (kept) | 59 | 158 |
+| Defaults | 59 | 158 |
 | `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` | 57 | 165 |
 | `-XX:FreqInlineSize=100 -XX:InlineSmallCode=1000` | 32 | 173 |
 
 Compiling untaken branches saved no compilation and made the code 5% slower. Less inlining halves the compiler's work,
-but the code is 10% slower, which a long-running node pays for ever. The lowest priority for the compiler thread was
+but the code seemed 10% slower. [A later comparison](#less-inlining) did not confirm that. The lowest priority for the compiler thread was
 rejected on paper: a saturated node would then stay in slow code. It has [nice 4](threads-and-batches.md#acknowledgment-latency-at-half-of-peak).
 
 A compilation log of one `inbound` run shows no loop of deoptimizations. From 120 to 220 s after its start, a node had 43
 of them and 494 compilations by C2, falling from 7 to 4 per second: methods that run once per batch reach their threshold late.
+
+## Less inlining
+
+On half-core nodes with a warm-up of 70 s, the compilers took 24% of a surge. The comparison above had mixed options in one
+cluster, where work moves to the node with spare CPU. These runs use [separate clusters side by side](cpu-per-message.md#clusters-side-by-side), once each.
+
+| Run | Options | Compiler seconds per node, from 30 s | Other CPU per message in the last four 30 s periods, µs |
+|---|---|---|---|
+| 75% spam, 360 s | Defaults | 64 | 1,435; 1,311; 1,516; 1,313 |
+| | `FreqInlineSize=100`, `InlineSmallCode=1000` (chosen) | 33 | 1,393; 1,340; 1,533; 1,339 |
+| `inbound`, 300 s | As chosen | 27 | 1,290; 1,415; 1,579; 1,509 |
+| | `FreqInlineSize=50`, `InlineSmallCode=500`, `MaxInlineLevel=9` | 18 | 1,389; 1,415; 1,682; 1,544 |
+| | As chosen, without uncommon traps | 29 | 1,419; 1,439; 1,753; 1,564 |
+
+Without traps, scoring is 30% slower. With a directive that reserved C2 for parsing, scoring and the index, the event loop used a
+third more CPU per message, on a saturated host. After five minutes with the chosen options, 4% of the samples are in C1's or interpreted code.
+In minute 4 of a `bad-day` on 40 machines, the compilers took 3.2%; that run's warm-up also exempted them from the quota.
 
 ## A restarted node
 
@@ -95,3 +112,28 @@ nodes gave 678/s per core without the options and 662 with them, in one run each
 
 Nodes run for months, so the options stay off, as a comment in `bin/node.options`. They should become the default if a run of an
 hour shows that the gap closes.
+
+### Restarts with less inlining
+
+The method of the later runs, with 5,000 `corpus` messages/s offered. The warm rate was 3,395/s. Each option ran twice, in turn, on one machine.
+
+| Goodput per second after the process started | 10-15 s | 15-25 s | 25-35 s | 35-45 s |
+|---|---|---|---|---|
+| Defaults | 8; 0 | 545; 150 | 347; 323 | 949; 745 |
+| AOT cache | 93; 58 | 718; 518 | 1,525; 1,223 | 1,690; 2,061 |
+| Delayed profiling | 58; 212 | 265; 858 | 1,089; 1,774 | 1,580; 2,402 |
+| Both | 501; 443 | 1,300; 1,203 | 2,122; 1,899 | 2,725; 2,793 |
+
+At 30 s that is 10%, 36-45%, 32-52% and 56-63% of the warm rate, so the target is missed. With both, 80% comes at 40 s.
+Unlike before, the cache helps. It was recorded by a node in its first 45 s under this load. It fits one build and JDK, so it is
+[an operator's option](../docs/operations.md#restart-a-node). Side by side, delayed profiling still cost 6-11% more CPU in minutes 2 to 5, and stays off.
+
+No compiler option can meet the target alone, because the node is not ready for 13 s. A profile of its first 30 s:
+
+| Work | Share | Change |
+|---|---|---|
+| Compilers | 34% | |
+| Replay of the Raft log | 17% | None. Smaller segments would flush RocksDB more often for ever |
+| Loading the certificate: Bouncy Castle and BoringSSL | 6% | None |
+| Building the model of every subcommand | 5% | Only the one that runs is built: `node drain --help` takes 1.6-1.7 CPU seconds instead of 2.8-3.3 |
+| Class loading and linking, partly within the above | 13% | The AOT cache |

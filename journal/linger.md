@@ -67,3 +67,31 @@ third of an fsync or 1% of a core. That was not built, because the log detects t
 Repair and moves had borrowed the linger's load through four setters. They now read the CPU delay that heartbeats carry anyway.
 In one `bench repair` each at 2,000 messages/s on five nodes, the old signal gave 45 MB/s and an acknowledgment p99 of 95 ms,
 and the new one 46 MB/s and 114 ms. Neither cost goodput. Repair under overload was not compared.
+
+## Longer batches under saturation
+
+Three-node clusters [side by side](cpu-per-message.md#clusters-side-by-side), at 167 legitimate messages/s per node, below saturation. Means of five 30 s periods in one run:
+
+| Variant | CPU per message, µs | Of that, the log's thread |
+|---|---|---|
+| Each chunk ends the linger; batches up to 512 KiB; SMTP reads of 32 KiB | 1,989 | 222 |
+| Chunks linger; 1 MiB; 64 KiB (changed together) | 1,943 | 192 |
+| The same with appends every 80 ms | 1,750 | 131 |
+
+The second row was adopted, except that a second chunk ends the linger, because its upload then stops reading. A message of 256 to 512 KiB
+can wait one interval longer.
+
+The third row suggested an interval of 100 ms for nodes without idle CPU. That gained nothing in a surge, probably because a late event
+loop already batches its work. Four clusters of three 0.4-core nodes switched variants every 8 s, for 190 s:
+
+| Variant | Goodput per second of each cluster | Mean |
+|---|---|---|
+| 40 ms | 610; 640; 600; 587 | 609 |
+| 100 ms, of which admission ignores the added 60 | 632; 620; 589; 600 | 610 |
+| 100 ms, all counted as latency | 581; 650; 479; 560 | 568 |
+| As the second, and sockets polled every 5 ms | 525; 603; 451; 454 | 508 |
+
+In one pair of whole surges, the second variant had 527/s against 577/s, and an acknowledgment p99 of 725 ms against 561. It was not committed.
+
+A replica that waits up to 8 ms for as many writers as the previous interval had (e238bdc, removed in 1c98ecd) saved 15% of the log's thread.
+The event loop used 1% more, and the node's total fell by under 1%.

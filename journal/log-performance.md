@@ -70,3 +70,27 @@ On that cluster, 80 IMAP sessions fetched uncached bodies with every disk capped
 one disk capped at 100, they got 1,640/s, which is 94% of the scaled figure. That disk did 6.2% of the reads, for 5.9% of
 the capacity. Fewer than 1% of the reads were hedged. For a single pair, `DeclusteringTest` gives the slow copy 17% and
 97% of both copies' capacity.
+
+## Attachments and the page cache
+
+In a `bad-day` on 40 machines, write calls took 5.6% of a node's CPU, and 4.4 points of that were the allocation of pages. Chunks
+that continue an attachment are an estimated 45% of the stored bytes, and only a reader of the whole message needs them. 61c1214 wrote
+them with `O_DIRECT`; ab5ef2c removed that.
+
+| The log's write thread, one run each, side by side | Page cache | Direct |
+|---|---|---|
+| Fixed rate, µs per message in four periods | 259; 273; 315; 268 | 270; 284; 315; 272 |
+| Surge, share of the profile | 5.7% | 6.5% |
+
+In both runs, cached writes took only 2.0-2.4% of the CPU. Direct writes might still win on a host that is slow to supply pages.
+
+Scoring read and decompressed each chunk a moment after its node had appended it. `RecentChunks` keeps up to 32 of them. Not measured by itself.
+
+## The Raft log
+
+A segment above 256 KiB grows in steps padded with zeros, so that a sync allocates no block. In a surge's profile that removed the
+write of the extent block, a ninth of each sync. These machines have ext4 without a journal, which still writes the inode for its
+time stamp, so the node's gain was not measurable. A journalling file system was not tried.
+
+A node with a dead partner once started nine segments a second, each with a flush of RocksDB. By reading, a checkpoint whose unapplied
+entries fill a segment was repeated after every second write. A segment now lasts until it has twice the size of its checkpoint. That run was not repeated.
