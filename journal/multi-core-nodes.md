@@ -2,10 +2,11 @@
 
 ## Problem
 
-One event loop owns a node's log, Raft groups, mailbox state and transport. The target is 90% of a one-core node's peak
-per core at eight cores, with no thread that would saturate below 32 cores. Both parts are missed, and the design below is not built.
+One event loop owned a node's log, Raft groups, mailbox state and transport. The target is 90% of a one-core node's peak
+per core at eight cores, with no thread that would saturate below 32 cores. [Executing entries on other threads](#what-was-built)
+nearly halved the loop's share, but both parts are still missed.
 
-## Measurements
+## Measurements before the change
 
 `bench peak --hosts a,b,c --pin --cgroup DIR --node-cores C --duration 20s`, with `inbound` and readers, on the same three 8-core
 virtual machines. Each column is one run, after a warm-up of 40 or 60 s. The heap is 1 GiB for one core and otherwise 4 GiB.
@@ -61,9 +62,12 @@ Mean shares of three 14 s profiles, one per four-core node. The last column is t
 | Move all RocksDB calls off the loop | 24% of the loop | State machines read synchronously |
 | More threads in a pool | Nothing | No pool is near saturation |
 
-Together they would move the loop's saturation from five to about seven cores. Lock contention was not profiled.
+Together they would move the loop's saturation from five to about seven cores. That estimate missed that a state machine can read
+synchronously on another thread.
 
 ## Design for sharding the loop
+
+This design is not built.
 
 Nodes refuse mail once the loop is about 60% busy, so a node needs one loop, or *shard*, per three cores: 11 for 32 cores.
 With one shard, everything stays on one thread and a small node pays nothing.
@@ -99,4 +103,88 @@ each start, and asserts that only the owner touches an object. `LoadMonitor` rep
 | A takeover and a checkpoint exist per stream | Measure the heartbeat's size and the failover time with 11 shards |
 
 The alternative needs no code: one node per three or four cores, all in their machine's failure domain. It multiplies the JIT
-compiler's work and the number of nodes, and [the peak per core falls with that number](../docs/scale.md#limits). It was not measured against one large node.
+compiler's work and the number of nodes, and [the peak per core falls with that number](../docs/scale.md#limits).
+
+## Why nodes refused at 60%
+
+The figures below are from three 8-core virtual machines with one node each, or from one 32-core virtual machine with three
+nodes on one disk. Thread times are from `/proc/PID/task/*/schedstat`. Each figure is from one run.
+
+At six cores, the loop ran for 59-69% of the time and waited for a CPU for another 14-28%, so it was hardly ever idle. It
+did not block. State machines and their store writes were 48% of its profile.
+
+## Options
+
+| Option | Decision |
+|---|---|
+| Shards of partitions | They move 54% of the loop, but every reader of a replica's state, the WAL and peer health would cross threads |
+| Execution on other threads, storing on the loop | Chosen. It moves nearly as much, and only the loop changes state |
+| Several nodes per machine | Five one-core nodes per machine reached 667 messages/s per core, and one five-core node 749-758. Sharing a process would save most of the compiler's 8%, but each node would keep its own id, directory and takeovers |
+
+## What was built
+
+| Change | Effect |
+|---|---|
+| `ApplyQueue` computes an entry's writes on a pool, and `WriteBackStore` writes back on its own thread | The loop's share of the CPU fell from 17.7% (six cores) to 10.4% (five) |
+| Threads for peers' sockets | At five cores and without TLS: 9.2% instead of 10.4%, and 686 instead of 690 messages/s per core. They therefore start at eight cores |
+| One front-end loop per core, instead of per two | Both loops of a five-core node were runnable 85% of the time. Not measured by itself |
+| RocksDB's base level is at most 96 MiB instead of 256 | Compactions took 1.5-1.9% of the CPU instead of 1.9-2.4%, early in a run. Before, they reached 8% after two minutes of overload |
+| Compaction threads, block cache shards and malloc arenas follow the cores | Not measured. Waits for malloc's locks took 0.2-0.4% of the CPU at five cores |
+
+Executing an entry changes nothing, so the loop can discard the result and apply the entry itself. It does that for terms,
+members and a stop. Recovery, state transfer and membership changes therefore see the applied state that they saw before.
+Stages opt in, because the release promised them one thread.
+
+The first version had a defect that 2,400 simulated seeds, `bench faults` and `kill-all` all missed. When a write stall failed
+one entry, the queue executed the next, found a gap in the indexes and stopped the node. It needs a stall that fills the write-back
+cache within one tick. A real two-core node met it, and `RaftFaultTest` now reproduces it.
+
+## Results
+
+`bench peak --pin --node-cores C` with `inbound` and readers, 1 GiB of heap per core, 30-60 s of warm-up and 20-36 s of measurement.
+Each row is one host or set of hosts. Cells are messages/s per core, with the CPU utilization.
+
+| Hosts | One core | Larger nodes | Against one core |
+|---|---|---|---|
+| Three machines, first pair | 844 (98%) | Five cores: 758 (76%) | 90% |
+| Three machines, second pair | 945 (97%) | Five cores: 749 (77%) | 79% |
+| 32 cores, A | 837 (98%) | Six cores: 729 (77%) | 87% |
+| 32 cores, A | The same run | Seven cores: 596 (68%) | 71% |
+| 32 cores, B | 1,096 (99%) | Eight cores: 745 (78%), invalid | 68% |
+| 32 cores, C, an earlier commit | | Eight cores: 525 (63%) without the first two changes; 733 (76%) with them, invalid | |
+
+- The generator needs half a core per core of the nodes. It lagged in both eight-core runs with the changes, so eight cores have no valid figure.
+- The compiler took 5-10% of a one-core node and 1-5% of a larger one, which favours the larger. One-core nodes left their hosts mostly idle, which favours them.
+- In the slow phases at six and seven cores, the log completed 50-90 commits a second instead of 130 or more. The shared disk is the suspect; its rate was not measured.
+- The run without the changes came first, and its `log-write` thread used four times the CPU, probably for the virtual machine's first touch of memory. That overstates the gain.
+
+## What did not help
+
+Five-core nodes are still a fifth idle at their peak. Thread states sampled every 2 ms, with two front-end loops, showed 0.1-0.3 cores idle for lack of work, and 0.4-0.8
+idle while a runnable thread waited on another CPU. Pinning the generator beside the node may contribute.
+
+| Scheduling, switched every 2 s within one overload | Accepted messages/s per node |
+|---|---|
+| Default | 4,819 |
+| `SCHED_BATCH` for pools and front ends | 4,820 |
+| Nice -10 for the loop and both logs' threads | 4,928 |
+| Both | 4,898 |
+
+The differences are within the noise, and a negative nice value needs a privilege.
+
+At 55 commits a second, the log's limit of 2 MiB per commit looked like the bottleneck. With 10 MiB, seven cores reached 613
+messages/s per core against 611: commits only became fewer. The limit stays.
+
+## Single threads that remain
+
+Shares of the CPU in three profiles of five-core nodes.
+
+| Thread | Share | Saturates at this many busy cores |
+|---|---|---|
+| Event loop | 10.6-11.4%; 8% at eight cores, by thread times | 9 to 13 |
+| `log-write` | 4.1-5.4% | About 20, or fewer with a slow fsync |
+| `index-commit` | 3.5-6.4% | 16 to 29 |
+| `smtp-accept` | 1.9-2.5% | 40 |
+
+No part of the loop is large any more: peers' sockets take about a fifth, storing writes a tenth, and appends, routing, Raft, body reads
+and thread wake-ups the rest. Reaching 3% needs shards of both streams and partitions.
