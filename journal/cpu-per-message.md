@@ -209,3 +209,14 @@ accepted message include the index and the JIT compiler, but not mailbox writes 
 
 The target of 20 is missed. These messages have 5.5 KB, so the work on large mail saves only about 7 µs of each. With 600 connections
 the nodes deferred 0.7-5.9% of the messages, and 0.1.0 at most 0.2%.
+
+The same comparison for ec4c16c, on another 8-core machine, after a warm-up of about 500,000 messages:
+
+| Connections | Postfix + Dovecot | Stageflow | Ratio | Ratio 20 minutes earlier, with 61c1214 |
+|---|---|---|---|---|
+| 33 | 8.32; 7.12; 8.84 | 0.64; 0.67; 0.60 | 13.1; 10.6; 14.8 | 11.3; 12.2; 13.7 |
+| 600 | 7.32; 7.87; 9.61 | 0.40; 0.34; 0.42 | 18.2; 23.4; 22.8 | 19.3; 22.7; 23.3 |
+
+The median exceeds 20 only with 600 connections, where the nodes deferred 0.5-7% of the messages. Stageflow's figures are no lower than
+before, and Postfix's are higher. No earlier build ran on this machine, so the higher ratio does not show a gain. With 33 connections, a
+node's batch has at most 11 messages.

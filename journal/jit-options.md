@@ -128,6 +128,10 @@ At 30 s that is 10%, 36-45%, 32-52% and 56-63% of the warm rate, so the target i
 Unlike before, the cache helps. It was recorded by a node in its first 45 s under this load. It fits one build and JDK, so it is
 [an operator's option](../docs/operations.md#restart-a-node). Side by side, delayed profiling still cost 6-11% more CPU in minutes 2 to 5, and stays off.
 
+Another series alternated the JDK's inlining limits with the new ones, at a warm rate of 2,634/s. At 30 s the JDK's gave 842 and 442/s, and
+the new ones 799 and 1,227/s. A single earlier pair gave 1,070 and 666/s, of 3,123. The defaults thus range from 10% to 47%, and
+the effect of less inlining on a restart is within that spread.
+
 No compiler option can meet the target alone, because the node is not ready for 13 s. A profile of its first 30 s:
 
 | Work | Share | Change |
