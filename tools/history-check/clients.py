@@ -168,14 +168,14 @@ class ImapClient:
                     read.uids += map(int, line.split()[2:])
         else:
             # RFC822.SIZE distinguishes the results from unsolicited flag updates.
-            items = "FLAGS RFC822.SIZE" + (" BODY.PEEK[]" if kind == "fetch" else "")
+            items = "FLAGS RFC822.SIZE" + (" ENVELOPE BODY.PEEK[]" if kind == "fetch" else "")
             for line, literal in await self.run_command(f"UID FETCH {low_uid}:{high_uid} ({items})"):
                 if "RFC822.SIZE" in line and (match := re.search(r"UID (\d+)", line)):
                     read.uids.append(int(match[1]))
                     if "\\Flagged" in line:
                         read.flagged_uids.append(int(match[1]))
                     if kind == "fetch":
-                        read.contents.append(identify_message(literal))
+                        read.contents.append(identify_message(line, literal))
         read.end, read.is_confirmed = time.time(), True
         self.record_event(read)
         return read
@@ -192,7 +192,7 @@ class ImapClient:
                 if literal and (match := re.search(r"UID (\d+)", line)):
                     uid = int(match[1])
                     read = Operation("fetch", self.node, self.mailbox, self.folder, self.uid_validity, uid, uid, start)
-                    read.uids, read.contents = [uid], [identify_message(literal)]
+                    read.uids, read.contents = [uid], [identify_message(line, literal)]
                     read.flagged_uids = [uid] if "\\Flagged" in line else []
                     read.end, read.is_confirmed = time.time(), True
                     self.record_event(read)

@@ -21,6 +21,7 @@ CONNECTIONS_PER_NODE = 10
 LARGE_MESSAGE_PROBABILITY = 0.0005
 CHUNKING_PROBABILITY = 0.3
 SMTP_TLS_PROBABILITY = 0.3
+OLD_MESSAGE_PROBABILITY = 0.2
 RECENT_UID_COUNT = 40
 AUDIT_BATCH_SIZE = 200
 
@@ -99,12 +100,19 @@ class Workload(SessionFactory):
             transfer_message = self.random.choice((client.copy_message, client.move_message))
             await transfer_message(uid, content, FOLDERS[1 - FOLDERS.index(client.folder)])
 
-    async def use_recent_messages(self, client: ImapClient, uids: list[int]) -> None:
+    async def use_messages(self, client: ImapClient, uids: list[int], search_range: tuple[int, int]) -> None:
         fetch = await client.read_range("fetch", uids[0], uids[-1])
-        await self.search_topic(client, max(1, uids[-1] - 300), uids[-1], self.random.choice(TOPICS))
-        if fetch.uids:
-            await self.insert_message(client, *self.random.choice(list(zip(fetch.uids, fetch.contents))))
+        await self.search_topic(client, *search_range, self.random.choice(TOPICS))
+        # The checker expects a copy without flags.
+        if unflagged := [pair for pair in zip(fetch.uids, fetch.contents) if pair[0] not in fetch.flagged_uids]:
+            await self.insert_message(client, *self.random.choice(unflagged))
         await client.modify_message(self.random.choice(("flag", "expunge")), self.random.choice(uids))
+
+    async def use_old_messages(self, client: ImapClient, last_uid: int) -> None:
+        """Changes entries that a split or a catch-up may have copied already, and searches the whole folder."""
+        low_uid = self.random.randint(1, last_uid)
+        if uids := (await client.read_range("list", low_uid, low_uid + 4)).uids:
+            await self.use_messages(client, uids, (1, MAX_UID))
 
     async def run_user(self, mailbox: str, folder: str) -> None:
         last_uid = 0
@@ -115,7 +123,9 @@ class Workload(SessionFactory):
                     async with asyncio.timeout(REQUEST_TIMEOUT_SECONDS):
                         if uids := (await client.read_range("list", last_uid + 1, MAX_UID)).uids:
                             last_uid = uids[-1]
-                            await self.use_recent_messages(client, uids[-5:])
+                            await self.use_messages(client, uids[-5:], (max(1, last_uid - 300), last_uid))
+                            if self.random.random() < OLD_MESSAGE_PROBABILITY:
+                                await self.use_old_messages(client, last_uid)
                     await asyncio.sleep(self.random.uniform(0, 3))
 
     async def fetch_readable_messages(self, node: int, mailbox: str, folder: str, uids: list[int]) -> None:

@@ -6,7 +6,7 @@ from random import Random
 
 from check import Interval, check_history
 from history import MAX_UID, Event, Failure, Operation, Transaction
-from messages import compute_digest, create_message, identify_message
+from messages import compute_digest, create_message, format_envelope, identify_message
 from safety import History
 
 OPEN_RANGE = "unknown  0-7-30 to end  from node 0 for any partition; last known append at 2027-01-01T00:00:00Z"
@@ -288,5 +288,13 @@ class CheckerTest(unittest.TestCase):
 
     def test_identifies_message_only_behind_header_lines(self) -> None:
         message = create_message("key", "topic", 100, Random(0))
-        self.assertEqual(identify_message(b"Received: a\r\n\tb\r\n" + message), ("key", compute_digest(message)))
-        self.assertEqual(identify_message(b"Received: a\r\n\r\n" + message)[0], "")
+        stored_message = b"Received: a\r\n\tb\r\n" + message
+        response = f"RFC822.SIZE {len(stored_message)} {format_envelope('key', 'topic')}"
+        self.assertEqual(identify_message(response, stored_message), ("key", compute_digest(message)))
+        self.assertEqual(identify_message(response, b"Received: a\r\n\r\n" + message)[0], "")
+
+    def test_rejects_envelope_or_size_of_another_message(self) -> None:
+        message = create_message("key", "topic", 0, Random(0))
+        for size_bytes, key in (len(message) + 1, "key"), (len(message), "other"):
+            response = f"RFC822.SIZE {size_bytes} {format_envelope(key, 'topic')}"
+            self.assertEqual(identify_message(response, message), ("key", response))
