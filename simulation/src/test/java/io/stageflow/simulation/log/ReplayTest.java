@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stageflow.cluster.ClusterNode;
 import io.stageflow.cluster.keyed.proto.LostItem;
 import io.stageflow.cluster.log.MessageId;
+import io.stageflow.cluster.log.RecordLostException;
 import io.stageflow.cluster.log.StreamGaps;
 import io.stageflow.cluster.log.StreamId;
 import io.stageflow.cluster.membership.ClusterMap;
@@ -188,8 +189,10 @@ class ReplayTest {
         assertThat(cluster.awaitElements(key, 1)).extracting(Element::requestId).containsExactly(1);
     }
 
-    @Test
-    void sealingDeliversTheSuccessorsOfALostRecordAndReportsTheGaps() {
+    /** Until its timeout, a relay can still deliver the writer's first batch, whose bodies may be lost. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void sealingDeliversTheSuccessorsOfALostRecordAndReportsTheGaps(boolean awaitsRelayTimeout) {
         LogCluster cluster = new LogCluster(1, 9);
         ClusterMap map = cluster.initialMap;
         List<Integer> memberIds = map.getGroupCopyset(ClusterMap.MAP_GROUP_ID).nodeIds();
@@ -220,12 +223,22 @@ class ReplayTest {
                 .isGreaterThanOrEqualTo(expectedIds.size());
 
         lostIds.forEach(nodeId -> cluster.machines.getMachine(nodeId).kill());
-        // Until its timeout, a relay could still deliver the writer's first batch, whose bodies may be lost.
-        cluster.simulation.advanceTime(Duration.ofSeconds(4));
+        if (awaitsRelayTimeout) {
+            cluster.simulation.advanceTime(Duration.ofSeconds(4));
+        }
         memberIds.forEach(nodeId -> cluster.machines.getMachine(nodeId).start());
         cluster.clientNodeId = memberIds.getFirst();
         lostIds.forEach(cluster::declareLost);
-        List<Element> elements = cluster.awaitElements(key, expectedIds.size());
+        List<Element> relayedLostElements = cluster.awaitElements(key, expectedIds.size()).stream()
+                .filter(element -> !awaitsRelayTimeout && !expectedIds.contains(element.requestId()))
+                .toList();
+        for (Element element : relayedLostElements) {
+            assertThat(cluster.findFailure(node -> LogCluster.readBody(node, element)))
+                    .containsInstanceOf(RecordLostException.class);
+        }
+        List<Element> elements =
+                new ArrayList<>(cluster.awaitElements(key, expectedIds.size() + relayedLostElements.size()));
+        elements.removeIf(element -> !awaitsRelayTimeout && !expectedIds.contains(element.requestId()));
         assertThat(elements.stream().map(Element::requestId).toList()).isEqualTo(expectedIds);
         cluster.assertReadable(elements);
         cluster.waitUntil(() -> cluster.findFailure(ClusterNode::listStreamGaps).isEmpty());
