@@ -1,6 +1,7 @@
 package io.stageflow.bench.cluster;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -98,11 +99,18 @@ public final class CpuAllowance {
         if (compilerSamplesByNodeId.isEmpty()) {
             applyLimits();
             for (Path thread : new ProcFiles(cluster.listNodes()).listCompilerThreads()) {
-                Commands.runCommand(List.of(
-                        "taskset",
-                        "-pc",
-                        String.join(",", getSpareCpus()),
-                        thread.getFileName().toString()));
+                try {
+                    Commands.runCommand(List.of(
+                            "taskset",
+                            "-pc",
+                            String.join(",", getSpareCpus()),
+                            thread.getFileName().toString()));
+                } catch (IOException failure) {
+                    // A multi-core JVM ends idle compiler threads.
+                    if (Files.exists(thread)) {
+                        throw failure;
+                    }
+                }
             }
         }
         for (ClusterFile.Node node : cluster.listNodes()) {
