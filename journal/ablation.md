@@ -2,7 +2,38 @@
 
 `disabled_mechanisms` in a node's configuration turns mechanisms off.
 
-## Real processes
+## The control layer
+
+`bench ablation --nodes 4 --pin --cgroup DIR --node-cores 0.5 --warm-up 130s --peak 800`, `inbound` mix, on a build between bc13330 and 8979978. Two groups
+ran side by side on one 8-core machine, group 1 on a disk and group 2 on tmpfs. Each row is one run with phases of 15 s. The peak is assumed, so no run is valid.
+
+Cells are goodput per second, acknowledgment p99 and delivery p99 in seconds. The slow node has 10% of its CPU.
+
+| Group | Disabled | No fault, 640/s | Senders on one node | Slow node | Slow node, 8,000/s | Legitimate/s there | Other mail accepted in a flood |
+|---|---|---|---|---|---|---|---|
+| 1 | Nothing | 604; 0.2; 0.9 | 556; 0.3; 1.1 | 482; 0.2; 3.7 | 995; 0.5; 2.8 | 877 | 100% |
+| 1 | Pair selection | 602; 0.2; 1.0 | 485; 0.3; 1.1 | 348; 3.7; 2.4 | 673; 3.6; 2.7 | 581 | 100% |
+| 1 | Distributed queue | 593; 0.2; 0.9 | 614; 0.2; 0.9 | 470; 0.2; 2.3 | 824; 0.6; 2.4 | 750 | 100% |
+| 1 | Graduated declustering | 602; 0.2; 0.8 | 624; 0.2; 1.1 | 479; 0.2; 1.9 | 908; 0.7; 3.9 | 771 | 100% |
+| 1 | Leadership transfer | 603; 0.2; 0.8 | 574; 0.2; 0.9 | 475; 0.3; 2.1 | 980; 0.5; 3.2 | 865 | 100% |
+| 2 | Nothing | 602; 0.2; 0.8 | 571; 0.3; 0.9 | 460; 0.2; 2.1 | 1,144; 0.5; 2.6 | 1,002 | 100% |
+| 2 | Admission control | 604; 0.2; 0.9 | 582; 0.4; 0.9 | 482; 8.2; 1.1 | 831; 4.4; 16.1 | 192 | 100% |
+| 2 | Partition refusal | 613; 0.2; 0.9 | 591; 0.2; 0.9 | 470; 0.2; 1.8 | 848; 0.5; 2.4 | 779 | 96.7% |
+| 2 | Delivery batching | 623; 0.2; 0.7 | 620; 0.2; 0.3 | 475; 0.2; 2.0 | 765; 0.8; 2.9 | 676 | 100% |
+| 2 | Deferral | 605; 0.2; 1.0 | 548; 0.2; 1.0 | 479; 0.3; 2.8 | 833; 0.7; 3.5 | 642 | 100% |
+
+Both control runs came first and were not repeated. Every later surge is lower, even without partition refusal, which should not matter there.
+Take a quarter as the noise of that column.
+
+- **Admission control** gives five times the legitimate mail in a surge. Without it, healthy nodes also left 29 of 59,949 attempts unanswered, which failed the run.
+- **Pair selection** gives 39% more goodput beside a slow node, and acknowledgments in 0.2 s instead of 3.7 s.
+- **Deferral** and **batching** each account for about a third of the legitimate mail at the start of a surge, which is barely above the noise.
+- **Partition refusal** keeps 3% of other mail from being refused in a flood.
+- The other three showed no gain above the noise. [Their own cases](#three-mechanisms-in-their-own-cases) were not repeated here.
+
+A first series had 116-142/s in the surge. Its nodes were colder, and the scenario multiplied the readers with the load, which it no longer does.
+
+## Before the control layer
 
 `bench ablation --nodes 8 --pin --cgroup DIR --node-cores 0.5 --warm-up 60s --peak 2800 --overload 6` at commit
 `7d4aa1d`, `inbound` mix. Four clusters ran side by side on a 32-core virtual machine with one disk, in three groups, once

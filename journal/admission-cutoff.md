@@ -98,9 +98,11 @@ cutoff for that partition's keys, by 1 per 3 s. A good sender thus gets 3 s more
 | Before: three on one host, 200 s | 99.62% | 100% |
 | Before: five machines, 300 s | 100% | 100% |
 | After: three on one host, 480 s, assumed peak, two runs | 99.97%; 99.95% | 100% |
-| After: five machines, 600 s | 99.99% | 100% |
+| After: five machines, 600 s; invalid, with peaks of 1,530 and 1,782/s | 99.99% | 100% |
 
 The accept thread and a new pace of deferral came at the same time, and the old build's 10-minute runs were not repeated. This table does not separate the three.
+
+One `flood` at ten times the first peak, on three one-core machines, accepted 99.98% of the other legitimate mail.
 
 ## The step and the oscillation
 
