@@ -298,4 +298,6 @@ two thirds more entries than other nodes, and its leader answers three times the
 Deliveries and queries used to keep separate tables of leaders. Each of 300 nodes queries a given partition about once in 80 s, so its
 first query after a transfer went to the former leader, which is often slow. Delivery responses now update the one table, by term.
 
-A profile of `bin/simulate --scale 300` was meant to check this list. The run did not finish in 15 minutes with a heap of 5 GiB.
+A profile of `bin/simulate --scale 300` was compared with 25 runs at 12 nodes. It did not finish in 15 minutes with a heap of 5 GiB, so it
+shows only where to look: `Rpc`, `PeerDirectory`, `DeliveryRouter`, `HopChannel` and `PartitionQueue` had 2.7 to 4.7 times the samples,
+against 1.5 for the whole run, and none had more than 4% of them.

@@ -61,6 +61,8 @@ ramp lasted 40 s and includes the change of quotas; the others lasted 25 s. Cell
 The sum of the capacities is about 2,620/s, which equal quotas accepted with a level index backlog. Unequal ones accepted at most 2,614
 and 2,495/s. At least 98.5% of legitimate mail was accepted at once in every step. No step was free of refusals, even with equal quotas.
 
+On six half-core nodes of similar speed at their peak, every level stayed at 0 and under 0.1% of the scoring moved (one run, three minutes).
+
 ## Not built
 
 | Option | Why |
