@@ -55,3 +55,21 @@ A handshake with ranges of wire versions lets two releases talk, but says nothin
 downgrade, can read. The map therefore has one number, which its leader raises to the minimum that all nodes report. A command that
 finalizes an upgrade would keep a downgrade possible for longer, but would be one more step to forget, and the keyed stage's version
 already switches by itself.
+
+## Checks
+
+| Run | Result |
+|---|---|
+| 3,000 fault seeds, a fifth with splits, before the changes in the first table of [What failed](#what-failed) | Passed |
+| After them: 200 seeds of a double loss during a split, and 400 random graphs, half with splits | Passed |
+| 3 to 300 simulated nodes under load, without faults | Passed |
+| Real processes on one 8-core host: 3 nodes of 0.1.0 grow to 8, then a rolling upgrade and 12 to 24 partitions, with a kill and a backup | The history check passed: 95,657 accepted, p99 to the mailbox 1.42 s (1.75 s in the 52 s split). 13,371 older messages kept their UIDs, bodies and search results |
+| Seeds 1 to 800 on fa08bdc | 59 and 105 failed, without a split |
+
+The older build of the rolling upgrade was the same code with format version 0. The peak and the idle cost were not measured.
+
+In seeds 59 and 105, a record without an intact copy on its pair kept its segment from compaction, so its expunged neighbours were
+never erased. Compaction now moves its bytes unverified. Storing zeros, as repair does, would destroy what is left of the record.
+
+A review found that the parent's cleanup could remove an output before the index had applied the deletion that preceded it. The
+cleanup now keeps such outputs.

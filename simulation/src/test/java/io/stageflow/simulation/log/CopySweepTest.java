@@ -9,6 +9,8 @@ import io.stageflow.simulation.SimulatedMachine;
 import io.stageflow.simulation.log.ReferenceStage.Element;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -61,6 +63,27 @@ class CopySweepTest {
         assertThat(cluster.getTotalLogSizeBytes())
                 .isBetween(2L * sizeBytes, 2L * sizeBytes + Body.CHUNK_SIZE_BYTES / 2);
         cluster.assertTwoCopies(cluster.awaitElements("a", 1));
+    }
+
+    @Test
+    void erasesARecordInTheSegmentOfALostRecord() {
+        List<Upload<Integer>> uploads = Stream.of(100_000, 1000)
+                .map(sizeBytes ->
+                        cluster.uploadBody(0, writer.getNode().getSource().openSession(), sizeBytes))
+                .toList();
+        cluster.runCall(_ -> CompletableFuture.allOf(
+                uploads.get(0).commit(List.of("a"), 0), uploads.get(1).commit(List.of("b"), 1)));
+        List<Element> elements = cluster.awaitElements("b", 1);
+        cluster.simulation.advanceTime(Duration.ofSeconds(1));
+        cluster.machines.listMachines().stream()
+                .filter(machine -> cluster.getLogSizeBytes(machine.getNodeId()) > 100_000)
+                .forEach(machine -> machine.getDisk().flipBit("log/00000001.segment", 50_000));
+        assertThat(List.of(0, 1, 2)).anyMatch(nodeId -> cluster.hasBodyBytes(nodeId, 1));
+
+        cluster.releaseElements("b", elements);
+        cluster.simulation.advanceTime(ERASURE_PERIOD);
+
+        assertThat(List.of(0, 1, 2)).noneMatch(nodeId -> cluster.hasBodyBytes(nodeId, 1));
     }
 
     private void restartMachine(SimulatedMachine<?> machine) {

@@ -127,7 +127,7 @@ public final class CopyFinder {
                 .thenCompose(batch -> batch.isEmpty()
                         ? CompletableFuture.completedFuture(null)
                         : context.store()
-                                .readDeadRecord(location)
+                                .readRawRecord(location)
                                 .thenCompose(record -> RecordCodec.isIntact(location.messageId(), record)
                                         ? context.store()
                                                 .appendBatch(

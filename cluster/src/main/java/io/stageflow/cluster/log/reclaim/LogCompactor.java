@@ -134,7 +134,7 @@ public final class LogCompactor {
                         step.stream().map(batch -> moveBatch(batch, segmentIds)).toList()));
     }
 
-    /** A batch with a record that has no intact copy stays, and so does its segment. */
+    /** A batch that cannot be read stays, and so does its segment. */
     private CompletableFuture<Void> moveBatch(IndexedBatch batch, Set<Long> segmentIds) {
         return Futures.recoverFromOperatingError(
                 batchCopier.apply(batch.getHeader()), () -> segmentIds.remove(batch.getPosition() >>> 32));

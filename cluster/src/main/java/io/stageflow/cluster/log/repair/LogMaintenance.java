@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -69,7 +70,9 @@ public final class LogMaintenance {
         metrics.registerGauge("log_unrepaired_copysets", "Copysets in which this node may lack bodies", () -> (double)
                 repairs.values().stream().filter(repair -> !repair.isIntact()).count());
         compactor = new LogCompactor(
-                context, batch -> copyBatch(batch, /* keepsLostRecords= */ false), this::requestRepair);
+                context,
+                batch -> copyBatch(batch, (location, _) -> context.store().readRawRecord(location)),
+                this::requestRepair);
     }
 
     public void start() {
@@ -165,8 +168,9 @@ public final class LogMaintenance {
                 return CompletableFuture.failedFuture(failure);
             }
             LOGGER.error("Cannot repair a record: {}", lost.getMessage());
+            // No checksum accepts a record of zeros.
             return isFinished(batch)
-                    ? copyBatch(batch, /* keepsLostRecords= */ true)
+                    ? copyBatch(batch, (_, sizeBytes) -> CompletableFuture.completedFuture(new byte[sizeBytes]))
                     : CompletableFuture.completedFuture(null);
         });
     }
@@ -182,7 +186,7 @@ public final class LogMaintenance {
     }
 
     private CompletableFuture<Void> repairBatch(BatchHeader batch) {
-        return copyBatch(batch, /* keepsLostRecords= */ false)
+        return copyBatch(batch, (_, _) -> CompletableFuture.completedFuture(LogStore.NO_RECORD))
                 .thenRun(() -> repairedBytes += Releases.computeLiveBytes(batch));
     }
 
@@ -198,10 +202,11 @@ public final class LogMaintenance {
     }
 
     /**
-     * Stores a batch here, taking each live record from whichever copy is intact. With {@code keepsLostRecords}, a
-     * record without such a copy is stored as zeros, which no checksum accepts.
+     * Stores a batch here, taking each live record from whichever copy is intact. For a record without one,
+     * {@code substitute} maps its location and size to the bytes to store. The copy fails if they have another size.
      */
-    private CompletableFuture<Void> copyBatch(BatchHeader batch, boolean keepsLostRecords) {
+    private CompletableFuture<Void> copyBatch(
+            BatchHeader batch, BiFunction<RecordLocation, Integer, CompletableFuture<byte[]>> substitute) {
         RecordLocation first = RecordLocation.getFirst(batch);
         BatchHeader.Builder header = batch.toBuilder().clearRecordSizes();
         List<CompletableFuture<byte[]>> reads = IntStream.range(0, batch.getRecordSizesCount())
@@ -212,9 +217,11 @@ public final class LogMaintenance {
                                     Throwable cause = Futures.unwrapFailure(failure);
                                     boolean isDiscarded = cause instanceof RecordLostException lost && lost.isDiscarded;
                                     if (!isDiscarded && !(cause instanceof BodyReclaimedException)) {
-                                        return keepsLostRecords && cause instanceof RecordLostException
-                                                ? CompletableFuture.completedFuture(
-                                                        new byte[batch.getRecordSizes(index)])
+                                        int sizeBytes = batch.getRecordSizes(index);
+                                        return cause instanceof RecordLostException lost
+                                                ? substitute
+                                                        .apply(first.addToSequence(index), sizeBytes)
+                                                        .thenApply(record -> requireSize(record, sizeBytes, lost))
                                                 : CompletableFuture.failedFuture(failure);
                                     }
                                     header.putReleases(
@@ -229,6 +236,13 @@ public final class LogMaintenance {
             records.forEach(record -> header.addRecordSizes(record.length));
             return context.store().appendBatch(header.build(), records);
         });
+    }
+
+    private static byte[] requireSize(byte[] record, int sizeBytes, RecordLostException failure) {
+        if (record.length != sizeBytes) {
+            throw failure;
+        }
+        return record;
     }
 
     private void replaceCorruptBatch(BatchHeader batch) {

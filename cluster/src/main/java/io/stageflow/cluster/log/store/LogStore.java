@@ -272,15 +272,17 @@ public final class LogStore {
      * Returns the record at each location, {@link #RECLAIMED_RECORD}, {@link #DISCARDED_RECORD} or {@link #NO_RECORD}.
      */
     public CompletableFuture<List<byte[]>> readRecords(List<RecordLocation> locations, Priority priority) {
-        return readExecutor.submit(priority, () -> reader.readRecords(locations, /* includesDeadRecords= */ false));
+        return readExecutor.submit(priority, () -> reader.readRecords(locations, /* isRaw= */ false));
     }
 
-    /** Returns the bytes of a dead record, or what {@link #readRecords} does if compaction has removed them. */
-    public CompletableFuture<byte[]> readDeadRecord(RecordLocation location) {
+    /**
+     * Returns the unverified bytes of a live or dead record, or what {@link #readRecords} does if compaction has
+     * removed them.
+     */
+    public CompletableFuture<byte[]> readRawRecord(RecordLocation location) {
         return readExecutor.submit(
                 Priority.CATCH_UP,
-                () -> reader.readRecords(List.of(location), /* includesDeadRecords= */ true)
-                        .getFirst());
+                () -> reader.readRecords(List.of(location), /* isRaw= */ true).getFirst());
     }
 
     /**

@@ -35,12 +35,12 @@ final class SegmentReader {
     }
 
     /** See {@link LogStore#readRecords}. */
-    List<byte[]> readRecords(List<RecordLocation> locations, boolean includesDeadRecords) throws IOException {
+    List<byte[]> readRecords(List<RecordLocation> locations, boolean isRaw) throws IOException {
         deletionLock.readLock().lock();
         try (RecordCursor cursor = new RecordCursor()) {
             List<byte[]> records = new ArrayList<>(locations.size());
             for (RecordLocation location : locations) {
-                records.add(cursor.readRecord(location, includesDeadRecords));
+                records.add(cursor.readRecord(location, isRaw));
             }
             return records;
         } finally {
@@ -170,7 +170,7 @@ final class SegmentReader {
         private @Nullable DiskFile file;
         private long segmentId;
 
-        byte[] readRecord(RecordLocation location, boolean includesDeadRecords) throws IOException {
+        byte[] readRecord(RecordLocation location, boolean isRaw) throws IOException {
             IndexedBatch batch =
                     lastBatch != null && location.isIn(lastBatch.getHeader()) ? lastBatch : index.findBatch(location);
             lastBatch = batch;
@@ -179,8 +179,7 @@ final class SegmentReader {
             }
             BatchHeader header = batch.getHeader();
             int recordIndex = location.getIndexIn(header);
-            if (Releases.isDead(header, recordIndex)
-                    && (!includesDeadRecords || header.getRecordSizes(recordIndex) == 0)) {
+            if (Releases.isDead(header, recordIndex) && (!isRaw || header.getRecordSizes(recordIndex) == 0)) {
                 return Releases.isOnlyDiscarded(header, recordIndex)
                         ? LogStore.DISCARDED_RECORD
                         : LogStore.RECLAIMED_RECORD;
@@ -195,7 +194,7 @@ final class SegmentReader {
                 file = acquireFile(segmentId);
             }
             byte[] record = SegmentFiles.readBytes(file, position, header.getRecordSizes(recordIndex));
-            if (RecordCodec.isIntact(location.messageId(), record)) {
+            if (isRaw || RecordCodec.isIntact(location.messageId(), record)) {
                 return record;
             }
             reportCorruptBatch(batch);
