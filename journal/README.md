@@ -97,6 +97,7 @@ time; [the manual](../README.md#documentation) describes the present product.
 - [The load generator and the definition of peak](load-generator.md)
 - [Baseline](baseline.md)
 - [The control layer against 0.1.0](control-layer-runs.md)
+- [300 machines](three-hundred-machines.md)
 - [Overload scenarios after the redesign](overload-runs.md)
 - [What each mechanism is worth](ablation.md)
 - [Slow nodes and cluster size on separate machines](separate-machines.md)

@@ -1,6 +1,6 @@
 # The control layer against 0.1.0
 
-0.1.0 (1be3fb0) and 7209145 ran under the new generator, by the method of [the manual](../docs/performance.md).
+0.1.0 (1be3fb0) and 7209145 ran under the new generator, on half-core nodes on separate machines. [Later runs](three-hundred-machines.md) have their own file.
 
 ## Bad day
 
