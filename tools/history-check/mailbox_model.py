@@ -34,6 +34,8 @@ class MailboxModel:
         self.uid_validities = dict.fromkeys(FOLDERS, ANY_UID_VALIDITY)
         self.last_uids: dict[str, int] = {}
         self.skipped_uid_count = 0
+        # An import that a replay interrupted may have begun these folders only afterwards, without a gap.
+        self.folders_with_optional_gap: set[str] = set()
         # A new folder of such a name needs a greater value.
         self.retired_uid_validities: dict[str, int] = {}
         self.quota_bytes = 0
@@ -66,6 +68,10 @@ class MailboxModel:
             yield "wrong_quota", str(command)
         if is_refused:
             return
+        if command.copied_uids and command.target in self.folders_with_optional_gap:
+            self.folders_with_optional_gap.remove(command.target)
+            if parse_uid_set(command.copied_uids.split()[-1])[0] < REPLAY_UID_GAP:
+                self.last_uids[command.target] -= REPLAY_UID_GAP
         numbered_messages = enumerate(messages, self.last_uids.get(command.target, self.skipped_uid_count) + 1)
         copies = [message._replace(folder=command.target, uid=uid) for uid, message in numbered_messages]
         self.add_messages(copies)
@@ -176,6 +182,8 @@ def check_sequences(sequences: dict[str, list[Command | Snapshot]], replay_time:
                     model.skip_uids()
                 yield from model.apply_command(event, last_snapshots.get(event.source))
             else:
+                if model.command is events[0] and model.command.start < replay_time <= event.start:
+                    model.folders_with_optional_gap = set(model.last_uids)
                 yield from model.check_snapshot(event)
                 yield from check_derived_values(event)
         if mailbox not in last_snapshots or not last_snapshots[mailbox].is_final:

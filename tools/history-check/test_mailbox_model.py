@@ -55,6 +55,16 @@ class MailboxModelTest(unittest.TestCase):
         self.command.start = 0
         self.assert_rules("missing_uid", "wrong_state")
 
+    def test_allows_imported_folder_without_gap_only_if_the_replay_interrupted_the_import(self) -> None:
+        self.command.target, self.command.start = "Archive", self.replay_time
+        for self.imported.start, allowed_gaps in (0, [REPLAY_UID_GAP]), (self.replay_time, [0, REPLAY_UID_GAP]):
+            for gap in 0, 1, REPLAY_UID_GAP:
+                last_uid = SAMPLE_MESSAGES[-1].uid + gap
+                copies = [copy._replace(folder="Archive", uid=last_uid + copy.uid) for copy in COPIES]
+                self.command.copied_uids = f"{SAMPLE_UID_VALIDITIES['Archive']} 2,5,8 {copies[0].uid}:{copies[-1].uid}"
+                expected_rules = () if gap in allowed_gaps else ("missing_uid", "wrong_state")
+                self.assert_result(SAMPLE_MESSAGES + copies, *expected_rules, A=7)
+
     def test_requires_each_message_of_unconfirmed_move_in_one_folder(self) -> None:
         self.command.kind, self.command.reply = "move", ""
         for moved_count in range(4):
