@@ -367,3 +367,71 @@ This round had no tenfold overload, growth, clock jump, LDAP or restore of a who
 | `DeferredRunnerTest` allows 10% of the outputs under overload instead of none | Weaker by design; 1,408 of 22,500 are processed |
 | `ClosedLoopTest` replaces `OverloadModelTest` | It runs the real cluster code with larger surges, but measures 10 to 30 s instead of up to 100, halves the ordinary load in the flood, and lacks the storm with varying CPU speed |
 | The benchmark's read-back check | As strict. Its latency probe polls every 100 ms or more instead of 2, which can only overstate latency |
+
+## Eighth round: 451cf3b and 9f67f30
+
+Splits and the envelope in the mailbox record were new. The recorder touched only the newest messages, so it could not have
+seen a split lose a change to an entry that it had copied already. It now also changes old messages and searches whole
+folders, and each FETCH compares `ENVELOPE` and `RFC822.SIZE` with the body.
+
+Each history ran once on one 8-core machine, without TLS between nodes. A node had the threads of 2, 4 or 8 cores, its own
+ext4 image and, except in the overload, its own network namespace. A power loss is SIGKILL and `EXT4_IOC_SHUTDOWN` without a journal
+flush. A preloaded library shifted each process's wall clock. A split of this size takes seconds, so faults were triggered by
+`membership_pending_partitions` and `keyed_splitting_replicas`, not by time. The first six rows shared their machine with the
+simulation at idle priority. The last two ran on 9f67f30.
+
+| Schedule | Accepted | Result |
+|---|---|---|
+| 3 to 7 nodes. In the split: a node cannot receive, two pause, an index is deleted, power loss of two and of one | 50,584 | **`missing_reply`**, 8 |
+| Seven nodes of release 0.1.0 with 12 partitions lose power and are upgraded. In the split: deleted indexes, power losses, cut links, loss of only the full-sized packets, `fsfreeze` | 42,176 | **`missing_reply`**, 17 |
+| Backup in two shards under faults. Restore into 3, then 7 nodes, with a power loss of all and of one. The read-back of the new cluster is part of the old one's history | 16,272 | Passed |
+| 3 to 7 nodes. Power loss of all after the first activation; a founder is declared lost | 39,092 | Passed |
+| All nodes restart on copies 5 s after 12 imports begin | 7,328 | Passed |
+| 3 to 7 nodes. Power loss of all after the first activation, then four single faults | 45,420 | Passed |
+| Twelve clock changes of up to 400 days either way, two wipes, two power losses, one-way partitions | 54,989 | Passed |
+| Four nodes on four cores with `bench load --rate 25000`: pause, `fsfreeze`, power loss, SIGKILL | 15,505 | Passed |
+| Pause, isolation, one-way partition and power loss, with `is_failover` | 81,894 | Passed |
+| 3 to 13 nodes and 12 to 48 partitions, with nine faults, one of them a power loss during a start | 64,252 | Passed |
+| Power losses of one and two nodes, two truncated log segments, cut links, `fsfreeze` | 101,139 | Passed |
+| 3 to 7 nodes on five cores, with `mailbox reindex`, two deleted indexes and a power loss during a start | 21,624 | Passed |
+
+- **Healthy nodes closed 25 transactions without a reply.** None was delivered, and I3 allows it. Neither the rule nor the code
+  was changed. Eight were on a node whose stream a partner took over as it resumed: it had been unable to receive, and then paused.
+  The other 17 fell into an outage of two members just after the split's plan; those inspected ended after 7 to 9 s. That fits a
+  session that waits at a change of stream for its predecessor's delivery, and gives up after 100 polls. Such a record is on no
+  disk, so it could get 451 instead.
+- **Four of the simulation's seeds 0 to 2,499 failed on 451cf3b**: a record without an intact copy kept its segment from being
+  erased. 9f67f30 fixes that. Seeds 0 to 2,999 pass on it.
+- After the first, the clock and the last history, the shared mailboxes were expunged, with uncompressed bodies and
+  `erasure_period=2m`. No file held a message key 120 s later.
+- In the overload, `bench load` accepted 783 messages/s, and found all 30,655 sampled deliveries. It still exited with 1, because
+  12% of the attempts in the phase with faults had no reply; it did not know which nodes were stopped. Before the faults that share
+  was 0. No peak was measured.
+- A restarted node under load was ready 15 to 34 s after its fault began. With two members down, their mail waited for as long,
+  and with the declared loss up to 68 s.
+- The 57 mail conformance cases passed.
+
+Four smaller trials ran on 108e074, on a machine with a load average of up to 40:
+
+- **Two messages that were expunged during a split stayed in an index**, still after 180 s. The parent's cleanup had
+  deleted their retractions. fa08bdc fixes that. Expunged bodies also stayed in a log for more than 120 s there, but less than 180 s.
+- `wrong_flag` was the recorder's error: it had copied seven flagged messages. It now copies only unflagged ones.
+- The upgrade failed `missing_reply` 11 times, at a change of stream with two nodes down. The restore passed.
+- The model required the UID gap in every folder of an import that began before a replay. A folder that the import first
+  fills after the replay has none, and a client cannot tell which case applies. For such an import the model now accepts a gap
+  of 0 or 1,048,576, and the recorded history passes. UIDs and UIDVALIDITY were kept, unlike in the seventh round.
+
+This round had no full disk, write error, clone, second loss in a copyset, user file, LDAP or network between machines.
+
+### Review of changed tests
+
+| Change | Verdict |
+|---|---|
+| `ReplayTest` waits 4 s before the restart | Weaker: it dropped the case in which a relay delivers a request whose copies are lost. That outcome is allowed, and the test now runs both timings |
+| `DeferredRunnerTest` allows 75 s instead of 30 s for the drain | Weaker by design: the cap grew, and the limit is now the cap's definition. Stricter in allowing no output early in an overload |
+| `DeferralControllerTest` is rewritten | As strict for the new controller. The pressure above 1 moved to `DeferredRunnerTest`. A cheaper output now raises the cap, by design |
+| `RefusalBudgetTest` is deleted with its class | `AcceptBackoffTest` covers the replacement, but not the old bound of 30% to 50% of the time |
+| `PeerHealthTest` expects `BUSY` after 16 ticks instead of 6 | Slower by design, because the signal is now utilization. The hold times are still checked to the tick |
+| `MovePlannerTest` loses the lower bound on moves | As strict: it keeps the upper bound, and checks the slots and partitions that result |
+| `BackupTest` expects the same UIDVALIDITY after a restore | Follows the new design, and still requires a greater UIDNEXT |
+| `RaftFaultTest`, `DeliveriesTest`, `ClosedLoopTest`, the scenarios | Stricter: more cores, versions, delays and invariants |
