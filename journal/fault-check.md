@@ -410,6 +410,8 @@ simulation at idle priority. The last two ran on 9f67f30.
 - A restarted node under load was ready 15 to 34 s after its fault began. With two members down, their mail waited for as long,
   and with the declared loss up to 68 s.
 - The 57 mail conformance cases passed.
+- With the later change that lets a state copy wait during a stall, seeds 3,000 to 3,199 and a history with a wiped node (9,045
+  accepted) passed. That node logged no state copy, so the history did not run the changed code.
 
 Four smaller trials ran on 108e074, on a machine with a load average of up to 40:
 
