@@ -102,3 +102,43 @@ messages, so it tests the state and the search index more than the log. Each of 
 
 A first attempt on three machines, with recipients in all partitions, reached only 35,000 deliveries/s. It was abandoned at 60 million, after
 a write stall had halted a node (fixed in 5b25a8b). While that node was down, both survivors took over the same 4,600 records every 2 s.
+
+## Why search grew
+
+The coverage was a wrong guess: at 100 million it had 16 ranges. `PostingsIterator.advance` did not decode the entries that it skipped,
+but it read them, and so did the step to the next term. Every search thus read the lists of its partition and of all recipient
+documents, about one byte per stored delivery. Both now search the existing seek table exponentially after 4 KiB, so the format is
+unchanged. Deletions used a `TermQuery` for the partition, whose `docFreq` decodes the whole list; `PartitionQuery` does not call it.
+
+One node's index alone at 100 million, in three alternating runs. Medians in ms, while that node also served state copies:
+
+| | Before a4c11c3 | After |
+|---|---|---|
+| Query, 94 messages | 36, 66, 31 | 10.3, 9.6, 9.6 |
+| Query, 3,187 messages | 29, 49, 45 | 36, 34, 30 |
+| Commit of one deletion | 111, 93, 113 | 57, 62, 40 |
+
+Each segment still costs a search and a deletion one lookup. Only an index that is divided by mailbox would remove that.
+
+## Three machines
+
+`docs/sizing.md` has the table, from 451cf3b. Its searches cross a tunnelled network, so they do not compare with the 3-6 ms that one
+machine gave at 1 million. The first 40 million deliveries went to 12,000 mailboxes, and each further 5 million to 6,000 new ones.
+Each search run compared the hit counts of 30 words with the fetched bodies.
+
+- The first restart at 10 million was again slow: ready after 7.6 s, and partners could stop after 21 s. The replay ends before
+  readiness, so it was a wrong guess, and no state was copied. The node counted as slow before the kill and may have lagged. The cause is open.
+- The takeover of "the same 4,600 records" was probably the log line. It counted records that an earlier pass had queued for a stalled
+  partition, and a pass does not queue those again. It now appears only when a pass starts records, and gives both counts, for example
+  153 of 5,385. The outage itself was not repeated.
+
+### State copies that never end
+
+At about 100,000 deliveries/s, the node that also ran the load generator fell behind the retained Raft log. About 190 copies failed in
+3 minutes, because more than 896 KiB changed between two chunks. Without load it then copied 5.2 GB in 82 s, or 63 MB/s.
+
+It fell behind again, and at 100 million it did not recover even when idle. The copies outran its one compaction thread, and each write
+stall aborted all seven: 77 failures in 6 minutes. Letting `StateReceiver` wait while the store is stalled was tried and not kept.
+The same replicas then failed through `Replica.stopAfterStorageFailure`, which cancels the receiver too. The write that fails there
+was not identified. Those replicas repeatedly lost their leader, so the flush after a new probe is a suspect. A fix must keep a copy across
+a stall and a probe. Copying one group at a time, or ingesting sorted files, is untried.
