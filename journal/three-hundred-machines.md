@@ -41,3 +41,21 @@ first, closing a partition that is 10 s late to all senders, and refusing IMAP l
 | `storm`, good senders | 95.2% in one run | One machine accepted about 200 messages/s and another 800. Half of the cluster's peak is nearly all of the slow one's, and SMTP and compression do not move |
 
 Five of twelve five-node runs were invalid, and none of the seven larger ones. Use 16 nodes or more where a verdict matters.
+
+## Against earlier builds
+
+0.1.0 ran `bad-day` on the same 300 machines afterwards, but its result was lost with them. Only its first peak is known: 57,711 messages/s with 11% of
+the CPU in the JIT compiler, against 65,218 with 7%. **There is no bad-day ratio at that size.** On 16 nodes, 462-501 legitimate messages/s per core are
+1.9 times its [earlier runs](control-layer-runs.md). Those had other machines, other search words and a higher charge for the backlog, so the ratio is probably too high.
+
+The peak ran alternately on one 32-core machine, under the generator of 451cf3b:
+
+| | 0.1.0 | 451cf3b | Baseline (9699d49) | 451cf3b beside it |
+|---|---|---|---|---|
+| Warm-up, s | 90 | 90 | 40 | 40 |
+| Messages/s per core | Timed out; 1,072; 1,075 | 1,114; 1,052; 1,173 | 436; 477; 436 | 1,159; 828; 1,123 |
+| CPU per message, µs | 970; 961 | 891; 943; 876 | 2,301; 2,053; 2,251 | 856; 1,188; 889 |
+| Bytes written to disk per message byte | 1.3 | 3.4 | 3.0 | 3.6 |
+
+The peak is no higher than that of 0.1.0, within the noise. **The bytes written to disk rose 2.6 times**, from 1.3 in 7209145 too. The cause was not
+isolated; the padded Raft log segments and the envelope fields in the mailbox record are the candidates.
