@@ -7,6 +7,7 @@
   <packaging>pom</packaging>
 
   <modules>
+    <module>test-support</module>
     <module>control</module>
     <module>api</module>
     <module>cluster</module>

@@ -7,8 +7,11 @@ package io.stageflow.cluster.membership;
 public final class FormatVersions {
     public static final int PARTITION_SPLITS = 1;
 
+    /** The records, messages and results that {@code docs/formats.md} lists for this number. */
+    public static final int FORMAT_2 = 2;
+
     /** The highest version that this build reads. */
-    public static final int NEWEST = PARTITION_SPLITS;
+    public static final int NEWEST = FORMAT_2;
 
     private FormatVersions() {}
 }

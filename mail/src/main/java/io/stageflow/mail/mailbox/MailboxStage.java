@@ -30,10 +30,10 @@ public final class MailboxStage implements KeyedStage<Delivery> {
     /** The most messages that one command or query names. It is also the stored length of a SequenceBlock. */
     public static final int BATCH_SIZE = 256;
 
-    /** The package documentation lists what version 2 changes. */
+    /** The package documentation lists what each version changes. */
     @Override
     public int getVersion() {
-        return 2;
+        return 3;
     }
 
     @Override

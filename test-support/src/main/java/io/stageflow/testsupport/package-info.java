@@ -1,0 +1,2 @@
+/** JUnit extensions that the tests of several modules share. */
+package io.stageflow.testsupport;
