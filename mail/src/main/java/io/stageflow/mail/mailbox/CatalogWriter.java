@@ -31,6 +31,7 @@ record CatalogWriter(KeyedState state, long epochSeconds) {
                         command.getRenameFolder().getNewName());
             case SUBSCRIBE -> setSubscription(command.getSubscribe(), true);
             case UNSUBSCRIBE -> setSubscription(command.getUnsubscribe(), false);
+            case SET_DELETED_IMPORT -> ImportRecords.setDeletedImport(state, command.getSetDeletedImport());
             default -> throw new MailboxException(MailboxReply.Status.UNSUPPORTED);
         }
     }
@@ -54,6 +55,7 @@ record CatalogWriter(KeyedState state, long epochSeconds) {
         FolderEntry folder = Folders.requireDeletable(catalog, name);
         FolderWriter writer = openFolder(folder.getFolderId());
         writer.deleteFolder();
+        ImportRecords.recordDeletion(state, writer.folder, name);
         if (state.getStageVersion() > 1) {
             retireValue(catalog, name, writer.getUidValidity());
         }

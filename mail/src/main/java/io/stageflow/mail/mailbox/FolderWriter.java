@@ -201,6 +201,10 @@ final class FolderWriter extends FolderReader {
         batch.getMessagesList()
                 .forEach(append -> defineKeywords(append.getFlags().getKeywordsList()));
         selectImportedUidValidity(batch);
+        boolean hasImportRecords = ImportRecords.isInEffect(state);
+        if (hasImportRecords) {
+            ImportRecords.recordSourceName(folder, batch);
+        }
         folder.setSourceUidValidity(sourceValidity);
         if (folder.getSourceId().isEmpty()) {
             folder.setSourceId(batch.getSourceId());
@@ -228,7 +232,11 @@ final class FolderWriter extends FolderReader {
                 state.releaseBody(MailboxStage.getBodyReference(append.getMessage()));
                 continue;
             }
-            reply.addNewUids(putAtNextUid(emitMessage(append)));
+            StoredMessage.Builder message = emitMessage(append).toBuilder();
+            if (hasImportRecords && batch.getIsRestore()) {
+                message.setSourceUid(append.getMessage().getSourceUid());
+            }
+            reply.addNewUids(putAtNextUid(message.build()));
             folder.setLastClaimedUid(folder.getLastUid());
         }
         folder.clearSkippedSourceUids().addAllSkippedSourceUids(skippedUids.toDeltas());

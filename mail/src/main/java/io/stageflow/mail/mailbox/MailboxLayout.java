@@ -17,6 +17,8 @@ enum MailboxLayout {
     SUBSCRIPTION('U'),
     /** The greatest UIDVALIDITY (8 bytes) of the folders that have left a name, by a hash of the name. */
     RETIRED_UID_VALIDITY('V'),
+    /** The ImportProgress of a deleted folder, by its source name. */
+    DELETED_IMPORT('I'),
     /** A FolderState. INBOX and Junk have none until they are used. */
     FOLDER('F'),
     /** A StoredMessage that has no {@link #DELIVERY} entry, by UID. */

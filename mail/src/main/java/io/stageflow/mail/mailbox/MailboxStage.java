@@ -85,7 +85,12 @@ public final class MailboxStage implements KeyedStage<Delivery> {
         StateQuery query = Codec.decodeTrusted(StateQuery::parseFrom, encodedQuery);
         return buildReply(reply -> {
             switch (query.getSubjectCase()) {
-                case CATALOG -> reply.setCatalog(CatalogStore.readExcerpt(state, NameRange.ALL));
+                case CATALOG -> {
+                    reply.setCatalog(CatalogStore.readExcerpt(state, NameRange.ALL));
+                    if (query.getIncludesDeletedImports()) {
+                        reply.addAllDeletedImports(ImportRecords.listDeletedImports(state));
+                    }
+                }
                 case FOLDER_NAME -> reply.setCatalog(CatalogStore.readFolder(state, query.getFolderName()));
                 case USAGE -> reply.setState(sumFolders(DeliveryState.createOverlay(state)));
                 default -> readFolder(DeliveryState.createOverlay(state), query, reply);
@@ -205,6 +210,7 @@ public final class MailboxStage implements KeyedStage<Delivery> {
                     }
                 }
             }
+            case REPLACE_PROGRESS -> ImportRecords.replaceProgress(state, writer.folder, command.getReplaceProgress());
             case CLAIM_RECENT_UP_TO_UID ->
                 writer.folder.setLastClaimedUid(
                         Math.max(writer.folder.getLastClaimedUid(), command.getClaimRecentUpToUid()));
@@ -243,6 +249,17 @@ public final class MailboxStage implements KeyedStage<Delivery> {
                     state, command.getFolderId(), MailboxReply.Status.NO_SUCH_TARGET, command.getEpochSeconds());
             if (command.hasAppend()) {
                 reply.addNewUids(writer.appendMessage(command.getAppend()));
+            } else if (ImportRecords.isInEffect(state)
+                    && ImportRecords.hasOtherSource(writer.folder, command.getImportMessages())) {
+                if (!isReplayed) {
+                    throw new MailboxException(MailboxReply.Status.UID_VALIDITY_CHANGED);
+                }
+                // A replay lacks the commands that replaced the folder's progress between two sources.
+                for (MailboxCommand.Append append : command.getImportMessages().getMessagesList()) {
+                    writer.appendMessage(append.toBuilder()
+                            .setMessage(append.getMessage().toBuilder().clearUid())
+                            .build());
+                }
             } else if (!isReplayed
                     && command.getImportMessages().getPreviousSourceUid() > writer.folder.getLastSourceUid()) {
                 throw new MailboxException(MailboxReply.Status.PREVIOUS_MESSAGE_MISSING);

@@ -1,0 +1,110 @@
+package io.stageflow.mail.mailbox;
+
+import io.stageflow.core.graph.Codec;
+import io.stageflow.core.graph.KeyedState;
+import io.stageflow.core.graph.KeyedView;
+import io.stageflow.mail.proto.FolderState;
+import io.stageflow.mail.proto.FolderStateOrBuilder;
+import io.stageflow.mail.proto.ImportProgress;
+import io.stageflow.mail.proto.MailboxCommand;
+import io.stageflow.mail.proto.MailboxReply;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Records which source each folder was imported or restored from, and how far. The record of a deleted folder stays, so
+ * that a repeated import adds none of its messages again.
+ */
+public final class ImportRecords {
+    private static final int FIRST_STAGE_VERSION = 3;
+
+    private ImportRecords() {}
+
+    public static ImportProgress getProgress(FolderStateOrBuilder folder) {
+        return ImportProgress.newBuilder()
+                .setSourceName(folder.getSourceName())
+                .setSourceId(folder.getSourceId())
+                .setSourceUidValidity(folder.getSourceUidValidity())
+                .setLastSourceUid(folder.getLastSourceUid())
+                .build();
+    }
+
+    /** Returns the command that gives a folder with the state {@code expected} another progress. */
+    public static MailboxCommand.Builder createReplacement(
+            int folderId, FolderState expected, ImportProgress progress) {
+        return MailboxCommand.newBuilder()
+                .setFolderId(folderId)
+                .setReplaceProgress(MailboxCommand.ProgressReplacement.newBuilder()
+                        .setExpected(getProgress(expected))
+                        .setProgress(progress));
+    }
+
+    static boolean isInEffect(KeyedView state) {
+        return state.getStageVersion() >= FIRST_STAGE_VERSION;
+    }
+
+    /** Whether {@code batch} belongs to another source than the folder's progress, or to a restore that has ended. */
+    static boolean hasOtherSource(FolderStateOrBuilder folder, MailboxCommand.Import batch) {
+        return (folder.getSourceUidValidity() != 0 && folder.getSourceUidValidity() != batch.getSourceUidValidity())
+                || (!folder.getSourceId().isEmpty() && !folder.getSourceId().equals(batch.getSourceId()))
+                || (batch.getIsRestore() && !folder.getRestoredSourceName().isEmpty());
+    }
+
+    /** A restore that an earlier version began gets no name, because its messages have the wrong source UIDs. */
+    static void recordSourceName(FolderState.Builder folder, MailboxCommand.Import batch) {
+        if (!batch.getSourceName().isEmpty() && (!batch.getIsRestore() || folder.getSourceUidValidity() == 0)) {
+            folder.setSourceName(batch.getSourceName());
+        }
+    }
+
+    static void replaceProgress(
+            KeyedView state, FolderState.Builder folder, MailboxCommand.ProgressReplacement replacement) {
+        requireInEffect(state);
+        if (!getProgress(folder).equals(replacement.getExpected())) {
+            throw new MailboxException(MailboxReply.Status.PREVIOUS_MESSAGE_MISSING);
+        }
+        ImportProgress progress = replacement.getProgress();
+        folder.setSourceName(progress.getSourceName())
+                .setSourceId(progress.getSourceId())
+                .setSourceUidValidity(progress.getSourceUidValidity())
+                .setLastSourceUid(progress.getLastSourceUid())
+                .clearSkippedSourceUids()
+                .setRestoredSourceName(replacement.getRestoredSourceName());
+    }
+
+    static void recordDeletion(KeyedState state, FolderStateOrBuilder folder, String folderName) {
+        if (isInEffect(state) && folder.getSourceUidValidity() != 0) {
+            ImportProgress progress = getProgress(folder);
+            // Earlier versions recorded no name.
+            setDeletedImport(
+                    state,
+                    progress.getSourceName().isEmpty()
+                            ? progress.toBuilder().setSourceName(folderName).build()
+                            : progress);
+        }
+    }
+
+    static void setDeletedImport(KeyedState state, ImportProgress progress) {
+        requireInEffect(state);
+        byte[] entryKey = MailboxLayout.DELETED_IMPORT.createNameKey(progress.getSourceName());
+        if (progress.getSourceUidValidity() == 0) {
+            state.delete(entryKey);
+        } else {
+            state.put(entryKey, progress.toByteArray());
+        }
+    }
+
+    static List<ImportProgress> listDeletedImports(KeyedView state) {
+        List<ImportProgress> records = new ArrayList<>();
+        // Names are printable ASCII.
+        MailboxLayout.DELETED_IMPORT.scanNames(
+                state, "", "\u007f", (_, value) -> records.add(Codec.decodeTrusted(ImportProgress::parseFrom, value)));
+        return records;
+    }
+
+    private static void requireInEffect(KeyedView state) {
+        if (!isInEffect(state)) {
+            throw new MailboxException(MailboxReply.Status.UNSUPPORTED);
+        }
+    }
+}
