@@ -98,7 +98,7 @@ public final class GraphExecutor {
 
     /** Runs a record of the message log through the stateless stages, and returns the inputs of the keyed stages. */
     public CompletableFuture<RoutedItems> processStoredRecord(RecordContent content) {
-        return context.outputs().routeStoredRecord(content, false);
+        return context.outputs().routeStoredRecord(content, false, () -> false);
     }
 
     public Stream<UndeliveredRequest> streamUndeliveredRequests() {

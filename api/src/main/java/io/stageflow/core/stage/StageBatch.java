@@ -6,7 +6,9 @@ import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.Clock;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -58,13 +60,22 @@ final class StageBatch<I, O> {
             streamedBody = monitoredBody;
             return new StageResult.Completed<>(
                     stage.processItem(item.input(), monitoredBody == null ? item.body() : monitoredBody));
-        } catch (UnavailableException _) {
-            return new StageResult.Unavailable<>();
         } catch (Exception | StackOverflowError | AssertionError | LinkageError failure) {
+            if (isTemporary(failure)) {
+                return new StageResult.Unavailable<>();
+            }
             // The exception's message may quote the body, which must stay out of logs.
             return new StageResult.Failed<>(failure.getClass().getName() + " at "
                     + Stream.of(failure.getStackTrace()).limit(3).toList());
         }
+    }
+
+    /** A stage that waits for a future, such as that of {@link Body#readRange}, gets the failure in a wrapper. */
+    private static boolean isTemporary(Throwable failure) {
+        Throwable cause = failure instanceof CompletionException || failure instanceof ExecutionException
+                ? failure.getCause()
+                : failure;
+        return cause instanceof UnavailableException unavailable && !unavailable.isPermanent();
     }
 
     /** Passes the results so far to their callbacks. */

@@ -5,7 +5,7 @@ public sealed interface StageResult<O> {
     /** The stage returned {@code output}. */
     record Completed<O>(O output) implements StageResult<O> {}
 
-    /** The stage threw an exception or hung; the item is suspect. */
+    /** The stage threw an exception or hung, or the body no longer exists; the item is suspect. */
     record Failed<O>(String cause) implements StageResult<O> {}
 
     /** The queue was full, or something that the stage needs did not answer; the item is not suspect. */

@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -52,15 +53,17 @@ public final class DistributedQueue<I, O> {
     private final class Task {
         final I input;
         final RecordContent content;
+        final BooleanSupplier isFinished;
         final Consumer<O> callback;
         int failureCount;
         int unansweredCount;
         int lastNodeId = -1;
         boolean isDone;
 
-        Task(I input, RecordContent content, Consumer<O> callback) {
+        Task(I input, RecordContent content, BooleanSupplier isFinished, Consumer<O> callback) {
             this.input = input;
             this.content = content;
+            this.isFinished = isFinished;
             this.callback = callback;
         }
     }
@@ -126,10 +129,13 @@ public final class DistributedQueue<I, O> {
         outputListeners.add(listener);
     }
 
-    /** Calls {@code callback} exactly once, with the first output or the fallback. */
-    void submitItem(I input, RecordContent content, Consumer<O> callback) {
+    /**
+     * Calls {@code callback} exactly once, with the first output or the fallback. Once {@code isFinished}, every
+     * partition ignores the output as a duplicate, so the item gets no further attempt.
+     */
+    void submitItem(I input, RecordContent content, BooleanSupplier isFinished, Consumer<O> callback) {
         rpc.getRetryBudget().recordRequests(1);
-        enqueueTask(new Task(input, content, callback));
+        enqueueTask(new Task(input, content, isFinished, callback));
     }
 
     O createFallback(I input) {
@@ -158,6 +164,7 @@ public final class DistributedQueue<I, O> {
         retryTimer.cancel();
         List<Task> tasks = pendingTasks;
         pendingTasks = new ArrayList<>();
+        tasks.forEach(this::completeIfFinished);
         tasks.removeIf(task -> task.isDone);
         consumers.updateLocalReport(localConsumer.createReport());
         Map<Integer, Batch> batches = new TreeMap<>();
@@ -189,6 +196,13 @@ public final class DistributedQueue<I, O> {
     private void completeTask(Task task, O output) {
         task.isDone = true;
         task.callback.accept(output);
+    }
+
+    /** The fallback only fills the duplicate delivery, so it is not counted. */
+    private void completeIfFinished(Task task) {
+        if (!task.isDone && task.isFinished.getAsBoolean()) {
+            completeTask(task, vertex.stage().createFallback(task.input));
+        }
     }
 
     /** Tasks that went to one consumer together. */
@@ -290,6 +304,9 @@ public final class DistributedQueue<I, O> {
             awaitedIndexes.clear(taskIndex);
             if (awaitedIndexes.isEmpty()) {
                 hedgeTimer.cancel();
+            }
+            if (!(result instanceof StageResult.Completed<O>)) {
+                completeIfFinished(task);
             }
             if (task.isDone) {
                 return;

@@ -11,6 +11,7 @@ import io.stageflow.cluster.graph.proto.RoutedItems;
 import io.stageflow.cluster.graph.proto.StoredRequest;
 import io.stageflow.cluster.io.AttemptJournal;
 import io.stageflow.cluster.io.Futures;
+import io.stageflow.cluster.log.MessageId;
 import io.stageflow.cluster.log.MessageLog;
 import io.stageflow.cluster.log.RecordContent;
 import io.stageflow.core.graph.BodyReference;
@@ -22,6 +23,7 @@ import io.stageflow.core.stage.GraphTraversal;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -50,17 +52,25 @@ public final class OutputRouter implements OutboxSender.ItemRouter {
         this.attempts = attempts;
     }
 
-    /** Never fails. */
-    public CompletableFuture<RoutedItems> routeRequest(GraphRequest request, RecordContent content) {
+    /** Never fails. Stops retrying stages once a takeover has finished {@code messageId}. */
+    public CompletableFuture<RoutedItems> routeRequest(
+            MessageId messageId, GraphRequest request, RecordContent content) {
         StoredRequest stored = request.stored();
-        return routeOutput(stored.getSourceName(), request.input(), stored.getInput(), content, false)
+        return routeOutput(
+                        stored.getSourceName(),
+                        request.input(),
+                        stored.getInput(),
+                        content,
+                        false,
+                        () -> log.isFinished(messageId))
                 .thenApply(items -> addTracking(items, stored));
     }
 
-    /** Routes a record that was read from the log. */
-    public CompletableFuture<RoutedItems> routeStoredRecord(RecordContent content, boolean usesFallback) {
+    /** Routes a record that was read from the log. Stops retrying stages once {@code isFinished}. */
+    public CompletableFuture<RoutedItems> routeStoredRecord(
+            RecordContent content, boolean usesFallback, BooleanSupplier isFinished) {
         StoredRequest stored = Codec.decodeTrusted(StoredRequest::parseFrom, content.input());
-        return routeEncodedOutput(findSourceName(stored), stored.getInput(), content, usesFallback)
+        return routeEncodedOutput(findSourceName(stored), stored.getInput(), content, usesFallback, isFinished)
                 .thenApply(items -> addTracking(items, stored));
     }
 
@@ -81,7 +91,11 @@ public final class OutputRouter implements OutboxSender.ItemRouter {
                 .map(pending -> log.readContent(
                                 new BodyReference(pending.getBodyReference().toByteArray()), Priority.ACCEPTED)
                         .thenCompose(content -> routeEncodedOutput(
-                                position.getVertexName(), pending.getItem().getValue(), content, usesFallback))
+                                position.getVertexName(),
+                                pending.getItem().getValue(),
+                                content,
+                                usesFallback,
+                                () -> false))
                         .exceptionallyCompose(failure -> UnavailableException.isPermanentLoss(failure)
                                 ? CompletableFuture.completedFuture(createFailedItem(
                                         position.getVertexName(),
@@ -105,7 +119,11 @@ public final class OutputRouter implements OutboxSender.ItemRouter {
     }
 
     private CompletableFuture<RoutedItems> routeEncodedOutput(
-            String vertexName, ByteString encodedOutput, RecordContent content, boolean usesFallback) {
+            String vertexName,
+            ByteString encodedOutput,
+            RecordContent content,
+            boolean usesFallback,
+            BooleanSupplier isFinished) {
         Object output;
         try {
             output = graph.findOutputCodec(vertexName).orElseThrow().decode(encodedOutput.toByteArray());
@@ -113,18 +131,23 @@ public final class OutputRouter implements OutboxSender.ItemRouter {
             return CompletableFuture.completedFuture(createFailedItem(vertexName, encodedOutput, failure));
         }
         return log.hasUnreadableChunk(content)
-                .thenCompose(isUnreadable ->
-                        routeOutput(vertexName, output, encodedOutput, content, usesFallback || isUnreadable));
+                .thenCompose(isUnreadable -> routeOutput(
+                        vertexName, output, encodedOutput, content, usesFallback || isUnreadable, isFinished));
     }
 
     /** Items that are too large for one operation are computed again from the stages' fallbacks. */
     private CompletableFuture<RoutedItems> routeOutput(
-            String vertexName, Object output, ByteString encodedOutput, RecordContent content, boolean usesFallback) {
+            String vertexName,
+            Object output,
+            ByteString encodedOutput,
+            RecordContent content,
+            boolean usesFallback,
+            BooleanSupplier isFinished) {
         return GraphTraversal.computeKeyedInputs(
                         graph,
                         vertexName,
                         output,
-                        (vertex, input) -> pipeline.callStage(vertex.name(), input, content, usesFallback))
+                        (vertex, input) -> pipeline.callStage(vertex.name(), input, content, usesFallback, isFinished))
                 .thenCompose(inputs -> {
                     RoutedItems items = encodeInputs(inputs);
                     if (items.getSerializedSize() <= Graph.MAX_ITEM_SIZE_BYTES + MAX_ROUTING_BYTES) {
@@ -133,7 +156,7 @@ public final class OutputRouter implements OutboxSender.ItemRouter {
                     if (usesFallback) {
                         throw new IllegalArgumentException("the items have sizeBytes=" + items.getSerializedSize());
                     }
-                    return routeOutput(vertexName, output, encodedOutput, content, true);
+                    return routeOutput(vertexName, output, encodedOutput, content, true, isFinished);
                 })
                 .exceptionally(failure -> createFailedItem(vertexName, encodedOutput, failure));
     }

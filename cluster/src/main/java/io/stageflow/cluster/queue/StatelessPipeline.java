@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.function.BooleanSupplier;
 
 /** The stateless stages of a graph, each behind a distributed queue. Owned by the event loop. */
 public final class StatelessPipeline {
@@ -52,13 +52,14 @@ public final class StatelessPipeline {
     }
 
     /** Returns the first output of the stage, or its fallback. With {@code usesFallback}, the stage does not run. */
-    CompletableFuture<Object> callStage(String stageName, Object input, RecordContent content, boolean usesFallback) {
+    CompletableFuture<Object> callStage(
+            String stageName, Object input, RecordContent content, boolean usesFallback, BooleanSupplier isFinished) {
         DistributedQueue<Object, Object> queue = findQueue(stageName).orElseThrow();
         if (usesFallback) {
             return CompletableFuture.completedFuture(queue.createFallback(input));
         }
         CompletableFuture<Object> output = new CompletableFuture<>();
-        queue.submitItem(input, content, output::complete);
+        queue.submitItem(input, content, isFinished, output::complete);
         return output;
     }
 
@@ -92,15 +93,6 @@ public final class StatelessPipeline {
     public void updateReports(int partnerNodeId, List<ConsumerReport> reports) {
         for (int index = 0; index < Math.min(queues.size(), reports.size()); index++) {
             queues.get(index).getConsumers().updateReport(partnerNodeId, reports.get(index));
-        }
-    }
-
-    private void runStage(int stageIndex, Object input, RecordContent content, Consumer<Object> callback) {
-        if (stageIndex == queues.size()) {
-            callback.accept(input);
-        } else {
-            queues.get(stageIndex)
-                    .submitItem(input, content, output -> runStage(stageIndex + 1, output, content, callback));
         }
     }
 }

@@ -184,7 +184,7 @@ final class RequestWriter {
                         request.markAcknowledged();
                         Futures.handleResult(
                                 environment,
-                                context.outputs().routeRequest(commit.request(), content),
+                                context.outputs().routeRequest(append.messageId(), commit.request(), content),
                                 items -> {
                                     request.markProcessed();
                                     resequencer.releaseRequest(request, route, items, reference);

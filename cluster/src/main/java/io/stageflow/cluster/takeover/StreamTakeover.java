@@ -114,7 +114,8 @@ final class StreamTakeover {
             RecordContent content = recovered.content();
             keys = content.keys();
             return context.outputs()
-                    .routeStoredRecord(content, usesFallback)
+                    .routeStoredRecord(
+                            content, usesFallback, () -> context.log().isFinished(messageId))
                     .thenAccept(items -> resequencer.releaseRequest(
                             this,
                             context.router().createRoute(messageId, content.keys()),
