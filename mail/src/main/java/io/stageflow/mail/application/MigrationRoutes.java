@@ -14,7 +14,6 @@ import io.stageflow.server.config.UserError;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /** The admin routes that import and export Maildirs. They reach only files below {@code rootDirectory}. */
@@ -55,13 +54,10 @@ public record MigrationRoutes(Path rootDirectory, GraphRuntime<Envelope> runtime
                     400, "maildir=" + maildir + " is outside migration.directory=" + root);
         }
         String address = AdminServer.getParameter(exchange, "address");
-        List<UserDirectory.Account> accounts =
-                directory.resolveRecipient(address).join();
-        if (accounts.size() != 1) {
-            return AdminServer.Response.createError(
-                    400, "address=" + address + " names " + accounts.size() + " mailboxes");
-        }
-        String mailbox = accounts.getFirst().mailbox();
+        String mailbox = directory
+                .findMailbox(address)
+                .join()
+                .orElseThrow(() -> new UserError("the directory has no user " + address));
         long startNanos = System.nanoTime();
         BooleanSupplier mayContinue = () -> System.nanoTime() - startNanos < REQUEST_NANOS;
         try {

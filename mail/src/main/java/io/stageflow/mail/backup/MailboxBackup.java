@@ -9,7 +9,6 @@ import io.stageflow.mail.proto.FolderImage;
 import io.stageflow.mail.proto.FolderSummary;
 import io.stageflow.mail.proto.MailboxImage;
 import io.stageflow.mail.proto.MessageImage;
-import io.stageflow.mail.proto.MessagePageRequest;
 import io.stageflow.mail.proto.PackExtent;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -82,7 +81,7 @@ record MailboxBackup(StoredMailClient client, TransferJobs jobs, MailboxFiles ta
             listing = addMessages(
                     client.summarizeMailbox(summary.getMailbox()),
                     listing,
-                    state -> listFolder(firstSummary.getMailbox(), state));
+                    state -> client.listFolder(firstSummary.getMailbox(), state));
             summary = client.summarizeMailbox(summary.getMailbox());
             if (describeRemovals(summary).equals(removalsBefore)) {
                 return listing;
@@ -120,22 +119,6 @@ record MailboxBackup(StoredMailClient client, TransferJobs jobs, MailboxFiles ta
                         folder.getUidValidity(),
                         folder.getLastUid() - folder.getMessageCount()))
                 .toList();
-    }
-
-    private FolderImage listFolder(String mailbox, FolderSummary summary) {
-        FolderImage.Builder folder = FolderImage.newBuilder().setSummary(summary);
-        MessagePageRequest.Builder request =
-                MessagePageRequest.newBuilder().setMailbox(mailbox).setFolder(summary);
-        while (folder.getMessagesCount() < summary.getMessageCount()) {
-            FolderImage page = Codec.decodeTrusted(
-                    FolderImage::parseFrom, client.sendMessage("/mailboxes/messages", request.build()));
-            if (page.getMessagesCount() == 0) {
-                break;
-            }
-            folder.addAllMessages(page.getMessagesList());
-            request.setPreviousUid(page.getMessagesList().getLast().getUid());
-        }
-        return folder.build();
     }
 
     private void fetchContents(String mailbox, List<ContentId> ids, PackWriter packs) throws IOException {

@@ -4,6 +4,7 @@ import com.github.luben.zstd.Zstd;
 import com.google.protobuf.ByteString;
 import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.lifecycle.KeyShard;
+import io.stageflow.mail.mailbox.Folders;
 import io.stageflow.mail.mailbox.MailboxClient;
 import io.stageflow.mail.proto.DetachedMailboxes;
 import io.stageflow.mail.proto.FolderImage;
@@ -28,6 +29,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.apache.commons.codec.digest.DigestUtils;
 
@@ -137,26 +139,56 @@ public record SnapshotRestore(
     private void restoreMailbox(
             MailboxFiles files, MailboxImage image, String targetMailbox, String namePrefix, long uidGap) {
         Set<ByteString> intactPacks = files.findIntactPacks(image, /* readsContent= */ true);
+        RestoredFolders earlierFolders = new RestoredFolders(client, client.summarizeMailbox(targetMailbox));
+        String snapshotId =
+                DigestUtils.sha256Hex(backup.computeId() + image.getMailbox()).substring(0, 16);
         for (FolderImage folder : image.getFoldersList()) {
             FolderSummary summary = folder.getSummary();
             String description = "mailbox=%s folder=%s".formatted(image.getMailbox(), summary.getName());
             List<MessageImage> messages = folder.getMessagesList().stream()
                     .filter(message -> intactPacks.contains(message.getExtent().getPackSha256()))
+                    .map(message -> namePrefix.isEmpty()
+                            ? message
+                            : message.toBuilder().clearSourceUid().build())
                     .toList();
             if (messages.size() < folder.getMessagesCount()) {
                 jobs.reportError("%s: %d messages are in damaged packs"
                         .formatted(description, folder.getMessagesCount() - messages.size()));
             }
             boolean hasRoomForGap = summary.getLastUid() + uidGap <= MailboxClient.MAX_SKIPPED_UID;
+            String name = Folders.shortenName(namePrefix + summary.getName());
             RestoreBatch.Builder batch = RestoreBatch.newBuilder()
-                    .setSnapshotId(DigestUtils.sha256Hex(backup.computeId() + image.getMailbox())
-                            .substring(0, 16))
+                    .setSnapshotId(snapshotId)
+                    .setSourceName(snapshotId + "/" + name)
                     .setMailbox(targetMailbox)
                     .setKeepsUidValidity(keepsUidValidity && hasRoomForGap);
-            batch.getFolderBuilder().setSummary(summary.toBuilder().setName(namePrefix + summary.getName()));
+            Optional<FolderSummary> earlierFolder = earlierFolders.findFolder(batch.getSourceName(), name);
+            FolderSummary.Builder target = summary.toBuilder()
+                    .setName(earlierFolder.map(FolderSummary::getName).orElse(name));
+            if (!target.getName().equals(namePrefix + summary.getName())) {
+                jobs.reportWarning("%s is in folder=%s".formatted(description, target.getName()));
+            }
+            // A repeated import continues in the live folder, not in its copy.
+            batch.getFolderBuilder().setSummary(namePrefix.isEmpty() ? target : target.clearImportProgress());
             try {
-                restoreFolder(
+                long resumedUid = restoreFolder(
                         files, batch, new ArrayDeque<>(messages), summary.getLastUid() + (hasRoomForGap ? uidGap : 1));
+                List<MessageImage> earlierMessages = messages.stream()
+                        .filter(message -> message.getUid() <= resumedUid)
+                        .toList();
+                long missingCount = earlierMessages.isEmpty()
+                        ? 0
+                        : earlierFolders.countMissingMessages(batch.getSourceName(), name, earlierMessages);
+                if (missingCount > 0) {
+                    throw new TransferException(
+                            "folder=%s lacks %d messages that an earlier run has restored or left out. To restore them, %s."
+                                    .formatted(
+                                            target.getName(),
+                                            missingCount,
+                                            namePrefix.isEmpty()
+                                                    ? "use --mailbox"
+                                                    : "delete that folder and run the command again"));
+                }
                 messages.forEach(jobs::countMessage);
             } catch (IOException | TransferException failure) {
                 jobs.reportFailure(description, failure);
@@ -169,15 +201,18 @@ public record SnapshotRestore(
                         .setNamePrefix(namePrefix)
                         .addAllSubscriptions(image.getSubscriptionsList().stream()
                                 .map(namePrefix::concat)
+                                .map(Folders::shortenName)
                                 .toList())
+                        .addAllDeletedImports(namePrefix.isEmpty() ? image.getDeletedImportsList() : List.of())
                         .build());
     }
 
-    /** The first batch is empty, and returns the progress of earlier runs. */
-    private void restoreFolder(
+    /** The first batch is empty, and returns the progress of earlier runs, as this method does. */
+    private long restoreFolder(
             MailboxFiles files, RestoreBatch.Builder batch, ArrayDeque<MessageImage> messages, long lastUsedUid)
             throws IOException {
-        for (long restoredUid = sendBatch(files, batch.build());
+        long resumedUid = sendBatch(files, batch.build());
+        for (long restoredUid = resumedUid;
                 restoredUid <= batch.getFolder().getSummary().getLastUid();
                 restoredUid = sendBatch(files, batch.build())) {
             while (!messages.isEmpty() && messages.element().getUid() <= restoredUid) {
@@ -196,6 +231,7 @@ public record SnapshotRestore(
             }
             batch.setLastUsedUid(folder.getMessagesCount() == messages.size() ? lastUsedUid : 0);
         }
+        return resumedUid;
     }
 
     private long sendBatch(MailboxFiles files, RestoreBatch batch) throws IOException {

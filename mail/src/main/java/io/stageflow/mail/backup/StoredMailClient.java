@@ -4,8 +4,11 @@ import com.google.protobuf.MessageLite;
 import io.stageflow.core.graph.Codec;
 import io.stageflow.mail.lifecycle.KeyPages;
 import io.stageflow.mail.lifecycle.KeyShard;
+import io.stageflow.mail.proto.FolderImage;
+import io.stageflow.mail.proto.FolderSummary;
 import io.stageflow.mail.proto.KeyPage;
 import io.stageflow.mail.proto.MailboxImage;
+import io.stageflow.mail.proto.MessagePageRequest;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -48,6 +51,22 @@ public record StoredMailClient(Channel channel) {
         do {
             isEmpty = channel.sendName("/mailboxes/erase", mailbox, Boolean.class);
         } while (!isEmpty);
+    }
+
+    FolderImage listFolder(String mailbox, FolderSummary summary) {
+        FolderImage.Builder folder = FolderImage.newBuilder().setSummary(summary);
+        MessagePageRequest.Builder request =
+                MessagePageRequest.newBuilder().setMailbox(mailbox).setFolder(summary);
+        while (folder.getMessagesCount() < summary.getMessageCount()) {
+            FolderImage page =
+                    Codec.decodeTrusted(FolderImage::parseFrom, sendMessage("/mailboxes/messages", request.build()));
+            if (page.getMessagesCount() == 0) {
+                break;
+            }
+            folder.addAllMessages(page.getMessagesList());
+            request.setPreviousUid(page.getMessagesList().getLast().getUid());
+        }
+        return folder.build();
     }
 
     byte[] sendMessage(String path, MessageLite request) {

@@ -2,20 +2,27 @@ package io.stageflow.mail.lifecycle;
 
 import io.stageflow.core.util.SequenceSet;
 import io.stageflow.mail.mailbox.Folders;
+import io.stageflow.mail.mailbox.ImportRecords;
 import io.stageflow.mail.mailbox.MailboxClient;
+import io.stageflow.mail.mailbox.MailboxException;
 import io.stageflow.mail.proto.FolderCatalog;
 import io.stageflow.mail.proto.FolderEntry;
+import io.stageflow.mail.proto.FolderState;
+import io.stageflow.mail.proto.ImportProgress;
 import io.stageflow.mail.proto.MailboxCommand;
+import io.stageflow.mail.proto.MailboxReply;
+import java.util.ArrayList;
 import java.util.List;
 
-/** Empties mailboxes. Their UID counters stay, so no UID is used again (I15). */
+/** Empties mailboxes. Their UID counters stay, so no UID is used again (I15). A later import or restore starts anew. */
 public record MailboxEraser(MailboxInventory inventory) {
     private static final int MAX_BATCH_COUNT = 64;
 
     /** Erases a bounded part of the mailbox, and returns whether nothing was left to erase. Blocks. */
     public boolean eraseNextPart(String mailbox) {
         MailboxClient client = inventory.createClient(mailbox);
-        FolderCatalog catalog = client.readCatalog();
+        MailboxReply listing = client.runQuery(ImportRecords.createCatalogQuery());
+        FolderCatalog catalog = listing.getCatalog();
         for (FolderEntry folder : Folders.listFolders(catalog)) {
             SequenceSet uids = new SequenceSet();
             MailboxClient.splitBatches(client.readUids(folder.getFolderId()))
@@ -35,6 +42,34 @@ public record MailboxEraser(MailboxInventory inventory) {
                 .limit(MAX_BATCH_COUNT)
                 .toList();
         names.forEach(name -> client.executeCommand(MailboxCommand.newBuilder().setUnsubscribe(name)));
-        return names.isEmpty();
+        return names.isEmpty() && eraseImportRecords(client, listing.getDeletedImportsList());
+    }
+
+    /** Returns whether there was none. */
+    private static boolean eraseImportRecords(MailboxClient client, List<ImportProgress> deletedImports) {
+        List<MailboxCommand.Builder> commands = new ArrayList<>();
+        for (FolderEntry folder : List.of(Folders.INBOX, Folders.JUNK)) {
+            FolderState state = client.peekState(folder.getFolderId()).getState();
+            if (state.getSourceUidValidity() != 0
+                    || !state.getRestoredSourceName().isEmpty()) {
+                commands.add(ImportRecords.createReplacement(
+                        folder.getFolderId(), state, ImportProgress.getDefaultInstance()));
+            }
+        }
+        deletedImports.stream()
+                .limit(MAX_BATCH_COUNT)
+                .map(progress -> ImportProgress.newBuilder().setSourceName(progress.getSourceName()))
+                .forEach(removal -> commands.add(MailboxCommand.newBuilder().setSetDeletedImport(removal)));
+        try {
+            commands.forEach(client::executeCommand);
+        } catch (MailboxException rejection) {
+            if (rejection.getStatus() == MailboxReply.Status.UNSUPPORTED) {
+                throw new IllegalArgumentException(
+                        "The mail is erased, but a later import or restore would omit it. Run the command again once all nodes are upgraded.",
+                        rejection);
+            }
+            // An import has continued meanwhile, so the next part has messages again.
+        }
+        return commands.isEmpty();
     }
 }

@@ -12,6 +12,7 @@ import io.stageflow.core.util.SequenceSet;
 import io.stageflow.core.util.SequenceSets;
 import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.mailbox.Folders;
+import io.stageflow.mail.mailbox.ImportRecords;
 import io.stageflow.mail.mailbox.Keywords;
 import io.stageflow.mail.mailbox.MailboxClient;
 import io.stageflow.mail.mailbox.MailboxException;
@@ -22,6 +23,7 @@ import io.stageflow.mail.proto.FolderCatalog;
 import io.stageflow.mail.proto.FolderEntry;
 import io.stageflow.mail.proto.FolderImage;
 import io.stageflow.mail.proto.FolderState;
+import io.stageflow.mail.proto.FolderSummary;
 import io.stageflow.mail.proto.KeyCursor;
 import io.stageflow.mail.proto.KeyPage;
 import io.stageflow.mail.proto.MailboxImage;
@@ -97,14 +99,17 @@ public record MailboxInventory(
     /** Returns the folders that have a UIDVALIDITY, without their messages. The folders are read one after another. */
     public MailboxImage summarizeMailbox(String mailbox) {
         MailboxClient client = createClient(mailbox);
-        FolderCatalog catalog = client.readCatalog();
-        MailboxImage.Builder image =
-                MailboxImage.newBuilder().setMailbox(mailbox).addAllSubscriptions(Folders.listSubscriptions(catalog));
+        MailboxReply listing = client.runQuery(ImportRecords.createCatalogQuery());
+        FolderCatalog catalog = listing.getCatalog();
+        MailboxImage.Builder image = MailboxImage.newBuilder()
+                .setMailbox(mailbox)
+                .addAllSubscriptions(Folders.listSubscriptions(catalog))
+                .addAllDeletedImports(listing.getDeletedImportsList());
         for (FolderEntry folder : Folders.listFolders(catalog)) {
             try {
                 MailboxReply reply = client.peekState(folder.getFolderId());
                 if (!reply.getLacksUidValidity()) {
-                    image.addFoldersBuilder()
+                    FolderSummary.Builder summary = image.addFoldersBuilder()
                             .getSummaryBuilder()
                             .setName(folder.getName())
                             .setFolderId(folder.getFolderId())
@@ -113,7 +118,11 @@ public record MailboxInventory(
                             .setChangeNumber(reply.getState().getChangeNumber())
                             .setMessageCount(reply.getState().getMessageCount())
                             .setSizeBytes(reply.getState().getSizeBytes())
-                            .setReplayCount(reply.getReplayCount());
+                            .setReplayCount(reply.getReplayCount())
+                            .setRestoredSourceName(reply.getState().getRestoredSourceName());
+                    if (reply.getState().getSourceUidValidity() != 0) {
+                        summary.setImportProgress(ImportRecords.getProgress(reply.getState()));
+                    }
                 }
             } catch (MailboxException rejection) {
                 requireDeletedFolder(rejection);
@@ -186,6 +195,7 @@ public record MailboxInventory(
     private static MessageImage.Builder createImage(FolderState folder, StoredMessage message) {
         return MessageImage.newBuilder()
                 .setUid(message.getUid())
+                .setSourceUid(message.getSourceUid())
                 .setFlags(FlagSet.newBuilder()
                         .setFlagMask(message.getFlagMask())
                         .addAllKeywords(Keywords.listKeywords(folder, message.getKeywordMask())))

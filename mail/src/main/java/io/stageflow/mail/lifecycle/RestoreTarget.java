@@ -6,12 +6,14 @@ import io.stageflow.core.graph.Source;
 import io.stageflow.core.graph.Upload;
 import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.mailbox.Folders;
+import io.stageflow.mail.mailbox.ImportRecords;
 import io.stageflow.mail.mailbox.ImportSession;
 import io.stageflow.mail.mailbox.MailboxClient;
 import io.stageflow.mail.mailbox.MailboxException;
 import io.stageflow.mail.mailbox.MessageUploads;
 import io.stageflow.mail.proto.DetachedMailboxes;
 import io.stageflow.mail.proto.Envelope;
+import io.stageflow.mail.proto.FolderState;
 import io.stageflow.mail.proto.FolderSummary;
 import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.mail.proto.MailboxReply;
@@ -26,6 +28,7 @@ import io.stageflow.mail.registry.RegistryTransfer;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -124,6 +127,13 @@ public record RestoreTarget(MailboxInventory inventory, Source<Envelope> source,
                         && !image.getSubscriptionsList().contains(name))
                 .forEach(name ->
                         client.executeCommand(MailboxCommand.newBuilder().setUnsubscribe(name)));
+        try {
+            image.getDeletedImportsList()
+                    .forEach(progress ->
+                            client.executeCommand(MailboxCommand.newBuilder().setSetDeletedImport(progress)));
+        } catch (MailboxException rejection) {
+            throw new IllegalArgumentException("the snapshot needs a cluster whose nodes are all upgraded", rejection);
+        }
     }
 
     /** {@code request} holds a {@link RestoreBatch}. */
@@ -131,16 +141,35 @@ public record RestoreTarget(MailboxInventory inventory, Source<Envelope> source,
         RestoreBatch batch = RestoreBatch.parseDelimitedFrom(request);
         MailboxClient client = inventory.createClient(batch.getMailbox());
         try {
-            MailboxCommand.Builder command = prepareFolder(client, batch);
+            int folderId = findOrCreateFolder(client, batch);
+            MailboxReply target = client.peekState(folderId);
+            if (isComplete(target.getState(), batch)) {
+                request.transferTo(OutputStream.nullOutputStream());
+                return RestoreProgress.newBuilder()
+                        .setLastRestoredUid(Long.MAX_VALUE)
+                        .build();
+            }
+            MailboxCommand.Builder command = createCommand(folderId, target, batch);
             if (command.getImportMessages().getPreviousSourceUid() >= batch.getPreviousUid()
                     && uploadMessages(batch, request, command)
                     && batch.getLastUsedUid() > 0) {
                 command.getImportMessagesBuilder().setLastSourceUid(batch.getLastUsedUid());
                 client.executeCommand(command);
             }
-            long lastUid = client.peekState(command.getFolderId()).getState().getLastSourceUid();
+            FolderState state = client.peekState(folderId).getState();
+            long lastUid = isComplete(state, batch) ? Long.MAX_VALUE : state.getLastSourceUid();
             if (lastUid < command.getImportMessages().getPreviousSourceUid()) {
                 throw new MailboxException(MailboxReply.Status.LIMIT_EXCEEDED);
+            }
+            FolderSummary summary = batch.getFolder().getSummary();
+            if (lastUid > summary.getLastUid()
+                    && !isComplete(state, batch)
+                    && !state.getSourceName().isEmpty()) {
+                // An import of the backed-up folder's Maildir can then continue.
+                MailboxCommand.Builder replacement =
+                        ImportRecords.createReplacement(folderId, state, summary.getImportProgress());
+                replacement.getReplaceProgressBuilder().setRestoredSourceName(state.getSourceName());
+                client.executeCommand(replacement);
             }
             return RestoreProgress.newBuilder().setLastRestoredUid(lastUid).build();
         } catch (MailboxException rejection) {
@@ -148,23 +177,35 @@ public record RestoreTarget(MailboxInventory inventory, Source<Envelope> source,
         }
     }
 
-    private static MailboxCommand.Builder prepareFolder(MailboxClient client, RestoreBatch batch) {
+    private static boolean isComplete(FolderState folder, RestoreBatch batch) {
+        return !batch.getSourceName().isEmpty()
+                && folder.getRestoredSourceName().equals(batch.getSourceName());
+    }
+
+    private static int findOrCreateFolder(MailboxClient client, RestoreBatch batch) {
         FolderSummary folder = batch.getFolder().getSummary();
         if (client.findFolder(folder.getName()).isEmpty()) {
             client.executeCommand(MailboxCommand.newBuilder()
                     .setCreateFolder(folder.getName())
                     .setProposedUidValidity(batch.getKeepsUidValidity() ? folder.getUidValidity() : 0));
         }
-        int folderId = client.findFolderId(folder.getName(), MailboxReply.Status.NO_SUCH_TARGET);
-        MailboxReply target = client.peekState(folderId);
-        if (target.getState().getSourceUidValidity() != 0
-                && !target.getState().getSourceId().equals(batch.getSnapshotId())) {
+        return client.findFolderId(folder.getName(), MailboxReply.Status.NO_SUCH_TARGET);
+    }
+
+    private static MailboxCommand.Builder createCommand(int folderId, MailboxReply target, RestoreBatch batch) {
+        FolderSummary folder = batch.getFolder().getSummary();
+        FolderState state = target.getState();
+        if (!state.getRestoredSourceName().isEmpty()
+                || (state.getSourceUidValidity() != 0 && !state.getSourceId().equals(batch.getSnapshotId()))
+                || (!state.getSourceName().isEmpty() && !state.getSourceName().equals(batch.getSourceName()))) {
             throw new IllegalArgumentException("the folder was imported or restored from another source");
         }
         return MessageUploads.createCommand(folderId, folder.getName(), target)
                 .setImportMessages(MailboxCommand.Import.newBuilder()
                         .setSourceUidValidity(folder.getUidValidity())
                         .setSourceId(batch.getSnapshotId())
+                        .setSourceName(batch.getSourceName())
+                        .setIsRestore(true)
                         .setRenewsUidValidity(!batch.getKeepsUidValidity())
                         .setPreviousSourceUid(target.getState().getLastSourceUid()));
     }
@@ -183,6 +224,7 @@ public record RestoreTarget(MailboxInventory inventory, Source<Envelope> source,
             } else if (isAdmitted) {
                 StoredMessage message = StoredMessage.newBuilder()
                         .setUid(image.getUid())
+                        .setSourceUid(image.getSourceUid())
                         .setReceivedEpochSeconds(image.getReceivedEpochSeconds())
                         .setUtcOffsetSeconds(image.getUtcOffsetSeconds())
                         .setSizeBytes(sizeBytes)

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.apache.commons.codec.digest.DigestUtils;
 
 /** The names and subscriptions in a FolderCatalog. The functions that change it throw {@link MailboxException}. */
 public final class Folders {
@@ -29,6 +30,21 @@ public final class Folders {
         return name.length() <= MAX_NAME_LENGTH
                 && VALID_NAME.matcher(name).matches()
                 && !("/" + name + "/").contains("//");
+    }
+
+    /** Returns {@code name}, or if it is too long, a prefix of it with a digest. */
+    public static String shortenName(String name) {
+        if (name.length() <= MAX_NAME_LENGTH) {
+            return name;
+        }
+        return appendDigest(name, name, MAX_NAME_LENGTH);
+    }
+
+    /** Returns a prefix of {@code text} and a digest of {@code name}, together at most {@code maxLength} long. */
+    public static String appendDigest(String text, String name, int maxLength) {
+        String suffix = "~" + DigestUtils.sha256Hex(name).substring(0, 32);
+        // A cut inside an encoded run would leave invalid modified UTF-7.
+        return text.substring(0, maxLength - suffix.length()).replaceFirst("&[^-]*$", "") + suffix;
     }
 
     /** Returns {@code name} with a first level of INBOX, whose letter case has no meaning, in upper case. */

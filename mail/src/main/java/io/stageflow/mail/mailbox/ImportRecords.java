@@ -8,6 +8,7 @@ import io.stageflow.mail.proto.FolderStateOrBuilder;
 import io.stageflow.mail.proto.ImportProgress;
 import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.mail.proto.MailboxReply;
+import io.stageflow.mail.proto.StateQuery;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -37,6 +38,11 @@ public final class ImportRecords {
                 .setReplaceProgress(MailboxCommand.ProgressReplacement.newBuilder()
                         .setExpected(getProgress(expected))
                         .setProgress(progress));
+    }
+
+    /** Returns the query for the catalog and the progress of deleted folders. */
+    public static StateQuery.Builder createCatalogQuery() {
+        return StateQuery.newBuilder().setCatalog(true).setIncludesDeletedImports(true);
     }
 
     static boolean isInEffect(KeyedView state) {

@@ -11,7 +11,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
@@ -42,6 +44,15 @@ final class ExportedFolder {
         return BASE_NAME
                 .matcher(MessageFileIndex.getBaseName(file.getFileName().toString()))
                 .matches();
+    }
+
+    /** Returns the date in an exported file's name, which a modification time cannot always hold, or else that time. */
+    static long readReceivedEpochSeconds(Path file) throws IOException {
+        Matcher fields = BASE_NAME.matcher(
+                MessageFileIndex.getBaseName(file.getFileName().toString()));
+        return fields.matches()
+                ? Long.parseLong(fields.group(1))
+                : Files.getLastModifiedTime(file).toInstant().getEpochSecond();
     }
 
     boolean hasOmittedKeywords() {
@@ -80,6 +91,22 @@ final class ExportedFolder {
         keywords.put(freeNumber, keyword);
         folder.writeKeywords(keywords);
         numbers.set(freeNumber);
+    }
+
+    /** Frees the keyword numbers that no file uses, and returns whether there were any. */
+    boolean removeUnusedKeywords() throws IOException {
+        Set<String> usedKeywords = new HashSet<>();
+        MessageFileIndex.visitFiles(
+                folder.directory(),
+                (_, file) -> usedKeywords.addAll(
+                        MaildirFolder.parseFlags(file, keywords).getKeywordsList()));
+        if (!keywords.values().retainAll(usedKeywords)) {
+            return false;
+        }
+        // After a power loss, no file may have a letter again whose number has another keyword by then.
+        FileSystemSync.syncFileSystem(folder.directory());
+        folder.writeKeywords(keywords);
+        return true;
     }
 
     /** Deletes the exported files that were not prepared. Returns false if files of another program remain. */

@@ -23,6 +23,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -35,6 +36,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -44,6 +47,11 @@ import org.apache.lucene.util.IOUtils;
 public final class MaildirExporter {
     private static final int READ_AHEAD_COUNT = 16;
     private static final int MAX_PASS_COUNT = 10;
+
+    /** The directories that calls of this process write. A call outlives a command that was interrupted. */
+    private static final Set<Path> ACTIVE_ROOTS = ConcurrentHashMap.newKeySet();
+
+    private static final Duration ACTIVE_ROOT_POLL_INTERVAL = Duration.ofMillis(100);
 
     private final BodyReader bodyReader;
     private final MailboxClient client;
@@ -71,6 +79,20 @@ public final class MaildirExporter {
      * moves between folders, so passes repeat until no message has left a folder during one.
      */
     public TransferProgress exportMailbox(Path root) throws IOException {
+        while (!ACTIVE_ROOTS.add(root)) {
+            if (!mayContinue.getAsBoolean()) {
+                return new TransferProgress(0, false, List.of(), List.of());
+            }
+            LockSupport.parkNanos(ACTIVE_ROOT_POLL_INTERVAL.toNanos());
+        }
+        try {
+            return runPasses(root);
+        } finally {
+            ACTIVE_ROOTS.remove(root);
+        }
+    }
+
+    private TransferProgress runPasses(Path root) throws IOException {
         MaildirTree tree = new MaildirTree(root);
         claimDirectory(tree);
         Map<FolderEntry, MailboxReply> previousStates = Map.of();
@@ -184,6 +206,9 @@ public final class MaildirExporter {
                 files.deleteObsoleteFiles();
             }
             files.writeUidList(state.getState().getLastUid(), tree, warnings::add);
+            if (files.hasOmittedKeywords() && files.removeUnusedKeywords()) {
+                return exportFolder(tree, entry, state);
+            }
         } catch (MailboxException _) {
             // The folder was deleted or has another UIDVALIDITY, so another pass follows.
         }
@@ -233,9 +258,14 @@ public final class MaildirExporter {
                 lostCount++;
                 continue;
             }
-            Files.setLastModifiedTime(
-                    temporaryFile,
-                    FileTime.from(Instant.ofEpochSecond(file.getValue().getReceivedEpochSeconds())));
+            FileTime receivedTime =
+                    FileTime.from(Instant.ofEpochSecond(file.getValue().getReceivedEpochSeconds()));
+            if (!Files.getLastModifiedTime(Files.setLastModifiedTime(temporaryFile, receivedTime))
+                    .equals(receivedTime)) {
+                warnings.add(
+                        "directory=%s has dates that no modification time can hold. Dovecot shows other dates, and an import restores them."
+                                .formatted(file.getKey().getParent()));
+            }
             Files.move(temporaryFile, file.getKey(), StandardCopyOption.REPLACE_EXISTING);
             messageCount++;
         }

@@ -5,6 +5,7 @@ import io.stageflow.core.graph.GraphRuntime;
 import io.stageflow.core.graph.Upload;
 import io.stageflow.mail.MailGraph;
 import io.stageflow.mail.mailbox.Folders;
+import io.stageflow.mail.mailbox.ImportRecords;
 import io.stageflow.mail.mailbox.ImportSession;
 import io.stageflow.mail.mailbox.Keywords;
 import io.stageflow.mail.mailbox.MailboxClient;
@@ -14,6 +15,7 @@ import io.stageflow.mail.proto.Envelope;
 import io.stageflow.mail.proto.FlagSet;
 import io.stageflow.mail.proto.FolderEntry;
 import io.stageflow.mail.proto.FolderState;
+import io.stageflow.mail.proto.ImportProgress;
 import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.mail.proto.MailboxReply;
 import io.stageflow.mail.proto.StoredMessage;
@@ -25,13 +27,14 @@ import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.commons.codec.digest.DigestUtils;
 
@@ -45,6 +48,8 @@ public final class MaildirImporter {
     private final List<String> errors = new ArrayList<>();
     /** The ids of the folders that have messages from an earlier call. */
     private final Map<MaildirFolder, Integer> resumedFolderIds = new LinkedHashMap<>();
+
+    private final Set<Integer> targetFolderIds = new HashSet<>();
 
     /** The mailbox of which the Maildir is an export, or an empty string. */
     private String exportedMailbox = "";
@@ -71,9 +76,10 @@ public final class MaildirImporter {
                             .formatted(root, tree.getUnfinishedMarker()));
         }
         exportedMailbox = String.join("", MaildirFolder.readLines(tree.getExportMarker()));
+        ImportTargets targets = new ImportTargets(client, folders);
         for (MaildirFolder folder : folders) {
             try {
-                if (!importFolder(folder)) {
+                if (!importFolder(targets, folder)) {
                     return createProgress(/* isComplete= */ false);
                 }
             } catch (IOException | InvalidPathException | MailboxException failure) {
@@ -90,7 +96,9 @@ public final class MaildirImporter {
         tree.readSubscriptions()
                 .forEach(name ->
                         client.executeCommand(MailboxCommand.newBuilder().setSubscribe(name)));
-        reportRemovedFolders(folders);
+        if (errors.isEmpty()) {
+            reportRemovedFolders(targets);
+        }
         TransferProgress progress = createProgress(/* isComplete= */ true);
         if (!errors.isEmpty()) {
             errors.addAll(warnings);
@@ -114,10 +122,17 @@ public final class MaildirImporter {
     }
 
     /** Returns whether no message remains. */
-    private boolean importFolder(MaildirFolder folder) throws IOException, InterruptedException {
+    private boolean importFolder(ImportTargets targets, MaildirFolder folder) throws IOException, InterruptedException {
         SourceFolder source = new SourceFolder(folder, options.assumesExpunges());
         hasSourceFiles |= source.hasFiles();
-        MailboxCommand.Builder command = prepareTarget(folder.name(), source.uidList);
+        MailboxCommand.Builder command =
+                prepareTarget(targets, folder.name(), source.uidList).orElse(null);
+        if (command == null) {
+            // No message is above the last UID. The pass finds the files that have no UID yet.
+            source.visitMessages(source.uidList.getLastUid(), (_, _) -> true);
+            source.requireAllListed();
+            return true;
+        }
         if (source.uidList.isBlank()) {
             source.requireAllListed();
             return true;
@@ -149,33 +164,68 @@ public final class MaildirImporter {
         return isComplete;
     }
 
-    /** Creates the folder if needed, and returns the command that continues its import. */
-    private MailboxCommand.Builder prepareTarget(String name, UidList uidList) throws IOException {
+    /**
+     * Creates the folder if needed, and returns the command that continues its import. Returns nothing if a client has
+     * deleted the folder and the source has no later message.
+     */
+    private Optional<MailboxCommand.Builder> prepareTarget(ImportTargets targets, String name, UidList uidList)
+            throws IOException {
         boolean keepsUidValidity = uidList.hasFile()
                 && switch (options.uidValidity()) {
                     case AUTO -> exportedMailbox.isEmpty();
                     case KEEP -> true;
                     case NEW -> false;
                 };
-        MailboxCommand.Import.Builder action = MailboxCommand.Import.newBuilder()
+        String guid = exportedMailbox.isEmpty() ? uidList.getGuid() : "";
+        ImportProgress source = ImportProgress.newBuilder()
+                .setSourceName(name)
                 .setSourceUidValidity(uidList.getUidValidity())
                 .setSourceId(
                         exportedMailbox.isEmpty()
-                                ? uidList.getGuid()
+                                ? guid
                                 : DigestUtils.sha256Hex(exportedMailbox).substring(0, 32))
+                .build();
+        MailboxCommand.Import.Builder action = MailboxCommand.Import.newBuilder()
+                .setSourceName(name)
+                .setSourceUidValidity(source.getSourceUidValidity())
+                .setSourceId(source.getSourceId())
                 .setRenewsUidValidity(!keepsUidValidity);
-        if (client.findFolder(name).isEmpty()) {
+        Optional<FolderEntry> earlierTarget = targets.findFolder(source);
+        Optional<ImportProgress> deletedImport =
+                earlierTarget.isPresent() ? Optional.empty() : targets.findDeletedImport(source);
+        if (deletedImport.isPresent()) {
+            warnings.add(
+                    "folder=%s was deleted here after an earlier import. Its messages of that import are not added again unless you rename its directory."
+                            .formatted(name));
+            if (uidList.getLastUid() <= deletedImport.get().getLastSourceUid()) {
+                return Optional.empty();
+            }
+        } else if (earlierTarget.isEmpty()) {
+            earlierTarget = targets.followSourceRename(source, guid);
+        }
+        String targetName = earlierTarget.map(FolderEntry::getName).orElse(name);
+        if (!targetName.equals(name)) {
+            warnings.add(
+                    "folder=%s is imported into folder=%s, as it was before a rename.".formatted(name, targetName));
+        }
+        if (earlierTarget.isEmpty() && client.findFolder(name).isEmpty()) {
             client.executeCommand(MailboxCommand.newBuilder()
                     .setCreateFolder(name)
                     .setProposedUidValidity(keepsUidValidity ? uidList.getUidValidity() : 0));
         }
-        int folderId = client.findFolderId(name, MailboxReply.Status.NO_SUCH_TARGET);
+        int folderId = earlierTarget
+                .map(FolderEntry::getFolderId)
+                .orElseGet(() -> client.findFolderId(name, MailboxReply.Status.NO_SUCH_TARGET));
+        targetFolderIds.add(folderId);
         MailboxReply target = client.peekState(folderId);
+        if (deletedImport.isPresent() && target.getState().getSourceUidValidity() == 0) {
+            client.executeCommand(ImportRecords.createReplacement(folderId, target.getState(), deletedImport.get()));
+            target = client.peekState(folderId);
+        }
         FolderState state = target.getState();
-        boolean hasOtherSource = (state.getSourceUidValidity() != 0
-                        && state.getSourceUidValidity() != uidList.getUidValidity())
-                || (!state.getSourceId().isEmpty() && !state.getSourceId().equals(action.getSourceId()));
-        if (hasOtherSource && !uidList.isBlank()) {
+        if (earlierTarget.isEmpty()
+                && targets.hasOtherSource(ImportRecords.getProgress(state), source)
+                && !uidList.isBlank()) {
             throw new IOException(
                     "the import cannot resume, because folder=%s was imported from another Maildir, or this one had no dovecot-uidlist and has changed. Move its files to a folder with a new name to import them all."
                             .formatted(name));
@@ -185,8 +235,8 @@ public final class MaildirImporter {
             // Only an explicit option overrides the value that an earlier run has chosen.
             action.setRenewsUidValidity(false);
         }
-        return MessageUploads.createCommand(folderId, name, target)
-                .setImportMessages(action.setPreviousSourceUid(state.getLastSourceUid()));
+        return Optional.of(MessageUploads.createCommand(folderId, targetName, target)
+                .setImportMessages(action.setPreviousSourceUid(state.getLastSourceUid())));
     }
 
     private void copyChanges(MaildirFolder folder, int folderId) throws IOException, InterruptedException {
@@ -205,11 +255,9 @@ public final class MaildirImporter {
         changes.applyChanges();
     }
 
-    private void reportRemovedFolders(List<MaildirFolder> sourceFolders) {
-        Set<String> names = sourceFolders.stream().map(MaildirFolder::name).collect(Collectors.toSet());
-        for (FolderEntry folder : Folders.listFolders(client.readCatalog())) {
-            if (!names.contains(folder.getName())
-                    && client.peekState(folder.getFolderId()).getState().getSourceUidValidity() != 0) {
+    private void reportRemovedFolders(ImportTargets targets) {
+        for (FolderEntry folder : targets.listImportedFolders()) {
+            if (!targetFolderIds.contains(folder.getFolderId())) {
                 warnings.add("folder=%s is from an earlier import and not in this Maildir. It is kept."
                         .formatted(folder.getName()));
             }
@@ -221,8 +269,7 @@ public final class MaildirImporter {
             throws IOException, InterruptedException {
         StoredMessage message = StoredMessage.newBuilder()
                 .setUid(uid)
-                .setReceivedEpochSeconds(
-                        Files.getLastModifiedTime(file).toInstant().getEpochSecond())
+                .setReceivedEpochSeconds(ExportedFolder.readReceivedEpochSeconds(file))
                 .setSizeBytes(Files.size(file))
                 .build();
         return session.commitMessage(command, message, flags, upload -> uploadFile(file, upload));

@@ -15,7 +15,6 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.apache.commons.codec.digest.DigestUtils;
 
 /**
  * The folders and subscriptions of a Maildir++ tree. No symbolic link is followed to mail, so a user's Maildir cannot
@@ -111,11 +110,8 @@ record MaildirTree(Path root) {
                 : "." + escapeName(name).replace('/', '.');
         Path directory = root.resolve(fullName);
         if (fullName.length() > MAX_FILE_NAME_LENGTH) {
-            String suffix = "~" + DigestUtils.sha256Hex(name).substring(0, 32);
-            // A cut inside an encoded run would leave invalid modified UTF-7.
-            String prefix = fullName.substring(0, MAX_FILE_NAME_LENGTH - suffix.length())
-                    .replaceFirst("&[^-]*$", "");
-            directory = Files.createDirectories(root.resolve(prefix + suffix));
+            directory =
+                    Files.createDirectories(root.resolve(Folders.appendDigest(fullName, name, MAX_FILE_NAME_LENGTH)));
             Files.writeString(directory.resolve(NAME_FILE), fullName.substring(1));
             onWarning.accept(
                     "folder=%s is too long for a file name, and is in directory=%s. An import restores its name."

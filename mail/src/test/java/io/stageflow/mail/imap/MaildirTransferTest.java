@@ -244,6 +244,7 @@ class MaildirTransferTest {
             assertThat(readUidValidity(client, "INBOX")).isEqualTo(inboxValidity);
             assertThat(readUidValidity(client, "A")).isEqualTo(4_000_000_000L);
             client.runCommand("DELETE A");
+            writeFiles(Map.of(".A/dovecot-uidlist", "3 V4000000000 N3\n1 :a\n2 :b\n", ".A/new/b", "\nb"));
             importAll(fixture, maildir);
             assertThat(readUidValidity(client, "A")).isEqualTo(4_000_000_001L);
         }

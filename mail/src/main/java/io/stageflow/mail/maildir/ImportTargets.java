@@ -1,0 +1,128 @@
+package io.stageflow.mail.maildir;
+
+import io.stageflow.mail.mailbox.Folders;
+import io.stageflow.mail.mailbox.ImportRecords;
+import io.stageflow.mail.mailbox.MailboxClient;
+import io.stageflow.mail.mailbox.MailboxException;
+import io.stageflow.mail.proto.FolderEntry;
+import io.stageflow.mail.proto.ImportProgress;
+import io.stageflow.mail.proto.MailboxCommand;
+import io.stageflow.mail.proto.MailboxReply;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Finds what earlier imports made of each folder of a Maildir, although it has since been renamed on either side, or
+ * deleted here.
+ */
+final class ImportTargets {
+    private final MailboxClient client;
+    private final Map<String, MaildirFolder> sourcesByName = new HashMap<>();
+    private final Map<FolderEntry, ImportProgress> progressByFolder = new LinkedHashMap<>();
+    private List<ImportProgress> deletedImports = List.of();
+
+    ImportTargets(MailboxClient client, List<MaildirFolder> sources) {
+        this.client = client;
+        sources.forEach(source -> sourcesByName.put(source.name(), source));
+        readProgress();
+    }
+
+    /** Returns the folder that has imported from the folder of {@code source}'s name. */
+    Optional<FolderEntry> findFolder(ImportProgress source) {
+        return progressByFolder.entrySet().stream()
+                .filter(entry -> hasSameOrigin(entry.getValue(), source)
+                        && getSourceName(entry).equals(source.getSourceName()))
+                .map(Map.Entry::getKey)
+                .findFirst();
+    }
+
+    /** Returns the progress of that folder, if a client has deleted it. */
+    Optional<ImportProgress> findDeletedImport(ImportProgress source) {
+        return deletedImports.stream()
+                .filter(progress -> hasSameOrigin(progress, source)
+                        && progress.getSourceName().equals(source.getSourceName()))
+                .findFirst();
+    }
+
+    /**
+     * Returns the folder that has imported from {@code source} under an earlier name. It takes the new name unless a
+     * client has chosen another one. Only Dovecot's GUID identifies a folder: several can have one UIDVALIDITY.
+     */
+    Optional<FolderEntry> followSourceRename(ImportProgress source, String guid) throws IOException {
+        for (Map.Entry<FolderEntry, ImportProgress> entry : progressByFolder.entrySet()) {
+            FolderEntry folder = entry.getKey();
+            if (guid.isEmpty() || !hasSameOrigin(entry.getValue(), source) || hasGuid(getSourceName(entry), guid)) {
+                continue;
+            }
+            if (!folder.getName().equals(entry.getValue().getSourceName())
+                    || folder.equals(Folders.INBOX)
+                    || folder.equals(Folders.JUNK)
+                    || client.findFolder(source.getSourceName()).isPresent()) {
+                return Optional.of(folder);
+            }
+            client.executeCommand(MailboxCommand.newBuilder()
+                    .setRenameFolder(MailboxCommand.Rename.newBuilder()
+                            .setName(folder.getName())
+                            .setNewName(source.getSourceName())));
+            readProgress();
+            return Optional.of(
+                    folder.toBuilder().setName(source.getSourceName()).build());
+        }
+        return Optional.empty();
+    }
+
+    /** Whether a folder with {@code progress} belongs to another Maildir, or to another folder of this one. */
+    boolean hasOtherSource(ImportProgress progress, ImportProgress source) {
+        return progress.getSourceUidValidity() != 0
+                && (!hasSameOrigin(progress, source)
+                        || (!progress.getSourceName().equals(source.getSourceName())
+                                && sourcesByName.containsKey(progress.getSourceName())));
+    }
+
+    /** Returns the folders that had imported from a Maildir before this call. */
+    List<FolderEntry> listImportedFolders() {
+        return List.copyOf(progressByFolder.keySet());
+    }
+
+    private void readProgress() {
+        MailboxReply catalog = client.runQuery(ImportRecords.createCatalogQuery());
+        deletedImports = catalog.getDeletedImportsList();
+        progressByFolder.clear();
+        for (FolderEntry folder : Folders.listFolders(catalog.getCatalog())) {
+            try {
+                ImportProgress progress = ImportRecords.getProgress(
+                        client.peekState(folder.getFolderId()).getState());
+                if (progress.getSourceUidValidity() != 0) {
+                    progressByFolder.put(folder, progress);
+                }
+            } catch (MailboxException rejection) {
+                if (rejection.getStatus() != MailboxReply.Status.NO_SUCH_FOLDER) {
+                    throw rejection;
+                }
+                // A client has just deleted the folder, so its progress is now among the deleted imports.
+                readProgress();
+                return;
+            }
+        }
+    }
+
+    private boolean hasGuid(String sourceName, String guid) throws IOException {
+        MaildirFolder source = sourcesByName.get(sourceName);
+        return source != null && new UidList(source.directory()).getGuid().equals(guid);
+    }
+
+    /** Earlier versions of the stage recorded no name. */
+    private static String getSourceName(Map.Entry<FolderEntry, ImportProgress> entry) {
+        String name = entry.getValue().getSourceName();
+        return name.isEmpty() ? entry.getKey().getName() : name;
+    }
+
+    private static boolean hasSameOrigin(ImportProgress progress, ImportProgress source) {
+        return progress.getSourceUidValidity() == source.getSourceUidValidity()
+                && (progress.getSourceId().isEmpty() || progress.getSourceId().equals(source.getSourceId()));
+    }
+}

@@ -1,0 +1,228 @@
+package io.stageflow.mail.imap;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stageflow.mail.lifecycle.MailboxEraser;
+import io.stageflow.mail.lifecycle.MailboxInventory;
+import io.stageflow.mail.maildir.ImportOptions;
+import io.stageflow.mail.maildir.MaildirExporter;
+import io.stageflow.mail.maildir.MaildirImporter;
+import io.stageflow.mail.maildir.TransferProgress;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Imports and exports that are repeated after the mailbox or the Maildir has changed. */
+class RepeatedTransferTest {
+    @TempDir
+    Path directory;
+
+    private ImapFixture fixture;
+    private Path maildir;
+
+    @BeforeEach
+    void startServer() throws IOException {
+        fixture = new ImapFixture(directory.resolve("index"));
+        maildir = directory.resolve("source");
+        writeFolder("", "V7", 2);
+    }
+
+    @AfterEach
+    void stopServer() throws Exception {
+        fixture.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void importAfterErasureStartsAnew(int firstStageVersion) throws Exception {
+        writeFolder(".Work", "V8", 3);
+        fixture.runtime.getKeyedClient().setStageVersion(firstStageVersion);
+        importMaildir();
+        fixture.runtime.getKeyedClient().setStageVersion(3);
+        eraseMailbox();
+
+        assertThat(importMaildir().messageCount()).isEqualTo(5);
+        assertThat(runCommand("STATUS INBOX (MESSAGES UIDNEXT UIDVALIDITY)"))
+                .contains("MESSAGES 2 UIDNEXT 5")
+                .doesNotContain("UIDVALIDITY 7)");
+        assertMessageCount("Work", 3);
+    }
+
+    @Test
+    void erasureBeforeTheUpgradeEndsReportsTheRemainingProgress() throws Exception {
+        fixture.runtime.getKeyedClient().setStageVersion(2);
+        importMaildir();
+        assertThatThrownBy(this::eraseMailbox).hasMessageContaining("once all nodes are upgraded");
+        assertMessageCount("INBOX", 0);
+    }
+
+    @Test
+    void importContinuesInFoldersThatAClientHasSwapped() throws Exception {
+        writeFolder(".A", "V8", 1);
+        writeFolder(".B", "V8", 3);
+        importMaildir();
+        for (String command : List.of("RENAME A C", "RENAME B A", "RENAME C B")) {
+            runCommand(command);
+        }
+        writeFolder(".A", "V8", 2);
+
+        assertThat(importMaildir().messageCount()).isEqualTo(1);
+        assertMessageCount("A", 3);
+        assertMessageCount("B", 2);
+    }
+
+    @Test
+    void importFindsARenamedFolderOfStageVersion2ByItsGuid() throws Exception {
+        writeFolder(".Work", "V8 Gaa", 2);
+        fixture.runtime.getKeyedClient().setStageVersion(2);
+        importMaildir();
+        runCommand("RENAME Work Projects");
+        fixture.runtime.getKeyedClient().setStageVersion(3);
+
+        assertThat(importMaildir().messageCount()).isZero();
+        assertThat(runCommand("LIST \"\" *")).contains("Projects").doesNotContain("Work");
+    }
+
+    @Test
+    void importFollowsARenameInTheMaildir() throws Exception {
+        writeFolder(".Work", "V8 Gaa", 2);
+        writeFolder(".Work.Old", "V8 Gbb", 1);
+        importMaildir();
+        Files.move(maildir.resolve(".Work"), maildir.resolve(".Projects"));
+        Files.move(maildir.resolve(".Work.Old"), maildir.resolve(".Projects.Old"));
+        writeFolder(".Work", "V9 Gcc", 3);
+
+        assertThat(importMaildir().messageCount()).isEqualTo(3);
+        assertMessageCount("Projects", 2);
+        assertMessageCount("Projects/Old", 1);
+        assertMessageCount("Work", 3);
+    }
+
+    @Test
+    void importTakesACopiedDirectoryForAnotherFolder() throws Exception {
+        writeFolder(".Work", "V8 Gaa", 2);
+        importMaildir();
+        writeFolder(".Copy", "V8 Gaa", 2);
+
+        assertThat(importMaildir().messageCount()).isEqualTo(2);
+        assertMessageCount("Work", 2);
+        assertMessageCount("Copy", 2);
+    }
+
+    @Test
+    void deletedFolderReturnsOnlyForNewerMessages() throws Exception {
+        writeFolder(".Work", "V8", 2);
+        importMaildir();
+        ImapFixture.Client client = fixture.selectInbox();
+        for (String command : List.of("SELECT Work", "MOVE 1:* INBOX", "SELECT INBOX", "DELETE Work")) {
+            client.runCommand(command);
+        }
+
+        assertThat(importMaildir().warnings()).singleElement().asString().contains("folder=Work was deleted");
+        assertThat(runCommand("LIST \"\" *")).doesNotContain("Work");
+        writeFolder(".Work", "V8", 3);
+        assertThat(importMaildir().messageCount()).isEqualTo(1);
+        assertThat(importMaildir().warnings()).noneMatch(warning -> warning.contains("deleted"));
+        assertMessageCount("Work", 1);
+        assertMessageCount("INBOX", 4);
+    }
+
+    @Test
+    void exportReusesTheNumbersOfFormerKeywords() throws Exception {
+        fixture.deliverMessage("\na");
+        runCommand(IntStream.range(0, 26)
+                .mapToObj(index -> "Former" + index)
+                .collect(Collectors.joining(" ", "STORE 1 FLAGS (", ")")));
+        exportMailbox(() -> true);
+        runCommand("STORE 1 FLAGS (Current)");
+
+        exportMailbox(() -> true);
+
+        assertThat(directory.resolve("export/dovecot-keywords")).hasContent("0 Current");
+        assertThat(directory.resolve("export/cur").toFile().list())
+                .singleElement()
+                .asString()
+                .endsWith(":2,a");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"01-Jan-1601", "01-Jan-4501"})
+    void importRestoresADateThatNoModificationTimeHolds(String day) throws Exception {
+        runCommand("APPEND INBOX \"" + day + " 00:00:00 +0000\" {1+}\na");
+        assertThat(exportMailbox(() -> true).warnings())
+                .singleElement()
+                .asString()
+                .contains("dates");
+
+        try (ImapFixture other = new ImapFixture(directory.resolve("other"))) {
+            new MaildirImporter(other.runtime, ImapFixture.USER, ImportOptions.DEFAULT, () -> true)
+                    .importMailbox(directory.resolve("export"));
+            assertThat(other.selectInbox().runCommand("FETCH 1 INTERNALDATE")).contains(day);
+        }
+    }
+
+    @Test
+    void exportWritesNothingWhileAnotherCallWritesItsDirectory() throws Exception {
+        fixture.deliverMessage("\na");
+        runCommand("COPY 1 Junk");
+        List<TransferProgress> overlappingCalls = new ArrayList<>();
+
+        exportMailbox(() -> overlappingCalls.add(exportMailbox(() -> false)));
+
+        assertThat(overlappingCalls).containsOnly(new TransferProgress(0, false, List.of(), List.of()));
+    }
+
+    private TransferProgress importMaildir() throws Exception {
+        return new MaildirImporter(fixture.runtime, ImapFixture.USER, ImportOptions.DEFAULT, () -> true)
+                .importMailbox(maildir);
+    }
+
+    private TransferProgress exportMailbox(BooleanSupplier mayContinue) {
+        try {
+            return new MaildirExporter(fixture.runtime, ImapFixture.USER, /* deletesObsoleteFiles= */ true, mayContinue)
+                    .exportMailbox(directory.resolve("export"));
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+
+    private void eraseMailbox() {
+        MailboxEraser eraser =
+                new MailboxEraser(new MailboxInventory(null, fixture.runtime.getKeyedClient(), null, null, null));
+        boolean isEmpty;
+        do {
+            isEmpty = eraser.eraseNextPart(ImapFixture.USER);
+        } while (!isEmpty);
+    }
+
+    private String runCommand(String command) throws IOException {
+        return fixture.selectInbox().runCommand(command);
+    }
+
+    private void assertMessageCount(String folder, int expectedCount) throws IOException {
+        assertThat(runCommand("STATUS " + folder + " (MESSAGES)")).contains("(MESSAGES " + expectedCount + ")");
+    }
+
+    private void writeFolder(String name, String header, int messageCount) throws IOException {
+        Path messages = Files.createDirectories(maildir.resolve(name).resolve("cur"));
+        StringBuilder uidList = new StringBuilder("3 " + header + " N" + (messageCount + 1) + "\n");
+        for (int uid = 1; uid <= messageCount; uid++) {
+            Files.writeString(messages.resolve("m" + uid), "\n" + name + uid);
+            uidList.append(uid).append(" :m").append(uid).append('\n');
+        }
+        Files.writeString(messages.resolveSibling("dovecot-uidlist"), uidList);
+    }
+}

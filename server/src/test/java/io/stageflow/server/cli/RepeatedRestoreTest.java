@@ -1,0 +1,126 @@
+package io.stageflow.server.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stageflow.server.config.PrivateFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.commons.codec.digest.Crypt;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Restores and imports into a cluster that a restore has filled. Each test has a user of its own. */
+@Timeout(300)
+class RepeatedRestoreTest {
+    private static final String LONG_NAME = "x".repeat(490);
+
+    @TempDir
+    static Path directory;
+
+    private static ProductionCluster cluster;
+    private static Path snapshot;
+
+    @BeforeAll
+    static void restoreCluster() throws Exception {
+        Path oldDirectory = directory.resolve("old");
+        try (ProductionCluster original = startCluster(oldDirectory)) {
+            writeFolder(oldDirectory, "", 1);
+            writeFolder(oldDirectory, ".Deleted", 1);
+            original.runCommand("mailbox import ann@example.test ann").assertResult(0, "2 messages");
+            original.runImap("ann", "DELETE Deleted", "APPEND INBOX {8+}\r\nappended");
+            original.runImap("bob", "APPEND INBOX {1+}\r\nb");
+            original.runImap("cy", "CREATE " + LONG_NAME, "APPEND " + LONG_NAME + " {1+}\r\nc");
+            original.runImap("dee", "APPEND INBOX {1+}\r\nd", "CREATE Work", "APPEND Work {1+}\r\nw");
+            snapshot = Path.of(original.runCommand("backup " + directory.resolve("backup"))
+                    .output()
+                    .replaceFirst("(?s):.*", ""));
+        }
+        cluster = startCluster(directory.resolve("new"));
+        cluster.runCommand("restore " + snapshot).assertResult(0, "0 errors");
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void importContinuesWhereTheSnapshotWas() throws Exception {
+        writeFolder(directory.resolve("new"), "", 3);
+        writeFolder(directory.resolve("new"), ".Deleted", 1);
+
+        cluster.runCommand("mailbox import ann@example.test ann").assertResult(0, "2 messages imported");
+
+        assertThat(cluster.runImap("ann", "EXAMINE INBOX", "SEARCH LARGER 7")).contains("* 4 EXISTS", "* SEARCH 2");
+        assertThat(cluster.runImap("ann", "LIST \"\" Deleted")).isEmpty();
+    }
+
+    @Test
+    void importAndExportRefuseAnAddressThatOnlyTheCatchAllMatches() throws Exception {
+        writeFolder(directory.resolve("new"), "", 3);
+        cluster.runCommand("mailbox import nobody@example.test ann").assertResult(1, "no user nobody@example.test");
+        cluster.runCommand("mailbox export nobody@example.test out").assertResult(1, "no user nobody@example.test");
+    }
+
+    @Test
+    void mailboxRestoreFailsUntilTheExpungedCopyIsBack() throws Exception {
+        String command = "restore --mailbox bob@example.test " + snapshot;
+        String folder = "Restored-" + snapshot.getFileName() + "/INBOX";
+        cluster.runCommand(command).assertResult(0, "; 1 messages transferred");
+        cluster.runImap("bob", "SELECT " + folder, "STORE 1 +FLAGS (\\Deleted)", "EXPUNGE");
+
+        cluster.runCommand(command).assertResult(1, "lacks 1 messages", "delete that folder");
+        cluster.runImap("bob", "DELETE " + folder);
+        cluster.runCommand(command).assertResult(0, "; 1 messages transferred");
+        assertThat(cluster.runImap("bob", "EXAMINE " + folder)).contains("* 1 EXISTS");
+    }
+
+    @Test
+    void mailboxRestoreShortensALongName() {
+        String command = "restore --mailbox cy@example.test " + snapshot;
+        cluster.runCommand(command).assertResult(0, "; 1 messages transferred", "is in folder=Restored-");
+        cluster.runCommand(command).assertResult(0, "; 0 messages transferred");
+    }
+
+    @Test
+    void clusterRestoreFindsARenamedFolderAndRefillsAnErasedMailbox() throws Exception {
+        cluster.runImap("dee", "RENAME Work Projects");
+        cluster.runCommand("restore " + snapshot).assertResult(0, "; 0 messages transferred", "is in folder=Projects");
+
+        cluster.runCommand("mailbox delete dee@example.test --yes").assertResult(0, "dee@example.test");
+        cluster.runCommand("restore " + snapshot).assertResult(0, "; 2 messages transferred");
+        assertThat(cluster.runImap("dee", "EXAMINE INBOX")).contains("* 1 EXISTS");
+    }
+
+    private static ProductionCluster startCluster(Path clusterDirectory) throws Exception {
+        PrivateFiles.writeString(
+                Files.createDirectories(clusterDirectory).resolve("users.txt"),
+                Stream.of("ann", "bob", "cy", "dee", "rest")
+                        .map(user -> "user %s@example.test %s\n".formatted(user, Crypt.crypt("secret", "$6$" + user)))
+                        .collect(Collectors.joining("", "", "alias @example.test rest@example.test\n")));
+        ProductionCluster started = new ProductionCluster(clusterDirectory, """
+                directory.type = file
+                directory.file = users.txt
+                directory.domains = example.test
+                directory.postmaster = ann@example.test
+                """);
+        started.waitUntil("cluster status", result -> result.exitCode() == 0);
+        return started;
+    }
+
+    private static void writeFolder(Path clusterDirectory, String name, int messageCount) throws IOException {
+        Path messages = Files.createDirectories(clusterDirectory.resolve("data-0/migration/ann", name, "cur"));
+        StringBuilder uidList = new StringBuilder("3 V7 N" + (messageCount + 1) + "\n");
+        for (int uid = 1; uid <= messageCount; uid++) {
+            Files.writeString(messages.resolve("m" + uid), "\nm" + uid);
+            uidList.append(uid).append(" :m").append(uid).append('\n');
+        }
+        Files.writeString(messages.resolveSibling("dovecot-uidlist"), uidList);
+    }
+}
