@@ -43,8 +43,9 @@ final class AppendCommand {
     static String appendMessage(
             ImapContext context, ImapConnection connection, UserDirectory.Account account, CommandReader reader)
             throws IOException {
-        MailboxClient client = new MailboxClient(context.runtime().getKeyedClient(), account.mailbox());
         String folderName = reader.readFolderName();
+        MailboxClient client =
+                new MailboxClient(context.runtime().getKeyedClient(), account.mailbox()).withRequiredName(folderName);
         FlagSet flags = reader.peekCharacter() == '(' ? reader.readFlags() : FlagSet.getDefaultInstance();
         OffsetDateTime date = reader.peekCharacter() == '"'
                 ? ImapSyntax.parseDateTime(reader.readString())
@@ -54,10 +55,12 @@ final class AppendCommand {
             throw ImapException.createNo((sizeBytes == 0 ? "" : "[TOOBIG] ") + "A message has 1 to "
                     + context.settings().maxMessageSizeBytes() + " bytes");
         }
-        int folderId = client.findFolderId(folderName, MailboxReply.Status.NO_SUCH_TARGET);
+        // These checks only spare the client a needless upload.
+        client.findFolderId(folderName, MailboxReply.Status.NO_SUCH_TARGET);
         FolderCommands.checkQuota(client, account, () -> sizeBytes);
         Source<Envelope> source = context.runtime().getSource(MailGraph.APPEND_STAGE, MailGraph.ENVELOPE);
         Upload<Envelope> upload = awaitAdmission(source, account.mailbox(), sizeBytes);
+        int folderId;
         MailboxReply target;
         try {
             reader.startLiteral();
@@ -69,6 +72,7 @@ final class AppendCommand {
             }
             reader.readNextLine();
             reader.expectEnd();
+            folderId = client.findFolderId(folderName, MailboxReply.Status.NO_SUCH_TARGET);
             target = prepareFolder(client, folderId, flags);
         } catch (IOException | RuntimeException failure) {
             upload.abort();
@@ -101,6 +105,7 @@ final class AppendCommand {
                             MailboxCommand.newBuilder().setFolderId(folderId).setAddFlags(flags));
         } catch (MailboxException rejection) {
             throw rejection.getStatus() == MailboxReply.Status.NO_SUCH_FOLDER
+                            || rejection.getStatus() == MailboxReply.Status.FOLDER_RENAMED
                     ? new MailboxException(MailboxReply.Status.NO_SUCH_TARGET)
                     : rejection;
         }
@@ -113,9 +118,12 @@ final class AppendCommand {
         while (true) {
             try {
                 return findResponseCode(client, folderId, firstUid, appendId);
-            } catch (MailboxException _) {
-                // Another session has deleted the folder.
-                return "";
+            } catch (MailboxException rejection) {
+                if (rejection.getStatus() == MailboxReply.Status.FOLDER_RENAMED) {
+                    // The client would apply the code to the name, which may belong to another folder now.
+                    return "";
+                }
+                throw new IOException("The folder was deleted, possibly before the message arrived", rejection);
             } catch (CompletionException failure) {
                 if (System.nanoTime() - deadlineNanos > 0) {
                     throw new IOException("[UNAVAILABLE] The message is stored, but its UID cannot be read", failure);

@@ -63,9 +63,7 @@ record FolderCommands(
 
     private void renameFolder(String name, String newName) {
         if (!name.equals(Folders.INBOX.getName())) {
-            client.executeCommand(MailboxCommand.newBuilder()
-                    .setRenameFolder(
-                            MailboxCommand.Rename.newBuilder().setName(name).setNewName(newName)));
+            client.renameFolder(name, newName);
             return;
         }
         // RFC 3501 6.3.5: renaming INBOX moves its messages to a new folder.
@@ -75,13 +73,15 @@ record FolderCommands(
                 .forEach(batch -> client.executeCommand(MailboxCommand.newBuilder()
                         .setFolderId(Folders.INBOX.getFolderId())
                         .addAllUids(batch)
+                        .setRequiredTargetName(newName)
                         .setMoveToFolderId(targetId)));
     }
 
     private void writeStatus(String name, List<String> items) throws IOException {
         int folderId = client.findFolderId(name, MailboxReply.Status.NO_SUCH_FOLDER);
         StateQuery.Builder query = StateQuery.newBuilder().setFolderId(folderId);
-        MailboxReply reply = client.runQuery(items.contains("RECENT") ? query.setSnapshot(true) : query.setState(true));
+        MailboxReply reply = client.withRequiredName(name)
+                .runQuery(items.contains("RECENT") ? query.setSnapshot(true) : query.setState(true));
         FolderState state = reply.getState();
         connection.writeLine("* STATUS " + settings.getFolderNames().formatName(name) + " "
                 + ImapSyntax.formatList(items.stream()

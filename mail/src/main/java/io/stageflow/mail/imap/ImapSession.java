@@ -114,8 +114,10 @@ final class ImapSession implements Runnable {
                 connection.writeLine(tag + " OK " + formatCompletion(name, dispatchCommand(name, reader)));
             }
         } catch (ImapException rejection) {
+            synchronizeAfterCommand(false);
             connection.writeLine(tag + " " + rejection.getMessage());
         } catch (MailboxException rejection) {
+            synchronizeAfterCommand(false);
             connection.writeLine(tag + " NO " + describeStatus(rejection.getStatus()));
         } catch (CompletionException | UnavailableException | UncheckedIOException failure) {
             rethrowIfDefect(failure);
@@ -138,10 +140,14 @@ final class ImapSession implements Runnable {
             connection.reserveContentMemory(SessionMemory.MIN_CONTENT_BYTES);
         }
         switch (name) {
-            case "CAPABILITY" -> connection.writeLine("* CAPABILITY " + listCapabilities());
+            case "CAPABILITY" -> {
+                connection.writeLine("* CAPABILITY " + listCapabilities());
+                synchronizeAfterCommand(false);
+            }
             case "ID" -> {
                 reader.readList(reader::readString);
                 connection.writeLine("* ID (\"name\" \"Stageflow\")");
+                synchronizeAfterCommand(false);
             }
             case "NOOP", "CHECK" -> synchronizeSelected(true);
             case "LOGOUT" -> {
@@ -169,7 +175,7 @@ final class ImapSession implements Runnable {
                 selected = null;
                 selected = new SelectedFolder(
                         connection,
-                        client,
+                        client.withRequiredName(folderName),
                         client.findFolderId(folderName, MailboxReply.Status.NO_SUCH_FOLDER),
                         name.equals("EXAMINE"));
                 selectedName = folderName;
@@ -180,7 +186,7 @@ final class ImapSession implements Runnable {
                 reader.expectEnd();
                 if (name.equals("CLOSE") && !folder.isReadOnly) {
                     recordExpunge(name);
-                    folder.client.expungeDeleted(folder.folderId, folder.view.copyUids());
+                    folder.expungeAtClose();
                 }
                 selected = null;
             }
@@ -224,14 +230,18 @@ final class ImapSession implements Runnable {
                 new SearchCommand(context.search(), connection, folder, reader).writeResult(usesUids);
             }
             case "FETCH" -> {
-                return new FetchCommand(context.runtime().getBodyReader(), connection, folder)
+                String responseCode = new FetchCommand(context.runtime().getBodyReader(), connection, folder)
                         .fetchMessages(reader, usesUids);
+                if (!usesUids && !folder.wasCurrentAtLastReply) {
+                    synchronizeAfterCommand(false);
+                }
+                return responseCode;
             }
             default -> {
-                folder.wasCurrentAtFlagChange = false;
+                folder.wasCurrentAtLastReply = false;
                 String responseCode =
                         new MessageCommands(connection, folder, requireAccount(), usesUids).runCommand(name, reader);
-                if (!folder.wasCurrentAtFlagChange || !folder.unreportedExpunges.isEmpty()) {
+                if (!folder.wasCurrentAtLastReply || !folder.unreportedExpunges.isEmpty()) {
                     synchronizeAfterCommand(usesUids || !name.equals("STORE"));
                 }
                 return responseCode;
@@ -278,7 +288,7 @@ final class ImapSession implements Runnable {
         }
     }
 
-    /** The command has taken effect, so the loss of the selected folder ends the session only after the tagged OK. */
+    /** The command has its result, so the loss of the selected folder ends the session only after the tagged reply. */
     private void synchronizeAfterCommand(boolean mayExpunge) throws IOException {
         try {
             synchronizeIfAvailable(mayExpunge);
@@ -338,7 +348,7 @@ final class ImapSession implements Runnable {
 
     private static String describeStatus(MailboxReply.Status status) {
         return switch (status) {
-            case NO_SUCH_FOLDER -> "[NONEXISTENT] The folder does not exist";
+            case NO_SUCH_FOLDER, FOLDER_RENAMED -> "[NONEXISTENT] The folder does not exist";
             case NO_SUCH_TARGET -> "[TRYCREATE] The target folder does not exist";
             case FOLDER_EXISTS -> "[ALREADYEXISTS] The folder exists";
             case FOLDER_NOT_EMPTY -> "[INUSE] Another session added messages to the folder";
@@ -347,7 +357,7 @@ final class ImapSession implements Runnable {
                 "[LIMIT] The limits are %d folders, %d characters per name and %d keywords per folder"
                         .formatted(Folders.MAX_FOLDER_COUNT, Folders.MAX_NAME_LENGTH, Keywords.MAX_COUNT);
             case UID_VALIDITY_CHANGED -> "The UIDVALIDITY has changed; select the folder again";
-            case OK, UNSUPPORTED, PREVIOUS_MESSAGE_MISSING, UNRECOGNIZED ->
+            case OK, UNSUPPORTED, PREVIOUS_MESSAGE_MISSING, DELETION_IN_PROGRESS, UNRECOGNIZED ->
                 "[SERVERBUG] The mailbox answered with status=" + status;
         };
     }

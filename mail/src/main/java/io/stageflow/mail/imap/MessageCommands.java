@@ -15,9 +15,8 @@ record MessageCommands(
         ImapConnection connection, SelectedFolder folder, UserDirectory.Account account, boolean usesUids) {
     /** Runs a command and returns its response code, which may be empty. */
     String runCommand(String name, CommandReader reader) throws IOException {
-        SequenceSet uids = name.equals("EXPUNGE") && !usesUids
-                ? folder.view.copyUids()
-                : folder.view.resolveSet(reader.readToken(""), usesUids, true);
+        SequenceSet uids =
+                name.equals("EXPUNGE") && !usesUids ? folder.view.copyUids() : resolveSet(reader.readToken(""));
         switch (name) {
             case "STORE" -> storeFlags(uids, reader);
             case "COPY" -> {
@@ -38,6 +37,14 @@ record MessageCommands(
             default -> throw ImapException.createBad("The UID command is unknown");
         }
         return "";
+    }
+
+    /** A client may know a new UID from another connection. A wildcard alone names no message that it does not know. */
+    private SequenceSet resolveSet(String text) throws IOException {
+        if (usesUids && UidView.findGreatestNumber(text) > folder.state.getLastUid()) {
+            folder.synchronize(/* mayExpunge= */ false);
+        }
+        return folder.view.resolveSet(text, usesUids, true);
     }
 
     private void storeFlags(SequenceSet uids, CommandReader reader) throws IOException {
@@ -82,7 +89,8 @@ record MessageCommands(
         long targetValidity = 0;
         try {
             for (var batches = MailboxClient.splitBatches(uids).iterator(); batches.hasNext(); ) {
-                MailboxCommand.Builder command = folder.createCommand(batches.next());
+                MailboxCommand.Builder command =
+                        folder.createCommand(batches.next()).setRequiredTargetName(targetName);
                 MailboxReply reply = client.executeCommand(
                         isMove ? command.setMoveToFolderId(targetId) : command.setCopyToFolderId(targetId));
                 reply.getUidsList().forEach(sourceUids::add);

@@ -75,6 +75,8 @@ final class SearchCommand {
         if (key.cost() != Cost.NOTHING && !matches.isEmpty()) {
             // A key gives an arbitrary result for a message that was expunged before or during its reads.
             matches = SequenceSets.computeDifference(matches, folder.readUnreportedExpunges());
+        } else if (!folder.unreportedExpunges.isEmpty()) {
+            matches = SequenceSets.computeDifference(matches, folder.unreportedExpunges);
         }
         if (!sequencesWithoutBody.isEmpty()) {
             connection.writeLine("* NO Messages whose content no longer exists were searched as empty: "

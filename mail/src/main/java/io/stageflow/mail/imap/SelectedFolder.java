@@ -37,8 +37,8 @@ final class SelectedFolder {
     /** Read at the first text search; one to three bytes per message. */
     private final List<ByteString> sequenceBlocks = new ArrayList<>();
 
-    /** Whether the last {@link #changeFlags} found no change or message that is still to be reported. */
-    boolean wasCurrentAtFlagChange;
+    /** Whether the last change of flags or read of messages found no change or message that is still to be reported. */
+    boolean wasCurrentAtLastReply;
 
     private long lastUidWithSequence;
     private @Nullable List<String> announcedKeywords;
@@ -92,8 +92,8 @@ final class SelectedFolder {
         reply.getMessagesList().stream()
                 .filter(this::hasForeignChange)
                 .forEach(message -> contestedUids.add(message.getUid()));
-        wasCurrentAtFlagChange = isCurrent(reply);
-        if (reply.getUidsCount() > 0 && wasCurrentAtFlagChange) {
+        wasCurrentAtLastReply = isCurrent(reply);
+        if (reply.getUidsCount() > 0 && wasCurrentAtLastReply) {
             state = state.toBuilder()
                     .setChangeNumber(state.getChangeNumber() + 1)
                     .build();
@@ -112,8 +112,20 @@ final class SelectedFolder {
 
     MailboxReply readMessages(List<Long> batch, boolean includesHeaderExcerpts) throws IOException {
         MailboxReply reply = client.readMessages(folderId, batch, includesHeaderExcerpts);
+        wasCurrentAtLastReply = isCurrent(reply);
         announceKeywords(reply.getState());
         return reply;
+    }
+
+    /** Expunges the messages that have the Deleted flag. A folder that another session has deleted has none. */
+    void expungeAtClose() {
+        try {
+            client.expungeDeleted(folderId, view.copyUids());
+        } catch (MailboxException rejection) {
+            if (rejection.getStatus() != MailboxReply.Status.NO_SUCH_FOLDER) {
+                throw rejection;
+            }
+        }
     }
 
     /** Returns the messages of the view that no longer exist now. */

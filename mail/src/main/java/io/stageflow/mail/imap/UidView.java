@@ -68,6 +68,15 @@ final class UidView {
         return SequenceSets.computeIntersection(selected, uids);
     }
 
+    /** Returns the greatest number in the set {@code text}, or 0 if it has only wildcards. */
+    static long findGreatestNumber(String text) {
+        return Stream.of(text.split("[,:]", -1))
+                .filter(bound -> !bound.equals("*"))
+                .mapToLong(UidView::parsePositive)
+                .max()
+                .orElse(0);
+    }
+
     private long findUid(long number) {
         return translateValue(number, firstNumbers, firstUids);
     }

@@ -66,7 +66,7 @@ public record RetentionSweeper(MailboxInventory inventory, List<RetentionRule> r
         }
     }
 
-    private void sweepMailbox(String mailbox) {
+    void sweepMailbox(String mailbox) {
         try {
             inventory.registry().updateNote("retention:" + mailbox, value -> {
                 ArrivalMarks previous = Codec.decodeTrusted(ArrivalMarks::parseFrom, value.toByteArray());
@@ -75,8 +75,8 @@ public record RetentionSweeper(MailboxInventory inventory, List<RetentionRule> r
                     inventory
                             .createClient(mailbox)
                             .findFolder(rule.folderName())
-                            .ifPresent(folder -> current.addAllMarks(
-                                    sweepFolder(mailbox, folder.getFolderId(), rule.period(), previous)));
+                            .ifPresent(folder ->
+                                    current.addAllMarks(sweepFolder(mailbox, folder.getFolderId(), rule, previous)));
                 }
                 return current.build().toByteString();
             });
@@ -86,7 +86,9 @@ public record RetentionSweeper(MailboxInventory inventory, List<RetentionRule> r
     }
 
     /** Returns the marks that the folder still needs. */
-    private List<ArrivalMarks.Mark> sweepFolder(String mailbox, int folderId, Duration period, ArrivalMarks previous) {
+    private List<ArrivalMarks.Mark> sweepFolder(
+            String mailbox, int folderId, RetentionRule rule, ArrivalMarks previous) {
+        Duration period = rule.period();
         MailboxReply folder = inventory.createClient(mailbox).peekState(folderId);
         long nowMillis = System.currentTimeMillis();
         List<ArrivalMarks.Mark> marks = new ArrayList<>();
@@ -101,7 +103,8 @@ public record RetentionSweeper(MailboxInventory inventory, List<RetentionRule> r
             }
         }
         if (lastExpiredUid > 0) {
-            MailboxClient client = new MailboxClient(inventory.keyedClient(), mailbox, folder.getUidValidity());
+            MailboxClient client =
+                    new MailboxClient(inventory.keyedClient(), mailbox, folder.getUidValidity(), rule.folderName());
             client.expungeMessages(
                     folderId,
                     SequenceSets.computeIntersection(

@@ -21,10 +21,13 @@ record CatalogWriter(KeyedState state, long epochSeconds) {
     /** Bounds the entries of retired values. Names that share one can only cause a needless change of UIDVALIDITY. */
     private static final int NAME_HASH_MASK = (1 << 20) - 1;
 
-    void applyCommand(MailboxCommand command) {
+    /** How long a deletion without progress keeps its folder from being renamed. It exceeds a request's timeout. */
+    private static final long DELETION_LEASE_SECONDS = 15;
+
+    void applyCommand(MailboxCommand command, MailboxReply.Builder reply) {
         switch (command.getActionCase()) {
             case CREATE_FOLDER -> createFolder(command.getCreateFolder(), command.getProposedUidValidity());
-            case DELETE_FOLDER -> deleteFolder(command.getDeleteFolder());
+            case DELETE_FOLDER -> deleteFolder(command, reply);
             case RENAME_FOLDER ->
                 renameFolder(
                         command.getRenameFolder().getName(),
@@ -50,10 +53,26 @@ record CatalogWriter(KeyedState state, long epochSeconds) {
         CatalogStore.writeExcerpt(state, catalog, extended.build());
     }
 
-    private void deleteFolder(String name) {
+    private void deleteFolder(MailboxCommand command, MailboxReply.Builder reply) {
+        String name = command.getDeleteFolder();
         FolderCatalog catalog = CatalogStore.readExcerpt(state, NameRange.ofName(name));
         FolderEntry folder = Folders.requireDeletable(catalog, name);
         FolderWriter writer = openFolder(folder.getFolderId());
+        if (command.getDeletedFolderId() != 0 && CommandConditions.isInEffect(state)) {
+            if (command.getDeletedFolderId() != folder.getFolderId()) {
+                throw new MailboxException(NO_SUCH_FOLDER);
+            }
+            MessageCopies copies = new MessageCopies(state);
+            writer.messageTable
+                    .readBatch(command.getUidsList())
+                    .forEach(message -> copies.expungeMessage(writer, message));
+            writer.folder.setDeletionEpochSeconds(epochSeconds);
+            writer.saveFolder();
+            if (writer.folder.getMessageCount() > 0) {
+                reply.setIsIncomplete(true);
+                return;
+            }
+        }
         writer.deleteFolder();
         ImportRecords.recordDeletion(state, writer.folder, name);
         if (state.getStageVersion() > 1) {
@@ -70,20 +89,24 @@ record CatalogWriter(KeyedState state, long epochSeconds) {
                 NameRange.ofName(newName),
                 NameRange.ofDescendants(newName));
         FolderCatalog renamed = Folders.renameFolder(catalog, name, newName);
-        CatalogStore.writeExcerpt(state, catalog, renamed);
         if (state.getStageVersion() == 1) {
+            CatalogStore.writeExcerpt(state, catalog, renamed);
             return;
         }
-        // One folder can take the name that another leaves, so all old names are retired first.
+        Map<String, FolderWriter> writersByOldName = new LinkedHashMap<>();
         Map<String, FolderWriter> writersByNewName = new LinkedHashMap<>();
         for (int index = 0; index < catalog.getFoldersCount(); index++) {
             FolderEntry folder = catalog.getFolders(index);
             if (!folder.equals(renamed.getFolders(index))) {
                 FolderWriter writer = openFolder(folder.getFolderId());
-                retireValue(catalog, folder.getName(), writer.getUidValidity());
+                requireNoDeletion(writer);
+                writersByOldName.put(folder.getName(), writer);
                 writersByNewName.put(renamed.getFolders(index).getName(), writer);
             }
         }
+        CatalogStore.writeExcerpt(state, catalog, renamed);
+        // One folder can take the name that another leaves, so all old names are retired first.
+        writersByOldName.forEach((folderName, writer) -> retireValue(catalog, folderName, writer.getUidValidity()));
         writersByNewName.forEach((folderName, writer) -> {
             long retiredValue = readRetiredValue(catalog, folderName);
             if (writer.getUidValidity() <= retiredValue) {
@@ -91,6 +114,14 @@ record CatalogWriter(KeyedState state, long epochSeconds) {
                 writer.saveFolder();
             }
         });
+    }
+
+    /** A rename would make the deletion fail after it has expunged messages. */
+    private void requireNoDeletion(FolderWriter writer) {
+        long deletionEpochSeconds = writer.folder.getDeletionEpochSeconds();
+        if (deletionEpochSeconds != 0 && Math.abs(epochSeconds - deletionEpochSeconds) < DELETION_LEASE_SECONDS) {
+            throw new MailboxException(MailboxReply.Status.DELETION_IN_PROGRESS);
+        }
     }
 
     private void setSubscription(String name, boolean isSubscribed) {

@@ -15,11 +15,15 @@ import io.stageflow.mail.proto.MailboxReply;
 import io.stageflow.mail.proto.SequenceBlock;
 import io.stageflow.mail.proto.StateQuery;
 import io.stageflow.mail.proto.UidRanges;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongFunction;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
@@ -31,12 +35,15 @@ import java.util.stream.Stream;
  * {@link UnavailableException}.
  *
  * @param uidValidity if not 0, operations on a folder's messages fail unless the folder has this UIDVALIDITY
+ * @param requiredName if not empty, they also fail unless the folder has this name
  */
-public record MailboxClient(KeyedClient keyedClient, String mailbox, long uidValidity) {
+public record MailboxClient(KeyedClient keyedClient, String mailbox, long uidValidity, String requiredName) {
     /** The UIDs that a folder skips when lost operations may have assigned some. */
     public static final long UID_GAP = FolderReader.REPLAY_UID_GAP;
 
     public static final long MAX_SKIPPED_UID = FolderReader.MAX_SKIPPED_UID;
+
+    private static final Duration RENAME_RETRY_DELAY = Duration.ofMillis(200);
 
     private static final StateQuery USAGE_QUERY =
             StateQuery.newBuilder().setUsage(true).build();
@@ -45,8 +52,18 @@ public record MailboxClient(KeyedClient keyedClient, String mailbox, long uidVal
         this(keyedClient, mailbox, 0);
     }
 
+    public MailboxClient(KeyedClient keyedClient, String mailbox, long uidValidity) {
+        this(keyedClient, mailbox, uidValidity, "");
+    }
+
+    public MailboxClient withRequiredName(String name) {
+        return new MailboxClient(keyedClient, mailbox, uidValidity, name);
+    }
+
     public MailboxReply executeCommand(MailboxCommand.Builder command) {
-        command.setUidValidity(uidValidity).setEpochSeconds(Instant.now().getEpochSecond());
+        command.setUidValidity(uidValidity)
+                .setRequiredName(requiredName)
+                .setEpochSeconds(Instant.now().getEpochSecond());
         return decodeReply(TimeSlice.awaitResult(
                 keyedClient.executeCommand(mailbox, command.build().toByteArray())));
     }
@@ -78,8 +95,8 @@ public record MailboxClient(KeyedClient keyedClient, String mailbox, long uidVal
     }
 
     private MailboxReply sendQuery(StateQuery.Builder query) {
-        return decodeReply(TimeSlice.awaitResult(
-                keyedClient.runQuery(mailbox, query.build().toByteArray())));
+        return decodeReply(TimeSlice.awaitResult(keyedClient.runQuery(
+                mailbox, query.setRequiredName(requiredName).build().toByteArray())));
     }
 
     public Optional<FolderEntry> findFolder(String name) {
@@ -143,11 +160,44 @@ public record MailboxClient(KeyedClient keyedClient, String mailbox, long uidVal
                 true);
     }
 
-    /** Expunges the folder's messages in batches, and then deletes it. */
+    /** Expunges the folder's messages in batches, including those that arrive meanwhile. The last batch deletes it. */
     public void deleteFolder(String name) {
         int folderId = Folders.requireDeletable(readExcerpt(name), name).getFolderId();
-        expungeMessages(folderId, readUids(folderId), false);
-        executeCommand(MailboxCommand.newBuilder().setDeleteFolder(name));
+        MailboxCommand.Builder command =
+                MailboxCommand.newBuilder().setDeleteFolder(name).setDeletedFolderId(folderId);
+        Iterator<List<Long>> batches = Collections.emptyIterator();
+        try {
+            do {
+                if (!batches.hasNext()) {
+                    batches = splitBatches(readUids(folderId)).iterator();
+                }
+                command.clearUids().addAllUids(batches.hasNext() ? batches.next() : List.of());
+            } while (executeCommand(command).getIsIncomplete());
+        } catch (MailboxException rejection) {
+            if (rejection.getStatus() != MailboxReply.Status.FOLDER_NOT_EMPTY) {
+                throw rejection;
+            }
+            // During a rolling upgrade, the partition has a stage version that deletes only empty folders.
+            expungeMessages(folderId, readUids(folderId), false);
+            executeCommand(MailboxCommand.newBuilder().setDeleteFolder(name));
+        }
+    }
+
+    /** Renames a folder and its descendants. If one of them is being deleted, it waits for the end of that. */
+    public void renameFolder(String name, String newName) {
+        while (true) {
+            try {
+                executeCommand(MailboxCommand.newBuilder()
+                        .setRenameFolder(
+                                MailboxCommand.Rename.newBuilder().setName(name).setNewName(newName)));
+                return;
+            } catch (MailboxException rejection) {
+                if (rejection.getStatus() != MailboxReply.Status.DELETION_IN_PROGRESS) {
+                    throw rejection;
+                }
+                LockSupport.parkNanos(RENAME_RETRY_DELAY.toNanos());
+            }
+        }
     }
 
     public void expungeMessages(int folderId, SequenceSet uids, boolean requiresDeletedFlag) {

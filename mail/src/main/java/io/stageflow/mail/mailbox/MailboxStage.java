@@ -1,5 +1,6 @@
 package io.stageflow.mail.mailbox;
 
+import static io.stageflow.mail.proto.MailboxReply.Status.FOLDER_RENAMED;
 import static io.stageflow.mail.proto.MailboxReply.Status.NO_SUCH_FOLDER;
 
 import com.google.protobuf.ByteString;
@@ -8,7 +9,6 @@ import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.KeyedStage;
 import io.stageflow.core.graph.KeyedState;
 import io.stageflow.core.graph.KeyedView;
-import io.stageflow.core.util.SequenceSet;
 import io.stageflow.mail.mailbox.CatalogStore.NameRange;
 import io.stageflow.mail.proto.Delivery;
 import io.stageflow.mail.proto.FlagSet;
@@ -19,7 +19,6 @@ import io.stageflow.mail.proto.StateQuery;
 import io.stageflow.mail.proto.StoredMessage;
 import io.stageflow.mail.search.IndexOutputs;
 import io.stageflow.mail.search.MailSearch;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -73,7 +72,7 @@ public final class MailboxStage implements KeyedStage<Delivery> {
         return buildReply(reply -> {
             if (command.getFolderId() == 0) {
                 CatalogStore.migrateHeader(state);
-                new CatalogWriter(state, command.getEpochSeconds()).applyCommand(command);
+                new CatalogWriter(state, command.getEpochSeconds()).applyCommand(command, reply);
             } else {
                 changeFolder(state, command, reply);
             }
@@ -148,6 +147,7 @@ public final class MailboxStage implements KeyedStage<Delivery> {
     }
 
     private static void readFolder(KeyedState state, StateQuery query, MailboxReply.Builder reply) {
+        CommandConditions.requireName(state, query.getFolderId(), query.getRequiredName(), FOLDER_RENAMED);
         Deliveries.countDeliveries(state, query.getFolderId());
         FolderReader reader = new FolderReader(state, query.getFolderId(), NO_SUCH_FOLDER);
         reader.describeFolder(reply.setLacksUidValidity(reader.lacksUidValidity));
@@ -172,15 +172,14 @@ public final class MailboxStage implements KeyedStage<Delivery> {
             addMessages(state, command, /* isReplayed= */ false, reply);
             return;
         }
+        CommandConditions.requireName(state, command.getFolderId(), command.getRequiredName(), FOLDER_RENAMED);
         FolderWriter writer =
                 FolderWriter.openFolder(state, command.getFolderId(), NO_SUCH_FOLDER, command.getEpochSeconds());
         writer.describeFolder(reply);
         if (command.getUidValidity() != 0 && command.getUidValidity() != reply.getUidValidity()) {
             throw new MailboxException(MailboxReply.Status.UID_VALIDITY_CHANGED);
         }
-        SequenceSet uids = new SequenceSet();
-        command.getUidsList().forEach(uids::add);
-        List<StoredMessage> messages = writer.messageTable.readMessages(uids).stream()
+        List<StoredMessage> messages = writer.messageTable.readBatch(command.getUidsList()).stream()
                 .filter(message -> !command.getIsFromImport() || message.getSourceUid() != 0)
                 .toList();
         FlagChange flagChange = new FlagChange(writer, messages, command.getIsFromImport(), reply);
@@ -194,19 +193,12 @@ public final class MailboxStage implements KeyedStage<Delivery> {
                         .forEach(flags::addKeywords);
                 flagChange.applyFlags(flags.build(), (old, given) -> old & ~given);
             }
-            case COPY_TO_FOLDER_ID -> {
-                copyMessages(writer, messages, command.getCopyToFolderId(), reply);
-                messages.forEach(message -> changeCopyCount(state, message, 1));
-            }
-            case MOVE_TO_FOLDER_ID -> {
-                copyMessages(writer, messages, command.getMoveToFolderId(), reply);
-                messages.forEach(writer::removeMessage);
-            }
+            case COPY_TO_FOLDER_ID, MOVE_TO_FOLDER_ID ->
+                new MessageCopies(state).transferMessages(writer, messages, command, reply);
             case EXPUNGE_IF_DELETED -> {
                 for (StoredMessage message : messages) {
                     if (!command.getExpungeIfDeleted() || SystemFlag.DELETED.isSetOn(message)) {
-                        writer.removeMessage(message);
-                        changeCopyCount(state, message, -1);
+                        new MessageCopies(state).expungeMessage(writer, message);
                     }
                 }
             }
@@ -293,49 +285,6 @@ public final class MailboxStage implements KeyedStage<Delivery> {
                     reply.addUids(message.getUid());
                 }
             }
-        }
-    }
-
-    private static void copyMessages(
-            FolderWriter source, List<StoredMessage> messages, int targetId, MailboxReply.Builder reply) {
-        FolderWriter target = source.openTarget(targetId);
-        List<StoredMessage> copies = messages.stream()
-                .map(message -> message.toBuilder()
-                        .clearUid()
-                        .clearAppendId()
-                        .clearChangeNumber()
-                        .clearSourceUid()
-                        .setKeywordMask(
-                                target.defineKeywords(Keywords.listKeywords(source.folder, message.getKeywordMask())))
-                        .build())
-                .toList();
-        reply.setNewUidValidity(target.getUidValidity());
-        messages.forEach(message -> reply.addUids(message.getUid()));
-        copies.forEach(copy -> reply.addNewUids(target.addMessage(copy)));
-        if (targetId != source.folderId) {
-            target.saveFolder();
-        }
-    }
-
-    private static void changeCopyCount(KeyedState state, StoredMessage message, int difference) {
-        byte[] entryKey = MailboxLayout.COPIES.createKey(0, message.getSequence());
-        byte[] value = state.get(entryKey);
-        int additionalCount = (value == null ? 0 : ByteBuffer.wrap(value).getInt()) + difference;
-        if (additionalCount > 0) {
-            state.put(
-                    entryKey,
-                    ByteBuffer.allocate(Integer.BYTES).putInt(additionalCount).array());
-        } else if (additionalCount == 0) {
-            state.delete(entryKey);
-        } else {
-            byte[] retraction = IndexOutputs.encodeExpunged(message.getSequence());
-            if (state.getStageVersion() == 1) {
-                state.emitOutput(retraction, getBodyReference(message));
-            } else {
-                state.emitOutput(retraction, BodyReference.EMPTY);
-                state.deleteOutput(message.getSequence());
-            }
-            state.releaseBody(getBodyReference(message));
         }
     }
 }

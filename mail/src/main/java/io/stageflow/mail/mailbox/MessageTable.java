@@ -61,6 +61,12 @@ final class MessageTable {
         decodedFirstUid = -1;
     }
 
+    List<StoredMessage> readBatch(List<Long> batch) {
+        SequenceSet uids = new SequenceSet();
+        batch.forEach(uids::add);
+        return readMessages(uids);
+    }
+
     /** Returns those messages of {@code uids} that exist, in ascending order. */
     List<StoredMessage> readMessages(SequenceSet uids) {
         List<StoredMessage> messages = new ArrayList<>();

@@ -11,5 +11,7 @@
  * <p>Version 2 of the stage assigns UIDVALIDITY from the time, stores each folder name in an entry of its own, reuses
  * the bits of keywords, never moves a delivery, and adds the change number and the source UID to messages. An operation
  * of version 1 writes the bytes that it always has (I14).
+ *
+ * <p>Version 3 checks the conditions of an operation in each of its batches: see {@code CommandConditions}.
  */
 package io.stageflow.mail.mailbox;

@@ -10,27 +10,33 @@ import io.netty.channel.SelectStrategy;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.handler.ssl.SslContext;
 import io.stageflow.core.graph.Body;
+import io.stageflow.core.graph.GraphRuntime;
 import io.stageflow.core.graph.StatelessStage;
+import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.testing.InMemoryRuntime;
 import io.stageflow.mail.MailGraph;
 import io.stageflow.mail.TestCertificate;
 import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.events.MailEventLog;
+import io.stageflow.mail.mailbox.InterceptingClient;
 import io.stageflow.mail.mailbox.MailboxStage;
 import io.stageflow.mail.mime.HeaderExcerpt;
 import io.stageflow.mail.mime.MimeExtractor;
 import io.stageflow.mail.net.IpRange;
 import io.stageflow.mail.proto.Delivery;
 import io.stageflow.mail.proto.Envelope;
+import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.mail.search.IndexStage;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -44,6 +50,9 @@ final class ImapFixture implements AutoCloseable {
     static final String PASSWORD = "secret";
 
     final InMemoryRuntime<Envelope> runtime;
+    /** The server's requests to mailboxes. */
+    final InterceptingClient requests;
+
     final ImapResources resources = new ImapResources(200, 12 << 20, new Metrics());
     volatile SslContext tlsContext;
     volatile long quotaBytes;
@@ -91,6 +100,7 @@ final class ImapFixture implements AutoCloseable {
                 },
                 new MailboxStage(),
                 new IndexStage(indexDirectory, 8 << 20)));
+        requests = new InterceptingClient(runtime.getKeyedClient());
         UserDirectory directory = new UserDirectory() {
             @Override
             public CompletableFuture<List<UserDirectory.Account>> resolveRecipient(String address) {
@@ -114,11 +124,32 @@ final class ImapFixture implements AutoCloseable {
                 new LoginThrottle(runtime, System::nanoTime),
                 new MailEventLog(Path.of("target", "events")),
                 eventLoops,
-                runtime,
+                createInterceptedRuntime(),
                 directory,
                 () -> tlsContext,
                 new Metrics());
         server.start();
+    }
+
+    @SuppressWarnings("unchecked") // The proxy implements the interface for the runtime's own type argument.
+    private GraphRuntime<Envelope> createInterceptedRuntime() {
+        return (GraphRuntime<Envelope>) Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {GraphRuntime.class},
+                (_, method, arguments) ->
+                        method.getName().equals("getKeyedClient") ? requests : method.invoke(runtime, arguments));
+    }
+
+    static CompletableFuture<byte[]> createUnavailableReply() {
+        return CompletableFuture.failedFuture(new UnavailableException("the request timed out"));
+    }
+
+    /** Applies {@code command} with a time that is {@code delaySeconds} ahead of the clock. */
+    void executeLater(long delaySeconds, MailboxCommand.Builder command) {
+        command.setEpochSeconds(Instant.now().getEpochSecond() + delaySeconds);
+        runtime.getKeyedClient()
+                .executeCommand(USER, command.build().toByteArray())
+                .join();
     }
 
     int getPort() {

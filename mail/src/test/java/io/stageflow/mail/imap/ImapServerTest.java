@@ -114,8 +114,7 @@ class ImapServerTest {
         Client observer = fixture.selectInbox();
         assertThat(writer.runCommand("STORE 2:3 +FLAGS.SILENT (\\Deleted)")).isEmpty();
         assertThat(writer.runCommand("UID EXPUNGE 2")).isEqualTo("* 2 EXPUNGE\n* 2 RECENT\n");
-        assertThat(observer.runCommand("SEARCH ALL"))
-                .isEqualTo("* 3 FETCH (UID 3 FLAGS (\\Deleted))\n* SEARCH 1 2 3\n");
+        assertThat(observer.runCommand("SEARCH ALL")).isEqualTo("* 3 FETCH (UID 3 FLAGS (\\Deleted))\n* SEARCH 1 3\n");
         assertThat(observer.tryCommand("FETCH 2:3 UID")).startsWith("* 3 FETCH (UID 3)\ntag OK [EXPUNGEISSUED]");
         assertThat(observer.runCommand("NOOP")).isEqualTo("* 2 EXPUNGE\n");
         writer.runCommand("EXPUNGE");

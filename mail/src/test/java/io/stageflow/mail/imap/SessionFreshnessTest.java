@@ -1,0 +1,67 @@
+package io.stageflow.mail.imap;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stageflow.mail.imap.ImapFixture.Client;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A session's next command takes account of what happened to its folder before. */
+class SessionFreshnessTest {
+    @AutoClose
+    private ImapFixture fixture;
+
+    private Client client;
+
+    @BeforeEach
+    void openFixture(@TempDir Path directory) throws IOException {
+        fixture = new ImapFixture(directory);
+        fixture.deliverMessage("\napple");
+        fixture.deliverMessage("\npear");
+        client = fixture.selectInbox();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UID SEARCH ALL", "UID SEARCH UID 1:*", "UID SEARCH 1:2", "SEARCH RECENT", "SEARCH ALL"})
+    void searchOmitsExpungedMessages(String command) throws IOException {
+        fixture.selectInbox().runCommand("MOVE 1 Junk");
+        assertThat(client.runCommand(command)).isEqualTo("* SEARCH 2\n");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"FETCH 1:* (UID FLAGS)", "FETCH 3 FLAGS", "CAPABILITY", "ID NIL", "COPY 1 Absent"})
+    void reportsNewMessagesButNoExpunge(String command) throws IOException {
+        fixture.selectInbox().runCommand("MOVE 1 Junk");
+        fixture.deliverMessage("\nplum");
+        assertThat(client.tryCommand(command)).contains("* 3 EXISTS").doesNotContain("1 EXPUNGE");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UID COPY 3 Junk", "UID MOVE 3:* Junk"})
+    void transfersAMessageWhoseUidComesFromAnotherConnection(String command) throws IOException {
+        fixture.deliverMessage("\nplum");
+        assertThat(client.tryCommand(command)).containsPattern("COPYUID \\d+ 3 1]");
+    }
+
+    @Test
+    void changesAMessageWhoseUidComesFromAnotherConnection() throws IOException {
+        Client otherClient = fixture.selectInbox();
+        fixture.deliverMessage("\nplum");
+        assertThat(client.runCommand("UID STORE 3 +FLAGS (\\Deleted)")).contains("UID 3 FLAGS (\\Deleted");
+        otherClient.runCommand("UID EXPUNGE 3");
+        assertThat(client.runCommand("UID SEARCH ALL")).isEqualTo("* SEARCH 1 2\n");
+    }
+
+    @Test
+    void wildcardChangesNoMessageThatTheClientDoesNotKnow() throws IOException {
+        fixture.deliverMessage("\nplum");
+        client.runCommand("UID STORE 1:* +FLAGS (\\Deleted)");
+        assertThat(client.runCommand("UID SEARCH DELETED")).isEqualTo("* SEARCH 1 2\n");
+    }
+}

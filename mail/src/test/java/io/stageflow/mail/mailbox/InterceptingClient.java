@@ -1,0 +1,90 @@
+package io.stageflow.mail.mailbox;
+
+import io.stageflow.core.graph.Codec;
+import io.stageflow.core.graph.KeyedClient;
+import io.stageflow.mail.proto.MailboxCommand;
+import io.stageflow.mail.proto.StateQuery;
+import io.stageflow.mail.registry.RegistryTransfer;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/** Runs a test's code between the requests that one operation sends to a mailbox. Each interceptor runs once. */
+public final class InterceptingClient implements KeyedClient {
+    /** Returns the reply to a request, which {@code sendRequest} passes on to the mailbox. */
+    public interface Interceptor {
+        CompletableFuture<byte[]> interceptRequest(Supplier<CompletableFuture<byte[]>> sendRequest) throws Exception;
+    }
+
+    private record Rule(Predicate<Object> matchesRequest, Interceptor interceptor) {}
+
+    private final KeyedClient delegate;
+    private final List<Rule> rules = new CopyOnWriteArrayList<>();
+
+    public InterceptingClient(KeyedClient delegate) {
+        this.delegate = delegate;
+    }
+
+    /** Intercepts the command with UIDs that has the zero-based {@code batchIndex} among those from now on. */
+    public void interceptBatch(int batchIndex, Interceptor interceptor) {
+        AtomicInteger batchCount = new AtomicInteger();
+        rules.add(new Rule(
+                request -> request instanceof MailboxCommand command
+                        && command.getUidsCount() > 0
+                        && batchCount.getAndIncrement() == batchIndex,
+                interceptor));
+    }
+
+    public void interceptCommand(Predicate<MailboxCommand> matchesCommand, Interceptor interceptor) {
+        rules.add(new Rule(
+                request -> request instanceof MailboxCommand command && matchesCommand.test(command), interceptor));
+    }
+
+    public void interceptQuery(Predicate<StateQuery> matchesQuery, Interceptor interceptor) {
+        rules.add(new Rule(request -> request instanceof StateQuery query && matchesQuery.test(query), interceptor));
+    }
+
+    public static Interceptor runBefore(Callable<?> action) {
+        return sendRequest -> {
+            action.call();
+            return sendRequest.get();
+        };
+    }
+
+    @Override
+    public CompletableFuture<byte[]> executeCommand(String key, byte[] command) {
+        Supplier<CompletableFuture<byte[]>> sendRequest = () -> delegate.executeCommand(key, command);
+        return applyRules(key, () -> Codec.decodeTrusted(MailboxCommand::parseFrom, command), sendRequest);
+    }
+
+    @Override
+    public CompletableFuture<byte[]> runQuery(String key, byte[] query) {
+        Supplier<CompletableFuture<byte[]>> sendRequest = () -> delegate.runQuery(key, query);
+        return applyRules(key, () -> Codec.decodeTrusted(StateQuery::parseFrom, query), sendRequest);
+    }
+
+    @Override
+    public CompletableFuture<Void> awaitChange(String key, byte[] query, byte[] knownResult) {
+        return delegate.awaitChange(key, query, knownResult);
+    }
+
+    private CompletableFuture<byte[]> applyRules(
+            String key, Supplier<Object> decodeRequest, Supplier<CompletableFuture<byte[]>> sendRequest) {
+        for (Rule rule : List.copyOf(rules)) {
+            if (!RegistryTransfer.isRegistryKey(key)
+                    && rule.matchesRequest().test(decodeRequest.get())
+                    && rules.remove(rule)) {
+                try {
+                    return rule.interceptor().interceptRequest(sendRequest);
+                } catch (Exception failure) {
+                    throw new IllegalStateException("the interceptor failed", failure);
+                }
+            }
+        }
+        return sendRequest.get();
+    }
+}
