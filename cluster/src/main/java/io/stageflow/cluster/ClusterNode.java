@@ -14,6 +14,7 @@ import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.Copyset;
 import io.stageflow.cluster.membership.MembershipService;
 import io.stageflow.cluster.membership.proto.StorageReport;
+import io.stageflow.cluster.membership.proto.StorageRequest;
 import io.stageflow.cluster.partition.FailedItemClient;
 import io.stageflow.cluster.partition.KeyWatchers;
 import io.stageflow.cluster.partition.KeyedStateMachine;
@@ -223,8 +224,13 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
         return groups.isCopysetComplete(copysetId) && log.isRepaired(environment.getNodeId(), copysetId);
     }
 
-    /** See {@link StopCheck#listObstacles}. Thread-safe. */
+    /** See {@link StopCheck#listDiskObstacles}. Thread-safe. */
     public CompletableFuture<List<String>> checkStop(int nodeId) {
+        return stopCheck.listDiskObstacles(nodeId);
+    }
+
+    /** See {@link StopCheck#listObstacles}. Thread-safe. */
+    public CompletableFuture<List<String>> checkRestart(int nodeId) {
         return stopCheck.listObstacles(nodeId);
     }
 
@@ -233,11 +239,19 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
         return isCopysetComplete(copysetId) && log.isIntact(copysetId);
     }
 
-    private CompletableFuture<StorageReport> verifyStorage() {
+    private CompletableFuture<StorageReport> verifyStorage(StorageRequest request) {
+        CompletableFuture<Boolean> verified = request.hasDiscardedNodeId()
+                ? log.verifyPairs(request.getDiscardedNodeId(), request.getVerificationId())
+                : CompletableFuture.completedFuture(true);
+        return verified.thenCompose(isComplete -> createStorageReport(!isComplete));
+    }
+
+    private CompletableFuture<StorageReport> createStorageReport(boolean isVerifying) {
         return CompletableFuture.allOf(log.verifySegmentSizes(), storeMonitor.verifyFileSizes())
                 .thenCombine(groups.verifyLog(), (_, isRaftLogIntact) -> {
                     ClusterMap map = membership.getMap();
-                    StorageReport.Builder report = StorageReport.newBuilder().setMapEpoch(map.epoch());
+                    StorageReport.Builder report =
+                            StorageReport.newBuilder().setMapEpoch(map.epoch()).setIsVerifying(isVerifying);
                     map.listCopysets(environment.getNodeId()).stream()
                             .map(Copyset::copysetId)
                             .filter(copysetId -> isRaftLogIntact && isCopysetIntact(copysetId))

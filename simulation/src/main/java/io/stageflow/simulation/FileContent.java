@@ -21,6 +21,7 @@ final class FileContent {
     private final List<byte[]> cachedSectors = new ArrayList<>();
     private final List<byte[]> durableSectors = new ArrayList<>();
     private final BitSet dirtySectors = new BitSet();
+    private final BitSet unreadableSectors = new BitSet();
     private final Consumer<byte[]> writeBackListener;
     private long sizeBytes;
     private long durableSizeBytes;
@@ -41,8 +42,22 @@ final class FileContent {
             int sectorOffset = (int) (position % SECTOR_SIZE_BYTES);
             int length = Math.min(source.remaining(), SECTOR_SIZE_BYTES - sectorOffset);
             source.get(getDirtySector(getSectorIndex(position)), sectorOffset, length);
+            if (length == SECTOR_SIZE_BYTES) {
+                unreadableSectors.clear(getSectorIndex(position));
+            }
             position += length;
         }
+    }
+
+    void makeSectorUnreadable(long offset) {
+        unreadableSectors.set(getSectorIndex(offset));
+    }
+
+    boolean isReadable(long offset, int lengthBytes) {
+        int sectorIndex = unreadableSectors.nextSetBit(getSectorIndex(offset));
+        return sectorIndex < 0
+                || Math.max(offset, (long) sectorIndex * SECTOR_SIZE_BYTES)
+                        >= Math.min(sizeBytes, offset + lengthBytes);
     }
 
     int read(long offset, ByteBuffer target) {
@@ -121,6 +136,7 @@ final class FileContent {
         FileContent copy = new FileContent(writeBackListener);
         copy.durableSectors.addAll(durableSectors);
         copy.durableSizeBytes = durableSizeBytes;
+        copy.unreadableSectors.or(unreadableSectors);
         copy.dropCache();
         return copy;
     }

@@ -182,6 +182,11 @@ public final class SimulatedDisk implements Disk {
         Objects.requireNonNull(files.get(path), path).flipBit(offset, random.nextInt(Byte.SIZE));
     }
 
+    /** Fails every read of the sector at {@code offset}, until a write replaces the whole sector. */
+    public void makeSectorUnreadable(String path, long offset) {
+        Objects.requireNonNull(files.get(path), path).makeSectorUnreadable(offset);
+    }
+
     /** Flips one bit of a random non-empty file under {@code pathPrefix}, and returns false if there is none. */
     public boolean flipRandomBit(String pathPrefix) {
         List<FileContent> candidates = files.subMap(pathPrefix, pathPrefix + Character.MAX_VALUE).values().stream()
@@ -329,6 +334,10 @@ public final class SimulatedDisk implements Disk {
         @Override
         public int read(long offset, ByteBuffer target) throws IOException {
             checkOpen();
+            if (!content.isReadable(offset, target.remaining())) {
+                consumeTime(ACCESS_NANOS);
+                throw new IOException("Input/output error");
+            }
             int readBytes = content.read(offset, target);
             consumeTime(ACCESS_NANOS + readBytes * NANOS_PER_BYTE);
             return readBytes;

@@ -21,9 +21,7 @@ public record ChecksummedFile(Disk disk, String directory, String name) {
             return ByteBuffer.allocate(0);
         }
         try (DiskFile file = disk.openFile(getPath())) {
-            ByteBuffer bytes = ByteBuffer.allocate(Math.toIntExact(file.getSizeBytes()));
-            file.read(0, bytes);
-            return bytes.flip();
+            return DamagedFiles.readBytes(file, 0, Math.toIntExact(file.getSizeBytes()));
         }
     }
 

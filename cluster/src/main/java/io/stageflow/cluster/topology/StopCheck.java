@@ -1,6 +1,7 @@
 package io.stageflow.cluster.topology;
 
 import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.log.repair.PairVerifier;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.Copyset;
 import io.stageflow.cluster.membership.Membership;
@@ -11,34 +12,49 @@ import io.stageflow.cluster.rpc.Rpc;
 import io.stageflow.cluster.rpc.RpcMethod;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether the cluster can do without a node and its disk. Owned by the event loop. */
 public final class StopCheck {
+    /** Ends each obstacle that goes away if the caller keeps asking. */
+    public static final String VERIFYING_DESCRIPTION = "is reading its copies of the node's bodies";
+
     private static final RpcMethod<StorageRequest, StorageReport> VERIFY_STORAGE =
             new RpcMethod<>(9, "VerifyStorage", StorageRequest.parser(), StorageReport.parser());
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
+    /** Includes the time for which a partner waits for its reading to end. */
+    private static final Duration VERIFICATION_TIMEOUT = Duration.ofSeconds(5);
+
+    private record Verification(long verificationId, long requestNanos) {}
+
     private final NodeEnvironment environment;
     private final Rpc rpc;
     private final Membership membership;
+
+    /** By the node whose disk is to be given up. */
+    private final Map<Integer, Verification> verifications = new HashMap<>();
 
     /** {@code storageVerifier} checks this node's files and then describes its condition. */
     public StopCheck(
             NodeEnvironment environment,
             Rpc rpc,
             Membership membership,
-            Supplier<CompletableFuture<StorageReport>> storageVerifier) {
+            Function<StorageRequest, CompletableFuture<StorageReport>> storageVerifier) {
         this.environment = environment;
         this.rpc = rpc;
         this.membership = membership;
-        rpc.registerHandler(VERIFY_STORAGE, (_, _) -> storageVerifier.get().thenApply(Packet::of));
+        rpc.registerHandler(
+                VERIFY_STORAGE,
+                (_, request) -> storageVerifier.apply(request.message()).thenApply(Packet::of));
     }
 
     /**
@@ -47,18 +63,49 @@ public final class StopCheck {
      */
     public CompletableFuture<List<String>> listObstacles(int nodeId) {
         return CompletableFuture.completedFuture(nodeId)
-                .thenComposeAsync(this::collectObstacles, environment.getEventLoop());
+                .thenComposeAsync(
+                        _ -> collectObstacles(nodeId, StorageRequest.getDefaultInstance(), TIMEOUT),
+                        environment.getEventLoop());
     }
 
-    private CompletableFuture<List<String>> collectObstacles(int nodeId) {
+    /**
+     * Like {@link #listObstacles}, but the partners must also have read their copies of the node's bodies. Repeated
+     * calls continue that reading, and the call after a safe result starts a new one. Thread-safe.
+     */
+    public CompletableFuture<List<String>> listDiskObstacles(int nodeId) {
+        return listObstacles(nodeId)
+                .thenCompose(obstacles ->
+                        obstacles.isEmpty() ? verifyCopies(nodeId) : CompletableFuture.completedFuture(obstacles));
+    }
+
+    private CompletableFuture<List<String>> verifyCopies(int nodeId) {
+        long nowNanos = environment.getEventLoop().getNanoTime();
+        verifications
+                .values()
+                .removeIf(earlier -> nowNanos - earlier.requestNanos() > PairVerifier.IDLE_TIMEOUT.toNanos());
+        Verification running = verifications.get(nodeId);
+        long verificationId = running == null ? environment.getRandom().nextLong() : running.verificationId();
+        verifications.put(nodeId, new Verification(verificationId, nowNanos));
+        StorageRequest request = StorageRequest.newBuilder()
+                .setDiscardedNodeId(nodeId)
+                .setVerificationId(verificationId)
+                .build();
+        return collectObstacles(nodeId, request, VERIFICATION_TIMEOUT).thenApply(obstacles -> {
+            if (obstacles.isEmpty()) {
+                verifications.remove(nodeId);
+            }
+            return obstacles;
+        });
+    }
+
+    private CompletableFuture<List<String>> collectObstacles(int nodeId, StorageRequest request, Duration timeout) {
         ClusterMap map = membership.getMap();
         Set<Integer> nodeIds = new TreeSet<>(map.listPartners(nodeId));
         // These know of a newer map that gives the node other partners.
         nodeIds.add(nodeId);
         nodeIds.addAll(map.getGroupCopyset(ClusterMap.MAP_GROUP_ID).nodeIds());
         nodeIds.removeIf(map::isLost);
-        return rpc.callAll(
-                        List.copyOf(nodeIds), VERIFY_STORAGE, StorageRequest.getDefaultInstance(), TIMEOUT, _ -> false)
+        return rpc.callAll(List.copyOf(nodeIds), VERIFY_STORAGE, request, timeout, _ -> false)
                 .thenApply(reports -> evaluateReports(map, nodeId, reports));
     }
 
@@ -95,6 +142,11 @@ public final class StopCheck {
                 }
             }
         }
+        new TreeMap<>(reports).forEach((memberId, report) -> {
+            if (report.getIsVerifying()) {
+                obstacles.add("nodeId=" + memberId + " " + VERIFYING_DESCRIPTION);
+            }
+        });
         return obstacles;
     }
 

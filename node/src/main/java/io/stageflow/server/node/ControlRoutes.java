@@ -70,6 +70,14 @@ public final class ControlRoutes {
                                 .checkStop(getNodeParameter(exchange, services.operations())
                                         .nodeId())
                                 .join()));
+        server.addRoute(
+                "GET",
+                "/nodes/check-restart",
+                exchange -> AdminServer.Response.createJson(
+                        200,
+                        clusterNode
+                                .checkRestart(getNodeIdParameter(exchange, services.operations()))
+                                .join()));
         server.addRoute("GET", "/nodes/copyset-count", exchange -> {
             int nodeId = getNodeParameter(exchange, services.operations()).nodeId();
             ClusterMap map = clusterNode.getMembership().getMap();

@@ -1,5 +1,6 @@
 package io.stageflow.server.cli;
 
+import io.stageflow.cluster.topology.StopCheck;
 import io.stageflow.mail.application.MailApplication;
 import io.stageflow.server.admin.NodeOperations;
 import io.stageflow.server.config.UserError;
@@ -57,9 +58,16 @@ final class NodeCommand implements Callable<Integer> {
         return 0;
     }
 
-    @Command(name = "check-stop", description = "Tell whether stopping a node now is safe. Exits with 1 if it is not.")
-    int checkStop(@Mixin AdminOptions admin, @Mixin NodeOption node) throws IOException, InterruptedException {
-        String[] reasons = admin.sendRequest("GET", "/nodes/check-stop", Map.of("id", node.nodeId), String[].class);
+    @Command(
+            name = "check-stop",
+            description = "Tell whether the cluster can do without a node and its disk now. Exits with 1 if it cannot.")
+    int checkStop(
+            @Mixin AdminOptions admin,
+            @Mixin NodeOption node,
+            @Option(names = "--keep-disk", description = "For a restart: the partners do not read their copies.")
+                    boolean keepsDisk)
+            throws IOException, InterruptedException {
+        String[] reasons = awaitStopCheck(admin, keepsDisk ? "/nodes/check-restart" : "/nodes/check-stop", node.nodeId);
         boolean isSafe = reasons.length == 0;
         admin.printResult(
                 Map.of("safe", isSafe, "reasons", reasons),
@@ -146,6 +154,22 @@ final class NodeCommand implements Callable<Integer> {
                                 result.nodeId(),
                                 result.error() == null ? "reloaded " + result.value() : result.error())));
         return Stream.of(results).allMatch(result -> result.error() == null) ? 0 : 1;
+    }
+
+    /** Returns the obstacles, once they are not only partners that are still reading. */
+    private static String[] awaitStopCheck(AdminOptions admin, String path, int nodeId)
+            throws IOException, InterruptedException {
+        Instant start = Instant.now();
+        while (true) {
+            String[] reasons = admin.sendRequest("GET", path, Map.of("id", nodeId), String[].class);
+            if (reasons.length == 0
+                    || !Stream.of(reasons).allMatch(reason -> reason.endsWith(StopCheck.VERIFYING_DESCRIPTION))) {
+                return reasons;
+            }
+            System.err.printf(
+                    "%d s: %s%n", Duration.between(start, Instant.now()).toSeconds(), String.join("; ", reasons));
+            Thread.sleep(POLL_INTERVAL);
+        }
     }
 
     private static void changeNode(AdminOptions admin, NodeOption node, String action, String outcome)

@@ -58,9 +58,9 @@ final class DataLossGuard {
             List<Integer> partnerIds = client.node.getMembership().getMap().listPartners(machine.getNodeId());
             Futures.handleResult(
                     client.environment,
-                    client.node.checkStop(machine.getNodeId()),
+                    client.node.checkRestart(machine.getNodeId()),
                     obstacles -> cluster.simulation.schedule(Duration.ZERO, () -> {
-                        // The check reads no bodies, so it cannot see latent damage.
+                        // This form of the check reads no bodies, so it cannot see latent damage.
                         // A retired partner may still run, but is about to be declared lost.
                         if (obstacles.isEmpty()
                                 && partnerIds.stream()

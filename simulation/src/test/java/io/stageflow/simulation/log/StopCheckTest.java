@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.cluster.io.DiskFile;
 import io.stageflow.cluster.membership.Membership;
+import io.stageflow.cluster.topology.StopCheck;
+import io.stageflow.simulation.SimulatedDisk;
 import io.stageflow.simulation.SimulatedMachine;
 import io.stageflow.simulation.log.ReferenceStage.Element;
 import java.io.IOException;
@@ -63,6 +65,37 @@ class StopCheckTest {
         assertDiskOfNode2Replaceable(cluster, elements);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void diskIsGivenUpOnlyAfterThePartnersHaveReadTheirCopies(boolean failsReads) {
+        LogCluster cluster = new LogCluster(1, 3);
+        List<Element> elements = storeBodiesOnNodes1And2(cluster);
+        SimulatedDisk disk = cluster.machines.getMachine(1).getDisk();
+        // The second round must not rely on the reads of the first.
+        for (int round = 0; round < 2; round++) {
+            for (int index = 0; index < 20; index++) {
+                long offset = disk.getFileSizeBytes(SEGMENT_PATH) * (900 + 40 * round + index) / 1000;
+                if (failsReads) {
+                    disk.makeSectorUnreadable(SEGMENT_PATH, offset);
+                } else {
+                    disk.flipBit(SEGMENT_PATH, offset);
+                }
+            }
+            cluster.waitUntil(() -> listDiskObstacles(cluster, 2).isEmpty());
+        }
+        cluster.machines.getMachine(2).wipeStorage();
+        cluster.assertReadable(elements);
+    }
+
+    @Test
+    void verificationContinuesAcrossRequests() {
+        LogCluster cluster = new LogCluster(1, 3);
+        storeBodiesOnNodes1And2(cluster);
+        cluster.machines.getMachine(1).getDisk().setSlowdown(100);
+        assertThat(listDiskObstacles(cluster, 2)).containsExactly("nodeId=1 " + StopCheck.VERIFYING_DESCRIPTION);
+        cluster.waitUntil(() -> listDiskObstacles(cluster, 2).isEmpty());
+    }
+
     @Test
     void refusesToStopTheSourceOfAMove() {
         LogCluster cluster = new LogCluster(1, 4);
@@ -99,6 +132,10 @@ class StopCheckTest {
     }
 
     private static List<String> listObstacles(LogCluster cluster, int nodeId) {
+        return cluster.runCall(node -> node.checkRestart(nodeId));
+    }
+
+    private static List<String> listDiskObstacles(LogCluster cluster, int nodeId) {
         return cluster.runCall(node -> node.checkStop(nodeId));
     }
 }

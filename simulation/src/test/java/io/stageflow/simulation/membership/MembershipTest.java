@@ -48,7 +48,7 @@ class MembershipTest {
                     environment,
                     rpc,
                     membership,
-                    () -> CompletableFuture.completedFuture(StorageReport.newBuilder()
+                    _ -> CompletableFuture.completedFuture(StorageReport.newBuilder()
                             .setMapEpoch(membership.getMap().epoch())
                             .addAllIntactCopysetIds(membership.getMap().copysets().stream()
                                     .map(Copyset::copysetId)

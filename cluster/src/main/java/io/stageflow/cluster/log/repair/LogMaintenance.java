@@ -49,6 +49,7 @@ public final class LogMaintenance {
     private final LogContext context;
     private final ReplicaSelector selector;
     private final LogCompactor compactor;
+    private final PairVerifier pairVerifier;
     final RepairProgress progress;
     private final Map<Integer, CopysetRepair> repairs = new TreeMap<>();
     private final Set<ByteString> corruptLocations = new HashSet<>();
@@ -65,14 +66,17 @@ public final class LogMaintenance {
         Metrics metrics = context.environment().getMetrics();
         metrics.registerCounter("log_repaired_bytes", "Record bytes that catch-up and repair copied to this node", () ->
                 (double) repairedBytes);
-        metrics.registerCounter("log_corrupt_batches", "Checksum failures found by reads and scrubbing", () ->
-                (double) corruptBatchCount);
+        metrics.registerCounter(
+                "log_corrupt_batches", "Checksum failures and read errors found by reads and scrubbing", () ->
+                        (double) corruptBatchCount);
         metrics.registerGauge("log_unrepaired_copysets", "Copysets in which this node may lack bodies", () -> (double)
                 repairs.values().stream().filter(repair -> !repair.isIntact()).count());
-        compactor = new LogCompactor(
-                context,
-                batch -> copyBatch(batch, (location, _) -> context.store().readRawRecord(location)),
-                this::requestRepair);
+        compactor = new LogCompactor(context, this::rewriteBatch, this::requestRepair);
+        pairVerifier = new PairVerifier(context, this::rewriteBatch);
+    }
+
+    public PairVerifier getPairVerifier() {
+        return pairVerifier;
     }
 
     public void start() {
@@ -190,6 +194,11 @@ public final class LogMaintenance {
                 .thenRun(() -> repairedBytes += Releases.computeLiveBytes(batch));
     }
 
+    /** Stores a local batch again. A record without an intact copy keeps its bytes. */
+    private CompletableFuture<Void> rewriteBatch(BatchHeader batch) {
+        return copyBatch(batch, (location, _) -> context.store().readRawRecord(location));
+    }
+
     private void updateCopysets(ClusterMap map) {
         repairs.values().removeIf(CopysetRepair::stopIfReplaced);
         for (Copyset copyset : map.listCopysets(context.getNodeId())) {
@@ -282,20 +291,22 @@ public final class LogMaintenance {
         long startNanos = context.getNanoTime();
         Futures.handleResult(
                 context.environment(),
-                context.store().verifyBatches(startKey, SCRUB_STEP_BATCH_COUNT),
-                batches -> {
-                    boolean isAtEnd = batches.size() < SCRUB_STEP_BATCH_COUNT;
-                    byte[] nextKey = isAtEnd
-                            ? RecordLocation.createPairKey(0, 0)
-                            : RecordLocation.getLast(batches.getLast().getHeader())
-                                    .addToSequence(1)
-                                    .toIndexKey();
+                context.store()
+                        .verifyBatches(
+                                startKey, RecordLocation.createPairKey(Integer.MAX_VALUE, 0), SCRUB_STEP_BATCH_COUNT),
+                page -> {
+                    byte[] nextKey = page.nextKey().orElseGet(() -> RecordLocation.createPairKey(0, 0));
                     long pauseNanos = Math.clamp(
                             SCRUB_PAUSE_FACTOR * (context.getNanoTime() - startNanos),
                             MIN_SCRUB_PAUSE.toNanos(),
                             FIRST_SCRUB_DELAY.toNanos());
-                    context.schedule(isAtEnd ? FIRST_SCRUB_DELAY.toNanos() : pauseNanos, () -> scrubFrom(nextKey));
+                    context.schedule(
+                            page.nextKey().isEmpty() ? FIRST_SCRUB_DELAY.toNanos() : pauseNanos,
+                            () -> scrubFrom(nextKey));
                 },
-                _ -> context.schedule(FIRST_SCRUB_DELAY.toNanos(), () -> scrubFrom(startKey)));
+                failure -> {
+                    LOGGER.warn("Scrubbing cannot read the log index: {}", failure.toString());
+                    context.schedule(FIRST_SCRUB_DELAY.toNanos(), () -> scrubFrom(startKey));
+                });
     }
 }

@@ -33,6 +33,7 @@ import io.stageflow.cluster.log.reclaim.ReleaseSender;
 import io.stageflow.cluster.log.repair.CopySweeper;
 import io.stageflow.cluster.log.repair.LogInventory;
 import io.stageflow.cluster.log.repair.LogMaintenance;
+import io.stageflow.cluster.log.repair.PairVerifier;
 import io.stageflow.cluster.log.repair.StreamScanner;
 import io.stageflow.cluster.log.store.LogContext;
 import io.stageflow.cluster.log.store.LogIndex;
@@ -170,6 +171,11 @@ public final class ReplicatedLog implements MessageLog {
     /** Completes when {@link #isIntact} reflects every segment that was deleted or truncated before this call. */
     public CompletableFuture<?> verifySegmentSizes() {
         return context.store().verifySegmentSizes(Priority.CATCH_UP);
+    }
+
+    /** See {@link PairVerifier#verifyPairs}. */
+    public CompletableFuture<Boolean> verifyPairs(int partnerNodeId, long verificationId) {
+        return maintenance.getPairVerifier().verifyPairs(partnerNodeId, verificationId);
     }
 
     /** Whether this node has no slot, and has deleted every file that held a body. */

@@ -56,6 +56,9 @@ public final class LogStore {
     private static final Duration SPACE_CHECK_INTERVAL = Duration.ofMillis(250);
     private static final int FAILURE_CHECK_COUNT = 8;
 
+    /** {@code nextKey} is empty at the end of the range. */
+    public record VerifiedPage(List<BatchHeader> corruptBatches, Optional<byte[]> nextKey) {}
+
     private record PendingEntry(
             SegmentFiles.Entry entry, int sizeBytes, long arrivalNanos, CompletableFuture<Void> durable) {}
 
@@ -285,12 +288,9 @@ public final class LogStore {
                 () -> reader.readRecords(List.of(location), /* isRaw= */ true).getFirst());
     }
 
-    /**
-     * Verifies and returns the first {@code maxCount} batches from {@code startKey}; corrupt ones go to the corruption
-     * listener.
-     */
-    public CompletableFuture<List<IndexedBatch>> verifyBatches(byte[] startKey, int maxCount) {
-        return readExecutor.submit(Priority.REPAIR, () -> reader.verifyBatches(startKey, maxCount));
+    /** Verifies the first {@code maxCount} batches of a key range. Corrupt ones also go to the corruption listener. */
+    public CompletableFuture<VerifiedPage> verifyBatches(byte[] startKey, byte[] endKey, int maxCount) {
+        return readExecutor.submit(Priority.REPAIR, () -> reader.verifyBatches(startKey, endKey, maxCount));
     }
 
     private CompletableFuture<Void> appendEntry(SegmentFiles.Entry entry) {

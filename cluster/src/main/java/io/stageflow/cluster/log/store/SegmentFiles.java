@@ -1,5 +1,6 @@
 package io.stageflow.cluster.log.store;
 
+import io.stageflow.cluster.io.DamagedFiles;
 import io.stageflow.cluster.io.Disk;
 import io.stageflow.cluster.io.DiskFile;
 import io.stageflow.cluster.log.RecordCodec;
@@ -99,8 +100,7 @@ final class SegmentFiles {
     private static void rewriteTail(DiskFile file) throws IOException {
         long sizeBytes = file.getSizeBytes();
         int tailSizeBytes = (int) Math.min(sizeBytes, MAX_UNSYNCED_BYTES);
-        long offset = sizeBytes - tailSizeBytes;
-        file.write(offset, ByteBuffer.wrap(readBytes(file, offset, tailSizeBytes)));
+        DamagedFiles.rewriteRange(file, sizeBytes - tailSizeBytes, tailSizeBytes);
         file.sync();
     }
 
@@ -178,7 +178,7 @@ final class SegmentFiles {
      * Whether the bytes of {@code batch} exist. Reads them if their segment is known to be damaged, and otherwise one
      * batch per segment, which finds a file with other content.
      */
-    boolean isBatchStored(IndexedBatch batch) throws IOException {
+    boolean isBatchStored(IndexedBatch batch) {
         if (isWithinSegment(batch) && sampledSegmentIds.add(batch.getPosition() >>> 32) && !isBatchIntact(batch)) {
             reportCorruptBatch(batch);
         }
@@ -256,13 +256,11 @@ final class SegmentFiles {
     }
 
     /**
-     * Reads {@code sizeBytes} at {@code position}; bytes beyond the end of the file are zero, which no checksum
-     * accepts.
+     * Reads {@code sizeBytes} at {@code position}; no checksum accepts those that are unreadable or beyond the end of
+     * the file.
      */
     static byte[] readBytes(DiskFile file, long position, int sizeBytes) throws IOException {
-        byte[] bytes = new byte[sizeBytes];
-        file.read(position & 0xFFFFFFFFL, ByteBuffer.wrap(bytes));
-        return bytes;
+        return DamagedFiles.readBytes(file, position & 0xFFFFFFFFL, sizeBytes).array();
     }
 
     /** Stops at a torn or corrupt entry. Catch-up and repair restore whatever follows it. */
@@ -302,10 +300,12 @@ final class SegmentFiles {
         return position;
     }
 
-    /** Opens the file anew, to notice a deleted one. */
-    boolean isBatchIntact(IndexedBatch batch) throws IOException {
+    /** Opens the file anew, to notice a deleted one. A batch whose file cannot be opened is not intact. */
+    boolean isBatchIntact(IndexedBatch batch) {
         try (DiskFile file = openSegment(batch.getPosition())) {
             return isBatchIntact(file, batch.getPosition(), batch.getHeader());
+        } catch (IOException _) {
+            return false;
         }
     }
 

@@ -48,18 +48,26 @@ final class SegmentReader {
         }
     }
 
-    /** Verifies and returns the first {@code maxCount} batches from {@code startKey}. */
-    List<IndexedBatch> verifyBatches(byte[] startKey, int maxCount) throws IOException {
+    /** See {@link LogStore#verifyBatches}. */
+    LogStore.VerifiedPage verifyBatches(byte[] startKey, byte[] endKey, int maxCount) {
         deletionLock.readLock().lock();
         try {
-            List<IndexedBatch> batches =
-                    index.listBatches(startKey, RecordLocation.createPairKey(Integer.MAX_VALUE, 0), maxCount);
+            List<IndexedBatch> batches = index.listBatches(startKey, endKey, maxCount);
+            List<BatchHeader> corruptBatches = new ArrayList<>();
             for (IndexedBatch batch : batches) {
                 if (!segments.isBatchIntact(batch)) {
                     reportCorruptBatch(batch);
+                    corruptBatches.add(batch.getHeader());
                 }
             }
-            return batches;
+            return new LogStore.VerifiedPage(
+                    corruptBatches,
+                    batches.size() < maxCount
+                            ? Optional.empty()
+                            : Optional.of(
+                                    RecordLocation.getLast(batches.getLast().getHeader())
+                                            .addToSequence(1)
+                                            .toIndexKey()));
         } finally {
             deletionLock.readLock().unlock();
         }
@@ -113,7 +121,7 @@ final class SegmentReader {
     }
 
     /** See {@link LogStore#findStoredBatches}. */
-    List<Optional<IndexedBatch>> findStoredBatches(List<BatchHeader> headers) throws IOException {
+    List<Optional<IndexedBatch>> findStoredBatches(List<BatchHeader> headers) {
         deletionLock.readLock().lock();
         try {
             List<Optional<IndexedBatch>> batches = new ArrayList<>();

@@ -1,5 +1,6 @@
 package io.stageflow.cluster.raft.wal;
 
+import io.stageflow.cluster.io.DamagedFiles;
 import io.stageflow.cluster.io.Disk;
 import io.stageflow.cluster.io.DiskFile;
 import io.stageflow.cluster.raft.RaftGroups;
@@ -259,9 +260,7 @@ final class WalSegments {
     }
 
     private static ByteBuffer readBytes(DiskFile file, int offset, int sizeBytes) throws IOException {
-        ByteBuffer buffer = ByteBuffer.allocate(sizeBytes);
-        file.read(offset, buffer);
-        return buffer.flip();
+        return DamagedFiles.readBytes(file, offset, sizeBytes);
     }
 
     private List<Integer> listSegmentIds() throws IOException {

@@ -1,0 +1,69 @@
+package io.stageflow.simulation.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stageflow.simulation.SimulatedDisk;
+import io.stageflow.simulation.SimulatedMachine;
+import io.stageflow.simulation.log.ReferenceStage.Element;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Node 1 has a sector that fails every read. Nodes 1 and 2 hold the only copies. */
+class ReadErrorTest {
+    private static final String SEGMENT_PATH = "log/00000001.segment";
+    private static final int BODY_COUNT = 60;
+
+    private final LogCluster cluster = new LogCluster(1, 3);
+    private final SimulatedMachine<?> machine = cluster.machines.getMachine(1);
+    private final SimulatedDisk disk = machine.getDisk();
+
+    @Test
+    void scrubbingRepairsABadSectorAndContinues() {
+        List<Element> elements = storeBodies();
+        disk.makeSectorUnreadable(SEGMENT_PATH, disk.getFileSizeBytes(SEGMENT_PATH) / 4);
+        disk.flipBit(SEGMENT_PATH, disk.getFileSizeBytes(SEGMENT_PATH) * 3 / 4);
+        cluster.simulation.advanceTime(Duration.ofSeconds(30));
+        assertThat(cluster.machines.sumMetric("log_corrupt_batches")).isPositive();
+        assertReadableWithoutNode2(elements);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"log/", "raft/", ""})
+    void nodeStartsWithABadSectorInEachFile(String pathPrefix) {
+        List<Element> elements = storeBodies();
+        machine.kill();
+        disk.listPaths().stream()
+                .filter(path -> path.startsWith(pathPrefix))
+                .forEach(path -> disk.makeSectorUnreadable(path, disk.getFileSizeBytes(path) / 2));
+        machine.replaceKeyValueStore(null);
+        machine.start();
+        cluster.awaitReady();
+        assertReadableWithoutNode2(elements);
+    }
+
+    @Test
+    void compactionDeletesASegmentWithAnUnreadableEntryHeader() {
+        List<Element> elements = storeBodies();
+        disk.makeSectorUnreadable(SEGMENT_PATH, 0);
+        cluster.releaseElements("a", elements.subList(5, BODY_COUNT));
+        cluster.waitUntil(() -> !disk.listPaths().contains(SEGMENT_PATH));
+        assertReadableWithoutNode2(elements.subList(0, 5));
+    }
+
+    private List<Element> storeBodies() {
+        cluster.machines.getMachine(0).kill();
+        cluster.sendRequests(1, List.of("a"), BODY_COUNT, 20_000);
+        cluster.machines.getMachine(0).start();
+        cluster.awaitReady();
+        cluster.simulation.advanceTime(Duration.ofSeconds(10));
+        return cluster.awaitElements("a", BODY_COUNT);
+    }
+
+    private void assertReadableWithoutNode2(List<Element> elements) {
+        cluster.machines.getMachine(2).cutPower();
+        cluster.assertReadable(elements);
+    }
+}
