@@ -16,6 +16,7 @@ import io.stageflow.server.http.HttpFrontEnd;
 import io.stageflow.server.http.HttpListener;
 import io.stageflow.server.node.Application;
 import io.stageflow.server.node.NodeSettings;
+import java.io.IOException;
 import java.util.List;
 
 /** Scores each transfer, reviews the large ones, debits the payer and credits the payee. */
@@ -76,13 +77,20 @@ public final class Ledger implements Application<Ledger.Transfer> {
         var deposits = services.runtime().getSource("deposits", CREDIT);
         var accounts = services.runtime().getKeyedClient("credit");
         new HttpFrontEnd<>(services.runtime().getSource())
-                .addResultRoute("/transfers", request -> TRANSFER.decode(request.body()), Transfer::payer)
+                .addResultRoute("/transfers", Ledger::parseTransfer, Transfer::payer)
                 .addSourceRoute("/deposits", deposits, request -> CREDIT.decode(request.body()), Credit::account)
                 .addQueryRoute(
                         "/balance",
                         request -> accounts.runQuery(request.requireParameter("account"), BALANCE, "")
                                 .thenApply(AMOUNT::encode))
                 .start(services.eventLoopGroup(), listener);
+    }
+
+    /** The front end checks only the request's own key. */
+    private static Transfer parseTransfer(HttpFrontEnd.Request request) throws IOException {
+        Transfer transfer = TRANSFER.decode(request.body());
+        Graph.checkKey(transfer.payee());
+        return transfer;
     }
 
     /** Stands for a fraud model: round amounts are risky. */

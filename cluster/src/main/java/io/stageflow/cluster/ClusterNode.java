@@ -114,7 +114,7 @@ public final class ClusterNode<I> implements GraphRuntime<I> {
         replay =
                 new PartitionReplay(environment, membership, groups, log.getInventory(), executor::processStoredRecord);
         lostItemFinder = new LostItemFinder(environment, rpc, groups, log, outputs);
-        failedItemClient = new FailedItemClient(environment, groups);
+        failedItemClient = new FailedItemClient(environment, membership, groups);
         versionActivator = new VersionActivator(environment, rpc, membership, groups, stateMachine);
         sharedState = new SharedState(environment.getEventLoop(), membership);
         storeMonitor = new StoreMonitor(environment);

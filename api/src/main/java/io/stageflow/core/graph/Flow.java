@@ -68,8 +68,7 @@ public sealed class Flow<T> permits GraphBuilder.SourceFlow, KeyedFlow {
     public Flow<T> keyBy(Function<? super T, String> function) {
         return addTransform(
                 getCodec(),
-                (item, next) ->
-                        next.accept(new Item(Graph.checkKeyLength(function.apply(getValue(item))), item.value())));
+                (item, next) -> next.accept(new Item(Graph.checkKey(function.apply(getValue(item))), item.value())));
     }
 
     /** Returns the items of both flows, with this flow's codec. */

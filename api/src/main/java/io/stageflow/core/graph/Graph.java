@@ -97,6 +97,21 @@ public final class Graph<I> {
         return new Builder<>(source, List.of(source), codec);
     }
 
+    /** Returns {@code key}, or throws if it fails {@link #checkKeyLength} or {@link #checkUnicode}. */
+    public static String checkKey(String key) {
+        return checkUnicode(checkKeyLength(key));
+    }
+
+    /** Returns {@code text}, or throws if it has an unpaired surrogate, which UTF-8 would store as {@code ?}. */
+    public static String checkUnicode(String text) {
+        for (int index = 0; index < text.length(); index += Character.charCount(text.codePointAt(index))) {
+            if (Character.getType(text.codePointAt(index)) == Character.SURROGATE) {
+                throw new IllegalArgumentException("a key or name has an unpaired surrogate at index=" + index);
+            }
+        }
+        return text;
+    }
+
     /** Returns {@code key}, or throws if it is longer than {@link #MAX_KEY_LENGTH}. */
     public static String checkKeyLength(String key) {
         if (key.length() > MAX_KEY_LENGTH) {

@@ -38,6 +38,6 @@ public interface KeyedState extends KeyedView, KeyValueTransaction {
     void releaseBody(BodyReference body);
 
     default <T> void putValue(String name, Codec<T> codec, T value) {
-        put(name.getBytes(UTF_8), codec.encode(value));
+        put(Graph.checkUnicode(name).getBytes(UTF_8), codec.encode(value));
     }
 }

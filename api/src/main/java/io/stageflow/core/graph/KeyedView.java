@@ -17,7 +17,7 @@ public interface KeyedView extends KeyValueReader {
 
     /** Returns the value that {@link KeyedState#putValue} stored under {@code name}. */
     default <T> Optional<T> findValue(String name, Codec<T> codec) {
-        byte[] bytes = get(name.getBytes(UTF_8));
+        byte[] bytes = get(Graph.checkUnicode(name).getBytes(UTF_8));
         try {
             return bytes == null ? Optional.empty() : Optional.of(codec.decode(bytes));
         } catch (IOException failure) {

@@ -9,9 +9,12 @@ import org.jspecify.annotations.Nullable;
  * @param idempotencyKey of the requests with the same source, key and idempotency key within
  *     {@link #IDEMPOTENCY_PERIOD}, only the first is applied
  * @param contentHash tells a repetition from another request that reuses the idempotency key
+ * @param formerContentHash the hash that the previous release computes for this request. It also identifies a
+ *     repetition, and is stored instead of {@code contentHash} until all nodes have format version 2
  * @param awaitsResult whether the outcome waits for {@link KeyedState#setResult}
  */
-public record TrackingOptions(@Nullable String idempotencyKey, long contentHash, boolean awaitsResult) {
+public record TrackingOptions(
+        @Nullable String idempotencyKey, long contentHash, long formerContentHash, boolean awaitsResult) {
     public static final Duration IDEMPOTENCY_PERIOD = Duration.ofDays(1);
     public static final int MAX_IDEMPOTENCY_KEY_LENGTH = 255;
 
@@ -21,5 +24,12 @@ public record TrackingOptions(@Nullable String idempotencyKey, long contentHash,
             throw new IllegalArgumentException("an idempotency key needs 1 to %d characters: length=%d"
                     .formatted(MAX_IDEMPOTENCY_KEY_LENGTH, idempotencyKey.length()));
         }
+        if (idempotencyKey != null) {
+            Graph.checkUnicode(idempotencyKey);
+        }
+    }
+
+    public TrackingOptions(@Nullable String idempotencyKey, long contentHash, boolean awaitsResult) {
+        this(idempotencyKey, contentHash, contentHash, awaitsResult);
     }
 }

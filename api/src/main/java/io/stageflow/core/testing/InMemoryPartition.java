@@ -145,6 +145,7 @@ public final class InMemoryPartition<T> implements KeyedClient {
     }
 
     private CompletableFuture<byte[]> callStage(String key, Function<State, byte[]> call) {
+        Graph.checkKey(key);
         synchronized (runtime) {
             failedCallCount += isAvailable ? 0 : 1;
             return isAvailable
@@ -168,7 +169,7 @@ public final class InMemoryPartition<T> implements KeyedClient {
 
         @Override
         public void emitEncodedItem(String itemKey, byte[] item) {
-            emittedItems.add(new EmittedItem(itemKey, item));
+            emittedItems.add(new EmittedItem(Graph.checkKey(itemKey), item));
             runtime.queueEmittedItem(vertex.name(), itemKey, item, resultConsumer);
         }
 

@@ -220,6 +220,7 @@ public final class DeliveryForwarder {
                                 partitionId,
                                 PartitionOperation.newBuilder()
                                         .setDeliveries(merged)
+                                        .setFormatVersion(membership.getMap().formatVersion())
                                         .build()
                                         .toByteArray(),
                                 timeout)

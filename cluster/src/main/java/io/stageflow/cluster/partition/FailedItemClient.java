@@ -9,6 +9,7 @@ import io.stageflow.cluster.keyed.proto.PartitionOperation;
 import io.stageflow.cluster.log.MessageId;
 import io.stageflow.cluster.log.StreamId;
 import io.stageflow.cluster.membership.ClusterMap;
+import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.raft.RaftGroups;
 import io.stageflow.core.graph.Codec;
 import io.stageflow.core.scheduler.EventLoop;
@@ -32,9 +33,11 @@ public final class FailedItemClient {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
     private final EventLoop eventLoop;
+    private final Membership membership;
     private final RaftGroups groups;
 
-    public FailedItemClient(NodeEnvironment environment, RaftGroups groups) {
+    public FailedItemClient(NodeEnvironment environment, Membership membership, RaftGroups groups) {
+        this.membership = membership;
         this.eventLoop = environment.getEventLoop();
         this.groups = groups;
         environment
@@ -69,6 +72,7 @@ public final class FailedItemClient {
     }
 
     private CompletableFuture<Page> replicateOperation(int partitionId, PartitionOperation.Builder operation) {
+        operation.setFormatVersion(membership.getMap().formatVersion());
         return sendRequest(() -> groups.replicate(partitionId, operation.build().toByteArray(), TIMEOUT));
     }
 

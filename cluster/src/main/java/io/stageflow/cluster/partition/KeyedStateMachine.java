@@ -19,7 +19,6 @@ import io.stageflow.cluster.keyed.proto.KeyList;
 import io.stageflow.cluster.keyed.proto.KeyedCommand;
 import io.stageflow.cluster.keyed.proto.KeyedQuery;
 import io.stageflow.cluster.keyed.proto.MemberDescription;
-import io.stageflow.cluster.keyed.proto.MergedBatches;
 import io.stageflow.cluster.keyed.proto.PartitionOperation;
 import io.stageflow.cluster.keyed.proto.ReplayEnd;
 import io.stageflow.cluster.keyed.proto.Restore;
@@ -166,8 +165,8 @@ public final class KeyedStateMachine implements GroupStateMachine {
                 SplitParent.applyStep(state, range, operation.getSplitStep()).toByteArray();
             case SPLIT_CHUNK -> applyChunk(range, state, operation.getSplitChunk());
             case UNFINISHED_RECORD -> releaseIfUnapplied(range, state, operation.getUnfinishedRecord());
-            case DELIVERIES -> applyBatches(range, state, operation.getDeliveries());
-            case COMMAND -> applyCommand(range, state, operation.getCommand());
+            case DELIVERIES -> applyBatches(range, state, operation);
+            case COMMAND -> applyCommand(range, state, operation);
             case COMPLETED_RELEASES -> removeReleases(state, operation.getCompletedReleases());
             case REPLAY_END -> endReplay(state, operation.getReplayEnd());
             case INITIAL_VERSION -> {
@@ -181,7 +180,7 @@ public final class KeyedStateMachine implements GroupStateMachine {
             case RETRIED_ITEMS ->
                 range.isEmpty()
                         ? NO_RESULT
-                        : applier.retryItems(openTransaction(groupId, state), operation.getRetriedItems())
+                        : applier.retryItems(openTransaction(groupId, state, operation), operation.getRetriedItems())
                                 .toByteArray();
             case OUTBOX_PROGRESS -> {
                 OutboxTable.applyProgress(state, operation.getOutboxProgress());
@@ -290,6 +289,13 @@ public final class KeyedStateMachine implements GroupStateMachine {
         return new StageTransaction(groupId, state, versions.requireApplicableVersion(groupId, state));
     }
 
+    /** Opens the transaction of an operation that calls stages. */
+    private StageTransaction openTransaction(int groupId, GroupTransaction state, PartitionOperation operation) {
+        StageTransaction transaction = openTransaction(groupId, state);
+        transaction.formatVersion = operation.getFormatVersion();
+        return transaction;
+    }
+
     /** Returns the id of the replay in progress, or 0. */
     static long getReplayId(KeyValueReader state) {
         return readNumber(state, PartitionLayout.REPLAY_ID_KEY);
@@ -315,11 +321,11 @@ public final class KeyedStateMachine implements GroupStateMachine {
         return NO_RESULT;
     }
 
-    private byte[] applyBatches(KeyRange range, GroupTransaction state, MergedBatches merged) {
+    private byte[] applyBatches(KeyRange range, GroupTransaction state, PartitionOperation operation) {
         long replayId = getReplayId(state);
-        StageTransaction transaction = openTransaction(range.partitionId(), state);
+        StageTransaction transaction = openTransaction(range.partitionId(), state, operation);
         BatchOutcomes.Builder outcomes = BatchOutcomes.newBuilder();
-        for (ByteString encodedBatch : merged.getBatchesList()) {
+        for (ByteString encodedBatch : operation.getDeliveries().getBatchesList()) {
             DeliveryBatch batch = Codec.decodeTrusted(DeliveryBatch::parseFrom, encodedBatch.toByteArray());
             outcomes.addOutcomes(
                     batch.getReplayId() == replayId
@@ -392,7 +398,8 @@ public final class KeyedStateMachine implements GroupStateMachine {
         return NO_RESULT;
     }
 
-    private byte[] applyCommand(KeyRange range, GroupTransaction state, KeyedCommand command) {
+    private byte[] applyCommand(KeyRange range, GroupTransaction state, PartitionOperation operation) {
+        KeyedCommand command = operation.getCommand();
         StreamKey stream = command.getStream();
         byte[] lowestPendingKey = createStreamKey(stream, PartitionLayout.LOWEST_PENDING_COMMAND);
         long lowestPendingId = readNumber(state, lowestPendingKey);
@@ -415,7 +422,7 @@ public final class KeyedStateMachine implements GroupStateMachine {
             PartitionLayout.deleteCommandResults(state, stream, lowestPendingId, command.getLowestPendingId());
             writeNumber(state, lowestPendingKey, command.getLowestPendingId());
         }
-        byte[] result = applier.applyCommand(openTransaction(range.partitionId(), state), command)
+        byte[] result = applier.applyCommand(openTransaction(range.partitionId(), state, operation), command)
                 .toByteArray();
         state.put(resultKey, result);
         return result;

@@ -115,6 +115,7 @@ public final class PartitionClient implements KeyedClient, KeyDirectory {
                             partitionId,
                             PartitionOperation.newBuilder()
                                     .setCommand(keyedCommand)
+                                    .setFormatVersion(membership.getMap().formatVersion())
                                     .build()
                                     .toByteArray(),
                             TIMEOUT)
@@ -141,7 +142,7 @@ public final class PartitionClient implements KeyedClient, KeyDirectory {
 
     @Override
     public CompletableFuture<Void> awaitChange(String key, byte[] query, byte[] knownResult) {
-        Graph.checkKeyLength(key);
+        Graph.checkKey(key);
         ChangeWatch watch = ChangeWatch.newBuilder()
                 .setQuery(createQuery(key, query))
                 .setKnownResult(ByteString.copyFrom(knownResult))
@@ -211,7 +212,7 @@ public final class PartitionClient implements KeyedClient, KeyDirectory {
 
     /** Calls {@code request} with the partition of {@code key}. Its result is a {@link CommandResult}. */
     private CompletableFuture<byte[]> sendToOwner(String key, IntFunction<CompletableFuture<byte[]>> request) {
-        Graph.checkKeyLength(key);
+        Graph.checkKey(key);
         return repeatWhileMisrouted(() -> request.apply(membership.getMap().findPartitionId(key))
                 .thenApply(result -> Codec.decodeTrusted(CommandResult::parseFrom, result)));
     }

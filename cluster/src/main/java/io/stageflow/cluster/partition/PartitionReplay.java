@@ -336,7 +336,13 @@ public final class PartitionReplay {
         }
 
         private CompletableFuture<byte[]> replicateOperation(PartitionOperation.Builder operation) {
-            return groups.replicate(partitionId, operation.build().toByteArray(), REQUEST_TIMEOUT);
+            return groups.replicate(
+                    partitionId,
+                    operation
+                            .setFormatVersion(membership.getMap().formatVersion())
+                            .build()
+                            .toByteArray(),
+                    REQUEST_TIMEOUT);
         }
     }
 }

@@ -1,5 +1,7 @@
 package io.stageflow.cluster.partition;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
 import io.stageflow.cluster.graph.proto.GraphItem;
 import io.stageflow.cluster.keyed.proto.GraphVersion;
@@ -7,6 +9,7 @@ import io.stageflow.cluster.keyed.proto.Release;
 import io.stageflow.cluster.keyed.proto.StageVersion;
 import io.stageflow.cluster.keyed.proto.StoredOutput;
 import io.stageflow.cluster.keyed.proto.StoredOutputs;
+import io.stageflow.cluster.membership.FormatVersions;
 import io.stageflow.cluster.raft.GroupTransaction;
 import io.stageflow.core.graph.BodyReference;
 import io.stageflow.core.graph.Codec;
@@ -15,6 +18,7 @@ import io.stageflow.core.graph.KeyedState;
 import io.stageflow.core.graph.OverlayTransaction;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +32,9 @@ final class StageTransaction {
     final GraphVersion version;
     final StageInvoker invoker;
     final GroupTransaction partition;
+
+    /** See {@code PartitionOperation.format_version}. */
+    int formatVersion;
 
     /** The items that the operation has added to the outbox so far. */
     int forwardedCount;
@@ -128,10 +135,25 @@ final class StageTransaction {
         }
 
         @Override
+        public <T> Optional<T> findValue(String name, Codec<T> codec) {
+            return super.findValue(applyFormerEncoding(name), codec);
+        }
+
+        @Override
+        public <T> void putValue(String name, Codec<T> codec, T value) {
+            KeyedState.super.putValue(applyFormerEncoding(name), codec, value);
+        }
+
+        /** Below format version 2, all replicas must take an unpaired surrogate for {@code ?} (I14). */
+        private String applyFormerEncoding(String text) {
+            return formatVersion >= FormatVersions.FORMAT_2 ? text : new String(text.getBytes(UTF_8), UTF_8);
+        }
+
+        @Override
         public void emitEncodedItem(String key, byte[] item) {
             emittedItems.add(GraphItem.newBuilder()
                     .setPosition(ItemApplier.createOutputPosition(stageName))
-                    .setKey(key)
+                    .setKey(Graph.checkUnicode(applyFormerEncoding(key)))
                     .setValue(ByteString.copyFrom(item))
                     .build());
         }

@@ -268,7 +268,7 @@ public final class DurableSource {
                             input,
                             StoredRequest.newBuilder().setTracking(tracking),
                             () -> applied.complete(null))
-                    .thenCompose(requestId -> outcomes.awaitOutcome(requestId, key, tracking, applied));
+                    .thenCompose(requestId -> outcomes.awaitOutcome(requestId, key, options, tracking, applied));
         }
 
         private CompletableFuture<String> commitRequest(
@@ -311,7 +311,7 @@ public final class DurableSource {
         private static void checkLimits(List<String> keys, byte[] encodedInput) {
             int totalKeySizeBytes = 0;
             for (String key : keys) {
-                Graph.checkKeyLength(key);
+                Graph.checkKey(key);
                 totalKeySizeBytes += CodedOutputStream.computeStringSize(1, key);
             }
             if (keys.isEmpty() || Math.max(totalKeySizeBytes, encodedInput.length) > Graph.MAX_ITEM_SIZE_BYTES) {

@@ -4,6 +4,7 @@ import io.stageflow.cluster.graph.proto.RequestTracking;
 import io.stageflow.cluster.graph.proto.StoredOutcome;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.keyed.proto.KeyedQuery;
+import io.stageflow.cluster.membership.FormatVersions;
 import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.raft.RaftGroups;
 import io.stageflow.control.ControlSettings;
@@ -42,7 +43,10 @@ public final class OutcomeReader {
                         idempotencyKey == null
                                 ? tokenPrefix + tokenCount.incrementAndGet()
                                 : sourceName.length() + ":" + sourceName + idempotencyKey)
-                .setContentHash(options.contentHash())
+                .setContentHash(
+                        membership.getMap().formatVersion() >= FormatVersions.FORMAT_2
+                                ? options.contentHash()
+                                : options.formerContentHash())
                 .setEpochMillis(eventLoop.getEpochMillis())
                 .setRetentionMillis(
                         (idempotencyKey == null ? RESULT_RETENTION : TrackingOptions.IDEMPOTENCY_PERIOD).toMillis())
@@ -52,8 +56,12 @@ public final class OutcomeReader {
 
     /** Returns the outcome of a stored request, and never fails. {@code applied} completes on the event loop. */
     CompletableFuture<RequestOutcome> awaitOutcome(
-            String requestId, String key, RequestTracking tracking, CompletableFuture<Void> applied) {
-        Wait wait = new Wait(requestId, key, tracking);
+            String requestId,
+            String key,
+            TrackingOptions options,
+            RequestTracking tracking,
+            CompletableFuture<Void> applied) {
+        Wait wait = new Wait(requestId, key, options, tracking);
         eventLoop.execute(() -> {
             wait.future.thenRun(
                     eventLoop.schedule(TIMEOUT.toNanos(), () -> wait.future.complete(wait.outcome))::cancel);
@@ -68,11 +76,13 @@ public final class OutcomeReader {
         RequestOutcome outcome;
 
         private final String key;
+        private final TrackingOptions options;
         private final RequestTracking tracking;
         private int pollCount;
 
-        Wait(String requestId, String key, RequestTracking tracking) {
+        Wait(String requestId, String key, TrackingOptions options, RequestTracking tracking) {
             this.key = key;
+            this.options = options;
             this.tracking = tracking;
             this.outcome = new RequestOutcome(requestId, null, false);
         }
@@ -90,7 +100,8 @@ public final class OutcomeReader {
                     .whenComplete((response, _) -> {
                         StoredOutcome stored = Codec.decodeTrusted(StoredOutcome::parseFrom, response);
                         if (!stored.getRequestId().isEmpty()) {
-                            boolean isConflict = stored.getContentHash() != tracking.getContentHash();
+                            boolean isConflict = stored.getContentHash() != options.contentHash()
+                                    && stored.getContentHash() != options.formerContentHash();
                             outcome = new RequestOutcome(
                                     stored.getRequestId(),
                                     stored.hasResult() && !isConflict

@@ -1,5 +1,8 @@
 package io.stageflow.server.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFutureListener;
@@ -10,6 +13,7 @@ import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
@@ -18,6 +22,7 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.stageflow.server.http.HttpFrontEnd.Response;
 import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Queue;
@@ -28,7 +33,13 @@ import org.slf4j.LoggerFactory;
 
 /** Answers the requests of one connection in their order. Owned by the channel's event loop. */
 final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
+    /** The head of a request with the header {@code Expect}, whose body has not been read. */
+    record Expectation(HttpMessage head) {}
+
     private record PendingResponse(CompletableFuture<Response> future, boolean keepsAlive) {}
+
+    private static final Response CONTINUE = new Response(100, new byte[0]);
+    private static final Response UNAUTHORIZED = Response.createObject(401, "error", "the token is missing or wrong");
 
     private static final int MAX_PENDING_RESPONSE_COUNT = 256;
 
@@ -67,6 +78,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof Response response) {
             addResponse(context, CompletableFuture.completedFuture(response), false);
+        } else if (event instanceof Expectation(HttpMessage head) && !isClosing) {
+            Response response = answerExpectation(head);
+            addResponse(context, CompletableFuture.completedFuture(response), response.equals(CONTINUE));
         } else if (event instanceof IdleStateEvent) {
             context.close();
         }
@@ -80,15 +94,37 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
         addResponse(context, CompletableFuture.failedFuture(cause), false);
     }
 
+    private Response answerExpectation(HttpMessage head) {
+        if (!isAuthorized(head)) {
+            return UNAUTHORIZED;
+        }
+        return HttpUtil.is100ContinueExpected(head)
+                ? CONTINUE
+                : Response.createObject(417, "error", "the only supported value of Expect is 100-continue");
+    }
+
+    private boolean isAuthorized(HttpMessage head) {
+        return listener.isAuthorized(head.headers().get(HttpHeaderNames.AUTHORIZATION, ""));
+    }
+
+    /** {@link QueryStringDecoder} replaces every malformed sequence by U+FFFD, which would merge different keys. */
+    private static void checkEncoding(String uri) throws IOException {
+        try {
+            UTF_8.newDecoder().decode(ISO_8859_1.encode(QueryStringDecoder.decodeComponent(uri, ISO_8859_1)));
+        } catch (CharacterCodingException failure) {
+            throw new IOException("the request target is not valid UTF-8", failure);
+        }
+    }
+
     private CompletableFuture<Response> runRoute(FullHttpRequest request) {
         try {
             if (request.decoderResult().isFailure()) {
                 throw new IOException("the request is not valid HTTP");
             }
-            if (!listener.isAuthorized(request.headers().get(HttpHeaderNames.AUTHORIZATION, ""))) {
-                return CompletableFuture.completedFuture(
-                        Response.createObject(401, "error", "the token is missing or wrong"));
+            if (!isAuthorized(request)) {
+                return CompletableFuture.completedFuture(UNAUTHORIZED);
             }
+            checkEncoding(request.uri());
             QueryStringDecoder target = new QueryStringDecoder(request.uri());
             String name = request.method() + " " + target.path();
             HttpFrontEnd.SessionRoute route = routes.get(name);
@@ -162,6 +198,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
                 HttpVersion.HTTP_1_1,
                 HttpResponseStatus.valueOf(response.statusCode()),
                 Unpooled.wrappedBuffer(response.json()));
+        if (response.equals(CONTINUE)) {
+            return message;
+        }
         message.headers().set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON);
         if (response.statusCode() == 429 || response.statusCode() == 503) {
             message.headers().setInt(HttpHeaderNames.RETRY_AFTER, 1);

@@ -3,11 +3,14 @@ package io.stageflow.server.http;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoopGroup;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.IdleStateHandler;
@@ -28,6 +31,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import javax.net.ssl.SSLEngine;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An HTTP/1.1 front end for any graph, with JSON responses. Each connection is one ordering key, and may pipeline.
@@ -104,7 +108,7 @@ public final class HttpFrontEnd<I> {
     /** Adds such a route for another source of the graph. */
     public <T> HttpFrontEnd<I> addSourceRoute(
             String path, Source<T> target, Route<T> parser, Function<T, String> keyFunction) {
-        routes.put("POST " + path, new SourceRoute<>(target, parser, keyFunction, false));
+        routes.put("POST " + path, new SourceRoute<>(path, target, parser, keyFunction, false));
         return this;
     }
 
@@ -118,7 +122,7 @@ public final class HttpFrontEnd<I> {
 
     public <T> HttpFrontEnd<I> addResultRoute(
             String path, Source<T> target, Route<T> parser, Function<T, String> keyFunction) {
-        routes.put("POST " + path, new SourceRoute<>(target, parser, keyFunction, true));
+        routes.put("POST " + path, new SourceRoute<>(path, target, parser, keyFunction, true));
         return this;
     }
 
@@ -200,7 +204,18 @@ public final class HttpFrontEnd<I> {
                         new HttpRequestDecoder(),
                         new HttpResponseEncoder(),
                         new HttpObjectAggregator(MAX_BODY_SIZE_BYTES) {
-                            // The default response would overtake those of earlier pipelined requests.
+                            // The default responses would overtake those of earlier pipelined requests.
+                            @Override
+                            protected @Nullable Object newContinueResponse(
+                                    HttpMessage message, int maxContentLength, ChannelPipeline pipeline) {
+                                if (message.headers().contains(HttpHeaderNames.EXPECT)
+                                        && message.protocolVersion().equals(HttpVersion.HTTP_1_1)
+                                        && !isContentLengthInvalid(message, maxContentLength)) {
+                                    ctx().fireUserEventTriggered(new HttpConnection.Expectation(message));
+                                }
+                                return null;
+                            }
+
                             @Override
                             protected void handleOversizedMessage(ChannelHandlerContext context, HttpMessage message) {
                                 context.fireUserEventTriggered(Response.createObject(

@@ -1,7 +1,5 @@
 package io.stageflow.server.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.stageflow.core.graph.Admission;
 import io.stageflow.core.graph.OverloadReason;
 import io.stageflow.core.graph.RequestOutcome;
@@ -14,15 +12,17 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import java.util.zip.CRC32C;
 
 /** A route that commits each request to {@code source}. */
 record SourceRoute<I>(
-        Source<I> source, HttpFrontEnd.Route<I> parser, Function<I, String> keyFunction, boolean awaitsResult)
+        String path,
+        Source<I> source,
+        HttpFrontEnd.Route<I> parser,
+        Function<I, String> keyFunction,
+        boolean awaitsResult)
         implements HttpFrontEnd.SessionRoute {
     static final String IDEMPOTENCY_HEADER = "Idempotency-Key";
 
@@ -49,7 +49,8 @@ record SourceRoute<I>(
         String idempotencyKey = request.findHeader(IDEMPOTENCY_HEADER)
                 .map(value -> value.replaceFirst("^\"(.*)\"$", "$1"))
                 .orElse(null);
-        I input = parser.handleRequest(request);
+        RequestContent content = new RequestContent(path, request);
+        I input = content.parseRequest(parser);
         String key = keyFunction.apply(input);
         OverloadReason reason = source.checkKey(key);
         if (reason != null) {
@@ -63,16 +64,12 @@ record SourceRoute<I>(
                 : upload.commitTracked(
                                 key,
                                 input,
-                                new TrackingOptions(idempotencyKey, computeContentHash(request), awaitsResult))
+                                new TrackingOptions(
+                                        idempotencyKey,
+                                        content.computeHash(),
+                                        content.computeFormerHash(),
+                                        awaitsResult))
                         .thenApply(SourceRoute::createResponse);
-    }
-
-    /** Partitions store the hash for a day, so the function is part of the stored format. */
-    private static long computeContentHash(Request request) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(new TreeMap<>(request.parameters()).toString().getBytes(UTF_8));
-        checksum.update(request.body());
-        return checksum.getValue();
     }
 
     private static Response createResponse(RequestOutcome outcome) {
