@@ -15,6 +15,7 @@ import io.stageflow.mail.proto.Envelope;
 import io.stageflow.mail.proto.FlagSet;
 import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.mail.proto.MailboxReply;
+import io.stageflow.mail.proto.QuotaReservations.Reservation;
 import io.stageflow.mail.proto.StoredMessage;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -22,16 +23,13 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.LongStream;
 
 /**
  * APPEND: streams the message to the message log, and adds it to the folder once it is durable on two machines (I4).
  */
 final class AppendCommand {
-    private static final Duration RETRY_DELAY = Duration.ofMillis(100);
     private static final Duration UPLOAD_STALL_TIMEOUT = Duration.ofMinutes(2);
 
     private static final int MAX_ADMISSION_ATTEMPT_COUNT = 5;
@@ -60,6 +58,7 @@ final class AppendCommand {
         FolderCommands.checkQuota(client, account, () -> sizeBytes);
         Source<Envelope> source = context.runtime().getSource(MailGraph.APPEND_STAGE, MailGraph.ENVELOPE);
         Upload<Envelope> upload = awaitAdmission(source, account.mailbox(), sizeBytes);
+        long appendId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
         int folderId;
         MailboxReply target;
         try {
@@ -73,12 +72,16 @@ final class AppendCommand {
             reader.readNextLine();
             reader.expectEnd();
             folderId = client.findFolderId(folderName, MailboxReply.Status.NO_SUCH_TARGET);
-            target = prepareFolder(client, folderId, flags);
+            target = prepareFolder(
+                    client,
+                    folderId,
+                    flags,
+                    account.quotaBytes(),
+                    Reservation.newBuilder().setAppendId(appendId).setSizeBytes(sizeBytes));
         } catch (IOException | RuntimeException failure) {
             upload.abort();
             throw failure;
         }
-        long appendId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
         MailboxCommand.Builder command = MessageUploads.createCommand(folderId, folderName, target);
         command.getAppendBuilder()
                 .setFlags(flags)
@@ -96,40 +99,39 @@ final class AppendCommand {
                 + ", queued as " + queueId;
     }
 
-    /** Defines the keywords, so that the folder cannot reject the message, and returns the folder's state. */
-    private static MailboxReply prepareFolder(MailboxClient client, int folderId, FlagSet flags) {
+    /**
+     * Defines the keywords and reserves the size, so that the folder need not reject the message. Returns the folder's
+     * state.
+     */
+    private static MailboxReply prepareFolder(
+            MailboxClient client, int folderId, FlagSet flags, long quotaBytes, Reservation.Builder reservation) {
+        MailboxCommand.Builder command =
+                MailboxCommand.newBuilder().setFolderId(folderId).setAddFlags(flags);
+        if (quotaBytes > 0) {
+            command.setQuotaBytes(quotaBytes).setReservation(reservation);
+        }
         try {
-            return flags.getKeywordsCount() == 0
-                    ? client.readState(folderId)
-                    : client.executeCommand(
-                            MailboxCommand.newBuilder().setFolderId(folderId).setAddFlags(flags));
+            return flags.getKeywordsCount() > 0 || command.hasReservation()
+                    ? client.executeCommand(command)
+                    : client.readState(folderId);
         } catch (MailboxException rejection) {
-            throw rejection.getStatus() == MailboxReply.Status.NO_SUCH_FOLDER
-                            || rejection.getStatus() == MailboxReply.Status.FOLDER_RENAMED
-                    ? new MailboxException(MailboxReply.Status.NO_SUCH_TARGET)
-                    : rejection;
+            throw rejection.describeAsTarget();
         }
     }
 
-    /** Retries during a leader change. The message is in the folder, so a failure ends the connection without a NO. */
+    /** The message has reached the mailbox, so a failure ends the connection without a NO. */
     private static String awaitResponseCode(MailboxClient client, int folderId, long firstUid, long appendId)
             throws IOException {
-        long deadlineNanos = System.nanoTime() + MessageUploads.TIMEOUT.toNanos();
-        while (true) {
-            try {
-                return findResponseCode(client, folderId, firstUid, appendId);
-            } catch (MailboxException rejection) {
-                if (rejection.getStatus() == MailboxReply.Status.FOLDER_RENAMED) {
-                    // The client would apply the code to the name, which may belong to another folder now.
-                    return "";
-                }
-                throw new IOException("The folder was deleted, possibly before the message arrived", rejection);
-            } catch (CompletionException failure) {
-                if (System.nanoTime() - deadlineNanos > 0) {
-                    throw new IOException("[UNAVAILABLE] The message is stored, but its UID cannot be read", failure);
-                }
-                LockSupport.parkNanos(RETRY_DELAY.toNanos());
+        try {
+            return MailboxRetries.retryWhileUnavailable(
+                    () -> findResponseCode(client, folderId, firstUid, appendId),
+                    "The message is stored, but its UID cannot be read");
+        } catch (MailboxException rejection) {
+            if (rejection.getStatus() == MailboxReply.Status.FOLDER_RENAMED) {
+                // The client would apply the code to the name, which may belong to another folder now.
+                return "";
             }
+            throw new IOException("The folder was deleted, possibly before the message arrived", rejection);
         }
     }
 

@@ -52,6 +52,7 @@ final class FetchCommand {
     private final Set<String> itemNames = new LinkedHashSet<>();
     private final List<BodySection> sections = new ArrayList<>();
     private final ArrayDeque<MessageContent> window = new ArrayDeque<>();
+    private final List<StoredMessage> sentUnseenMessages = new ArrayList<>();
     private long recordsBytes;
     private long structureBytes;
     private boolean readsBodies;
@@ -100,8 +101,7 @@ final class FetchCommand {
             }
         }
         while (batches.hasNext()) {
-            List<Long> batch = batches.next();
-            writtenCount += writeBatch(batch, readBatch(batch));
+            writtenCount += writeBatch(readBatch(batches.next()));
         }
         if (lostCount > 0) {
             throw ImapException.createNo(
@@ -141,7 +141,7 @@ final class FetchCommand {
     private OptionalInt fetchBatchIfCurrent(List<Long> batch) throws IOException {
         try {
             MailboxReply reply = readBatch(batch);
-            return folder.isCurrent(reply) ? OptionalInt.of(writeBatch(batch, reply)) : OptionalInt.empty();
+            return folder.isCurrent(reply) ? OptionalInt.of(writeBatch(reply)) : OptionalInt.empty();
         } catch (MailboxException rejection) {
             throw SelectedFolder.createSelectionFailure(rejection);
         }
@@ -153,14 +153,47 @@ final class FetchCommand {
         return folder.readMessages(batch, readsExcerpts);
     }
 
-    /** Returns the number of messages that still existed. */
-    private int writeBatch(List<Long> batch, MailboxReply reply) throws IOException {
+    /** Returns the number of messages that still existed. A message gets the Seen flag only after it was sent. */
+    private int writeBatch(MailboxReply reply) throws IOException {
         if (setsSeen && !reply.getMessagesList().stream().allMatch(SystemFlag.SEEN::isSetOn)) {
-            reply = folder.changeFlags(
-                    folder.createCommand(batch).setAddFlags(FlagSet.newBuilder().setFlagMask(SystemFlag.SEEN.mask)));
             itemNames.add("FLAGS");
         }
+        int writtenCount;
+        try {
+            writtenCount = writeMessages(reply);
+        } catch (RuntimeException failure) {
+            window.clear();
+            storeSeenFlags(reply.getState());
+            throw failure;
+        }
+        storeSeenFlags(reply.getState());
+        return writtenCount;
+    }
 
+    private void storeSeenFlags(FolderState state) throws IOException {
+        if (sentUnseenMessages.isEmpty()) {
+            return;
+        }
+        connection.flushOutput();
+        try {
+            folder.changeFlags(folder.createCommand(sentUnseenMessages.stream()
+                            .map(StoredMessage::getUid)
+                            .toList())
+                    .setAddFlags(FlagSet.newBuilder().setFlagMask(SystemFlag.SEEN.mask)));
+        } catch (CompletionException failure) {
+            // The responses have announced the flag. If it was stored after all, a later command reports that.
+            folder.writeFlags(
+                    MailboxReply.newBuilder()
+                            .setState(state)
+                            .addAllMessages(sentUnseenMessages)
+                            .build(),
+                    /* includesUid= */ true);
+            throw failure;
+        }
+        sentUnseenMessages.clear();
+    }
+
+    private int writeMessages(MailboxReply reply) throws IOException {
         int writtenCount = 0;
         long windowBytes = 0;
         for (StoredMessage message : reply.getMessagesList()) {
@@ -238,10 +271,17 @@ final class FetchCommand {
     }
 
     private void writeResponse(FolderState state, MessageContent content, Response response) throws IOException {
+        StoredMessage message = content.message;
+        boolean becomesSeen = setsSeen && !SystemFlag.SEEN.isSetOn(message);
+        if (becomesSeen) {
+            message = message.toBuilder()
+                    .setFlagMask(message.getFlagMask() | SystemFlag.SEEN.mask)
+                    .build();
+        }
         String separator = "* " + folder.view.findNumber(content.message.getUid()) + " FETCH (";
         for (String name : itemNames) {
             connection.writeText(separator + name + " ");
-            writeItem(name, state, content.message, response);
+            writeItem(name, state, message, response);
             separator = " ";
         }
         try {
@@ -259,6 +299,9 @@ final class FetchCommand {
             throw new IOException("The body became unavailable", failure);
         }
         connection.writeLine(")");
+        if (becomesSeen) {
+            sentUnseenMessages.add(content.message);
+        }
     }
 
     private void writeItem(String name, FolderState state, StoredMessage message, Response response)

@@ -357,7 +357,10 @@ final class ImapSession implements Runnable {
                 "[LIMIT] The limits are %d folders, %d characters per name and %d keywords per folder"
                         .formatted(Folders.MAX_FOLDER_COUNT, Folders.MAX_NAME_LENGTH, Keywords.MAX_COUNT);
             case UID_VALIDITY_CHANGED -> "The UIDVALIDITY has changed; select the folder again";
-            case OK, UNSUPPORTED, PREVIOUS_MESSAGE_MISSING, DELETION_IN_PROGRESS, UNRECOGNIZED ->
+            case OVER_QUOTA -> "[OVERQUOTA] The mailbox would exceed its quota";
+            case MESSAGE_EXPUNGED -> "[EXPUNGEISSUED] Another session expunged some of the messages";
+            case COPY_ABORTED -> "[UNAVAILABLE] The COPY stalled and was undone; try again";
+            case OK, NO_SUCH_COPY, UNSUPPORTED, PREVIOUS_MESSAGE_MISSING, DELETION_IN_PROGRESS, UNRECOGNIZED ->
                 "[SERVERBUG] The mailbox answered with status=" + status;
         };
     }

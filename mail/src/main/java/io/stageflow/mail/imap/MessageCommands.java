@@ -6,7 +6,6 @@ import io.stageflow.mail.mailbox.MailboxClient;
 import io.stageflow.mail.proto.FlagSet;
 import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.mail.proto.MailboxReply;
-import io.stageflow.mail.proto.StoredMessage;
 import java.io.IOException;
 import java.util.List;
 
@@ -20,14 +19,13 @@ record MessageCommands(
         switch (name) {
             case "STORE" -> storeFlags(uids, reader);
             case "COPY" -> {
-                return transferMessages(uids, reader, false);
+                CopyCommand command = readTarget(reader);
+                command.copyMessages(uids, account, /* requiresAllMessages= */ !usesUids);
+                return command.formatResponseCode();
             }
             case "MOVE" -> {
                 folder.requireWritable();
-                String responseCode = transferMessages(uids, reader, true);
-                if (!responseCode.isEmpty()) {
-                    connection.writeLine("* OK [" + responseCode + "] Moved");
-                }
+                moveMessages(uids, readTarget(reader));
             }
             case "EXPUNGE" -> {
                 reader.expectEnd();
@@ -70,47 +68,20 @@ record MessageCommands(
         }
     }
 
-    private String transferMessages(SequenceSet uids, CommandReader reader, boolean isMove) throws IOException {
+    private CopyCommand readTarget(CommandReader reader) throws IOException {
         String targetName = reader.readFolderName();
         reader.expectEnd();
-        MailboxClient client = folder.client;
-        int targetId = client.findFolderId(targetName, MailboxReply.Status.NO_SUCH_TARGET);
-        if (!isMove) {
-            FolderCommands.checkQuota(
-                    client,
-                    account,
-                    () -> MailboxClient.splitBatches(uids)
-                            .flatMap(batch -> client.readMessages(folder.folderId, batch).getMessagesList().stream())
-                            .mapToLong(StoredMessage::getSizeBytes)
-                            .sum());
-        }
-        SequenceSet sourceUids = new SequenceSet();
-        SequenceSet newUids = new SequenceSet();
-        long targetValidity = 0;
+        return new CopyCommand(folder, targetName);
+    }
+
+    private void moveMessages(SequenceSet uids, CopyCommand command) throws IOException {
         try {
-            for (var batches = MailboxClient.splitBatches(uids).iterator(); batches.hasNext(); ) {
-                MailboxCommand.Builder command =
-                        folder.createCommand(batches.next()).setRequiredTargetName(targetName);
-                MailboxReply reply = client.executeCommand(
-                        isMove ? command.setMoveToFolderId(targetId) : command.setCopyToFolderId(targetId));
-                reply.getUidsList().forEach(sourceUids::add);
-                reply.getNewUidsList().forEach(newUids::add);
-                targetValidity = reply.getNewUidValidity();
+            command.moveMessages(uids);
+        } finally {
+            String responseCode = command.formatResponseCode();
+            if (!responseCode.isEmpty()) {
+                connection.writeLine("* OK [" + responseCode + "] Moved");
             }
-            if (!isMove && !usesUids && !sourceUids.equals(uids)) {
-                throw ImapException.createNo("[EXPUNGEISSUED] Another session expunged some of the messages");
-            }
-        } catch (RuntimeException failure) {
-            // RFC 3501 6.4.7: a failed COPY leaves no copies. Each message of a MOVE is in exactly one folder.
-            MailboxClient targetClient = new MailboxClient(client.keyedClient(), client.mailbox(), targetValidity);
-            MailboxClient.splitBatches(isMove ? new SequenceSet() : newUids)
-                    .forEach(batch -> targetClient.executeCommand(
-                            folder.createCommand(batch).setFolderId(targetId).setExpungeIfDeleted(false)));
-            throw failure;
         }
-        return newUids.isEmpty()
-                ? ""
-                : "COPYUID " + targetValidity + " " + ImapSyntax.formatSet(sourceUids) + " "
-                        + ImapSyntax.formatSet(newUids);
     }
 }

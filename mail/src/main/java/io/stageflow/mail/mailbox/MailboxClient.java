@@ -12,6 +12,7 @@ import io.stageflow.mail.proto.FolderEntry;
 import io.stageflow.mail.proto.FolderState;
 import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.mail.proto.MailboxReply;
+import io.stageflow.mail.proto.PendingCopy;
 import io.stageflow.mail.proto.SequenceBlock;
 import io.stageflow.mail.proto.StateQuery;
 import io.stageflow.mail.proto.UidRanges;
@@ -68,16 +69,41 @@ public record MailboxClient(KeyedClient keyedClient, String mailbox, long uidVal
                 keyedClient.executeCommand(mailbox, command.build().toByteArray())));
     }
 
-    /** The first query of an unused INBOX or Junk assigns its UIDVALIDITY. */
+    /** The first query of an unused INBOX or Junk assigns its UIDVALIDITY. Any query aborts an abandoned COPY. */
     public MailboxReply runQuery(StateQuery.Builder query) {
-        MailboxReply reply = sendQuery(query);
-        if (!reply.getLacksUidValidity()) {
-            return reply;
+        while (true) {
+            MailboxReply reply = sendQuery(query);
+            Optional<PendingCopy> abandonedCopy = PendingCopies.findAbandonedCopy(
+                    reply.getState(), Instant.now().getEpochSecond());
+            if (abandonedCopy.isPresent()) {
+                abortCopy(query.getFolderId(), abandonedCopy.get().getCopyId(), /* keepsLastCopies= */ true);
+            } else if (reply.getLacksUidValidity()) {
+                // This command changes nothing else.
+                executeCommand(MailboxCommand.newBuilder()
+                        .setFolderId(query.getFolderId())
+                        .setClaimRecentUpToUid(0));
+            } else {
+                return reply;
+            }
         }
-        // This command changes nothing else.
-        executeCommand(
-                MailboxCommand.newBuilder().setFolderId(query.getFolderId()).setClaimRecentUpToUid(0));
-        return runQuery(query);
+    }
+
+    /** Expunges the copies of an unfinished COPY into the folder. Returns false if the folder has no record of it. */
+    public boolean abortCopy(int folderId, long copyId, boolean keepsLastCopies) {
+        MailboxCommand.Builder command = MailboxCommand.newBuilder().setFolderId(folderId);
+        command.getAbortCopyBuilder().setCopyId(copyId).setKeepsLastCopies(keepsLastCopies);
+        try {
+            MailboxReply reply;
+            do {
+                reply = executeCommand(command);
+            } while (reply.getIsIncomplete());
+            return true;
+        } catch (MailboxException rejection) {
+            if (rejection.getStatus() != MailboxReply.Status.NO_SUCH_COPY) {
+                throw rejection;
+            }
+            return false;
+        }
     }
 
     /** Returns all names, which can take megabytes. */

@@ -11,6 +11,13 @@ public final class MailboxException extends RuntimeException {
         this.status = status;
     }
 
+    /** Returns this rejection as a command reports it whose target is the folder. */
+    public MailboxException describeAsTarget() {
+        return status == MailboxReply.Status.NO_SUCH_FOLDER || status == MailboxReply.Status.FOLDER_RENAMED
+                ? new MailboxException(MailboxReply.Status.NO_SUCH_TARGET)
+                : this;
+    }
+
     public MailboxReply.Status getStatus() {
         return status;
     }

@@ -12,7 +12,6 @@ import io.stageflow.core.graph.KeyedView;
 import io.stageflow.mail.mailbox.CatalogStore.NameRange;
 import io.stageflow.mail.proto.Delivery;
 import io.stageflow.mail.proto.FlagSet;
-import io.stageflow.mail.proto.FolderState;
 import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.mail.proto.MailboxReply;
 import io.stageflow.mail.proto.StateQuery;
@@ -91,7 +90,7 @@ public final class MailboxStage implements KeyedStage<Delivery> {
                     }
                 }
                 case FOLDER_NAME -> reply.setCatalog(CatalogStore.readFolder(state, query.getFolderName()));
-                case USAGE -> reply.setState(sumFolders(DeliveryState.createOverlay(state)));
+                case USAGE -> reply.setState(MailboxUsage.sumFolders(state));
                 default -> readFolder(DeliveryState.createOverlay(state), query, reply);
             }
         });
@@ -131,19 +130,6 @@ public final class MailboxStage implements KeyedStage<Delivery> {
         if (state.getStageVersion() == 1) {
             PendingDeliveries.applyDeliveries(state);
         }
-    }
-
-    private static FolderState.Builder sumFolders(KeyedState state) {
-        Deliveries.countDeliveries(state, Folders.INBOX.getFolderId());
-        Deliveries.countDeliveries(state, Folders.JUNK.getFolderId());
-        FolderState.Builder total = FolderState.newBuilder();
-        state.scan(MailboxLayout.FOLDER.createKey(0, 0), MailboxLayout.FOLDER.createKey(-1, 1), (_, value) -> {
-            FolderState folder = Codec.decodeTrusted(FolderState::parseFrom, value);
-            total.setMessageCount(total.getMessageCount() + folder.getMessageCount())
-                    .setSizeBytes(total.getSizeBytes() + folder.getSizeBytes());
-            return true;
-        });
-        return total;
     }
 
     private static void readFolder(KeyedState state, StateQuery query, MailboxReply.Builder reply) {
@@ -202,11 +188,15 @@ public final class MailboxStage implements KeyedStage<Delivery> {
                     }
                 }
             }
+            case ABORT_COPY -> new MessageCopies(state).abortCopy(writer, command.getAbortCopy(), reply);
             case REPLACE_PROGRESS -> ImportRecords.replaceProgress(state, writer.folder, command.getReplaceProgress());
             case CLAIM_RECENT_UP_TO_UID ->
                 writer.folder.setLastClaimedUid(
                         Math.max(writer.folder.getLastClaimedUid(), command.getClaimRecentUpToUid()));
             default -> throw new MailboxException(MailboxReply.Status.UNSUPPORTED);
+        }
+        if (command.hasReservation() && CommandConditions.isInEffect(state)) {
+            MailboxUsage.addReservation(state, command);
         }
         reply.getStateBuilder().clearKeywords().addAllKeywords(writer.folder.getKeywordsList());
         writer.saveFolder();
@@ -214,6 +204,9 @@ public final class MailboxStage implements KeyedStage<Delivery> {
 
     private static void applyUpload(KeyedState state, MailboxCommand.Builder command, BodyReference body) {
         MessageUploads.getMessage(command).setBodyReference(ByteString.copyFrom(body.encoded()));
+        if (command.hasAppend() && CommandConditions.isInEffect(state)) {
+            MailboxUsage.releaseReservation(state, command.build());
+        }
         boolean isReplayed = command.getReplayCount() != state.getReplayCount();
         if (isReplayed) {
             // A replay restores the message, but its folder and the import's previous message may be lost.

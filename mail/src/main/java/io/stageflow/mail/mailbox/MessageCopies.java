@@ -19,6 +19,10 @@ record MessageCopies(KeyedState state) {
         CommandConditions.requireName(
                 state, targetId, command.getRequiredTargetName(), MailboxReply.Status.NO_SUCH_TARGET);
         FolderWriter target = source.openTarget(targetId);
+        boolean isCopyBatch = command.hasCopyBatch() && CommandConditions.isInEffect(state);
+        if (isCopyBatch) {
+            checkCopyBatch(target, messages, command);
+        }
         List<StoredMessage> copies = messages.stream()
                 .map(message -> message.toBuilder()
                         .clearUid()
@@ -32,10 +36,42 @@ record MessageCopies(KeyedState state) {
         reply.setNewUidValidity(target.getUidValidity());
         messages.forEach(message -> reply.addUids(message.getUid()));
         copies.forEach(copy -> reply.addNewUids(target.addMessage(copy)));
+        if (isCopyBatch) {
+            new PendingCopies(target.folder)
+                    .recordBatch(command.getCopyBatch(), reply.getNewUidsList(), command.getEpochSeconds());
+            reply.setIsIncomplete(!command.getCopyBatch().getIsLast());
+        }
         if (targetId != source.folderId) {
             target.saveFolder();
         }
         messages.forEach(isMove ? source::removeMessage : message -> changeCopyCount(message, 1));
+    }
+
+    private void checkCopyBatch(FolderWriter target, List<StoredMessage> messages, MailboxCommand command) {
+        new PendingCopies(target.folder).requireNotAborted(command.getCopyBatch());
+        if (command.getCopyBatch().getRequiresAllMessages() && messages.size() < command.getUidsCount()) {
+            throw new MailboxException(MailboxReply.Status.MESSAGE_EXPUNGED);
+        }
+        MailboxUsage.checkQuota(
+                state,
+                command,
+                messages.stream().mapToLong(StoredMessage::getSizeBytes).sum());
+    }
+
+    void abortCopy(FolderWriter target, MailboxCommand.CopyAbort abort, MailboxReply.Builder reply) {
+        if (!CommandConditions.isInEffect(state)) {
+            throw new MailboxException(MailboxReply.Status.UNSUPPORTED);
+        }
+        List<Long> batch = new PendingCopies(target.folder).takeAbortedBatch(abort.getCopyId(), reply);
+        for (StoredMessage message : target.messageTable.readBatch(batch)) {
+            if (!abort.getKeepsLastCopies() || state.get(createCountKey(message)) != null) {
+                expungeMessage(target, message);
+            }
+        }
+    }
+
+    private static byte[] createCountKey(StoredMessage message) {
+        return MailboxLayout.COPIES.createKey(0, message.getSequence());
     }
 
     void expungeMessage(FolderWriter writer, StoredMessage message) {
@@ -44,7 +80,7 @@ record MessageCopies(KeyedState state) {
     }
 
     private void changeCopyCount(StoredMessage message, int difference) {
-        byte[] entryKey = MailboxLayout.COPIES.createKey(0, message.getSequence());
+        byte[] entryKey = createCountKey(message);
         byte[] value = state.get(entryKey);
         int additionalCount = (value == null ? 0 : ByteBuffer.wrap(value).getInt()) + difference;
         if (additionalCount > 0) {

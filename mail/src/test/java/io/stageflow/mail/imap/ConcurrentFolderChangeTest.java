@@ -66,7 +66,7 @@ class ConcurrentFolderChangeTest {
     void interruptedDeleteBlocksRenameOnlyUntilItsLeaseExpires() throws IOException {
         fixture.requests.interceptBatch(1, _ -> ImapFixture.createUnavailableReply());
         assertThat(client.tryCommand("DELETE Old")).contains("tag NO [UNAVAILABLE]");
-        fixture.executeLater(
+        fixture.executeAtOffset(
                 60,
                 MailboxCommand.newBuilder()
                         .setRenameFolder(MailboxCommand.Rename.newBuilder()

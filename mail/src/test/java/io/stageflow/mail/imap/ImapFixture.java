@@ -144,10 +144,10 @@ final class ImapFixture implements AutoCloseable {
         return CompletableFuture.failedFuture(new UnavailableException("the request timed out"));
     }
 
-    /** Applies {@code command} with a time that is {@code delaySeconds} ahead of the clock. */
-    void executeLater(long delaySeconds, MailboxCommand.Builder command) {
-        command.setEpochSeconds(Instant.now().getEpochSecond() + delaySeconds);
-        runtime.getKeyedClient()
+    /** Applies {@code command} with a time that is {@code offsetSeconds} ahead of the clock, and returns the reply. */
+    byte[] executeAtOffset(long offsetSeconds, MailboxCommand.Builder command) {
+        command.setEpochSeconds(Instant.now().getEpochSecond() + offsetSeconds);
+        return runtime.getKeyedClient()
                 .executeCommand(USER, command.build().toByteArray())
                 .join();
     }

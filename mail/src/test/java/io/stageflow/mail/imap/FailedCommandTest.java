@@ -1,0 +1,161 @@
+package io.stageflow.mail.imap;
+
+import static io.stageflow.mail.mailbox.InterceptingClient.runBefore;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stageflow.core.graph.BodyReclaimedException;
+import io.stageflow.core.graph.UnavailableException;
+import io.stageflow.mail.imap.ImapFixture.Client;
+import io.stageflow.mail.mailbox.Folders;
+import io.stageflow.mail.mailbox.InterceptingClient.Interceptor;
+import io.stageflow.mail.proto.MailboxCommand;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a command that fails leaves behind. */
+class FailedCommandTest {
+    private static final Interceptor LOSE_REPLY =
+            sendRequest -> sendRequest.get().thenCompose(_ -> ImapFixture.createUnavailableReply());
+
+    @AutoClose
+    private ImapFixture fixture;
+
+    private Client client;
+    private Client otherClient;
+
+    @BeforeEach
+    void openFixture(@TempDir Path directory) throws IOException {
+        fixture = new ImapFixture(directory);
+        Stream.of("\na", "\nb", "\nc", "\nd").forEach(fixture::deliverMessage);
+        client = fixture.selectInbox();
+        for (int messageCount = 4; messageCount < 1024; messageCount *= 2) {
+            client.runCommand("COPY 1:* INBOX");
+        }
+        otherClient = fixture.selectInbox();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void copyRemovesABatchWhoseReplyWasLost(int batchIndex) throws IOException {
+        client.runCommand("COPY 1 Junk");
+        fixture.requests.interceptBatch(batchIndex, LOSE_REPLY);
+        assertThat(client.tryCommand("COPY 1:* Junk")).contains("tag NO [UNAVAILABLE]");
+        assertJunkCount(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void copyRemovesItsCopiesOnceThePartitionIsAvailable(int stageVersion) throws IOException {
+        fixture.runtime.getKeyedClient().setStageVersion(stageVersion);
+        fixture.requests.interceptBatch(2, _ -> {
+            fixture.requests.interceptCommand(_ -> true, _ -> ImapFixture.createUnavailableReply());
+            return ImapFixture.createUnavailableReply();
+        });
+        assertThat(client.tryCommand("COPY 1:* Junk")).contains("tag NO [UNAVAILABLE]");
+        assertJunkCount(0);
+    }
+
+    @Test
+    void copyFailsWhenItsLastBatchWasNotApplied() throws IOException {
+        fixture.requests.interceptBatch(3, _ -> ImapFixture.createUnavailableReply());
+        assertThat(client.tryCommand("COPY 1:* Junk")).contains("tag NO [UNAVAILABLE]");
+        assertJunkCount(0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 1024})
+    void copyThatMayHaveSucceededGetsNoRefusal(int messageCount) throws IOException {
+        fixture.requests.interceptBatch((messageCount - 1) / 256, LOSE_REPLY);
+        client.sendLine("tag COPY 1:" + messageCount + " Junk\nnext LOGOUT");
+        assertThat(client.readUntil("* BYE")).doesNotContain("tag ");
+        assertJunkCount(messageCount);
+    }
+
+    @Test
+    void copyOfAnExpungedMessageLeavesNoCopies() throws IOException {
+        otherClient.runCommand("CREATE Other");
+        otherClient.runCommand("MOVE 1024 Other");
+        assertThat(client.tryCommand("COPY 1:* Junk")).contains("tag NO [EXPUNGEISSUED]");
+        assertJunkCount(0);
+    }
+
+    @Test
+    void readerRemovesTheCopiesOfASessionThatStopped() throws IOException {
+        CompletableFuture<Void> resumption = pauseCopyOfAnEarlierMinute();
+        assertJunkCount(0);
+        resumption.complete(null);
+        assertThat(client.readUntil("tag ")).contains("tag NO [UNAVAILABLE]");
+        assertJunkCount(0);
+    }
+
+    @Test
+    void readerKeepsTheLastCopyOfEachMessage() throws IOException {
+        CompletableFuture<Void> resumption = pauseCopyOfAnEarlierMinute();
+        otherClient.runCommand("STORE 1:* +FLAGS.SILENT (\\Deleted)");
+        otherClient.runCommand("EXPUNGE");
+        assertJunkCount(4);
+        assertThat(fixture.runtime.getKeyedClient().listReleases()).isEmpty();
+        resumption.complete(null);
+    }
+
+    @Test
+    void readerKeepsTheCopiesOfARunningCopy() throws IOException {
+        fixture.requests.interceptBatch(2, runBefore(() -> otherClient.runCommand("STATUS Junk (MESSAGES)")));
+        assertThat(client.tryCommand("COPY 1:* Junk")).containsPattern("COPYUID \\d+ 1:1024 1:1024]");
+        assertJunkCount(1024);
+    }
+
+    @Test
+    void moveNamesTheMessagesThatItMoved() throws IOException {
+        fixture.requests.interceptBatch(1, _ -> ImapFixture.createUnavailableReply());
+        assertThat(client.tryCommand("MOVE 1:* Junk"))
+                .containsPattern("\\* OK \\[COPYUID \\d+ 1:256 1:256]")
+                .contains("tag NO [UNAVAILABLE]");
+    }
+
+    @Test
+    void fetchMarksOnlyTheMessagesThatItSent() throws IOException {
+        fixture.runtime.setReadFailure(1, new BodyReclaimedException("no copy exists"));
+        fixture.runtime.setReadFailure(3, new UnavailableException("no copy answers"));
+        assertThat(client.tryCommand("FETCH 1:5 BODY[]")).contains("* 1 FETCH (FLAGS (\\Seen", "tag NO [UNAVAILABLE]");
+        assertThat(otherClient.runCommand("SEARCH SEEN")).endsWith("* SEARCH 1 3\n");
+    }
+
+    @Test
+    void fetchCorrectsAFlagThatItCouldNotStore() throws IOException {
+        fixture.requests.interceptBatch(0, _ -> ImapFixture.createUnavailableReply());
+        assertThat(client.tryCommand("FETCH 1 BODY[]"))
+                .contains("* 1 FETCH (UID 1 FLAGS (\\Recent))\ntag NO [UNAVAILABLE]");
+    }
+
+    private void assertJunkCount(int expectedCount) throws IOException {
+        assertThat(otherClient.runCommand("STATUS Junk (MESSAGES)")).contains("(MESSAGES " + expectedCount + ")");
+    }
+
+    /** Applies the first batch of a COPY with an old time, and holds back its reply until the result completes. */
+    private CompletableFuture<Void> pauseCopyOfAnEarlierMinute() throws IOException {
+        CompletableFuture<Void> pause = new CompletableFuture<>();
+        CompletableFuture<Void> resumption = new CompletableFuture<>();
+        AtomicReference<MailboxCommand> firstBatch = new AtomicReference<>();
+        fixture.requests.interceptCommand(
+                command -> command.getCopyToFolderId() == Folders.JUNK.getFolderId()
+                        && firstBatch.compareAndSet(null, command),
+                _ -> {
+                    byte[] reply = fixture.executeAtOffset(-60, firstBatch.get().toBuilder());
+                    pause.complete(null);
+                    return resumption.thenApply(_ -> reply);
+                });
+        client.sendLine("tag COPY 1:* Junk");
+        pause.join();
+        return resumption;
+    }
+}
