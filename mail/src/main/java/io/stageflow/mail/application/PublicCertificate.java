@@ -10,6 +10,7 @@ import io.stageflow.server.config.Settings;
 import io.stageflow.server.tls.Certificates;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -43,8 +44,9 @@ final class PublicCertificate {
     }
 
     private static LoadedCertificate loadCertificate(Path certificateFile, Path keyFile) throws IOException {
+        X509Certificate[] chain = Certificates.readCertificates(certificateFile);
         return new LoadedCertificate(
-                SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile())
+                SslContextBuilder.forServer(Certificates.readMatchingKey(keyFile, chain[0]), chain)
                         // OPENSSL would add a finalizer to each connection. A replaced context is not released, because
                         // a handshake may be starting with it.
                         .sslProvider(SslProvider.OPENSSL_REFCNT)
@@ -53,6 +55,6 @@ final class PublicCertificate {
                                 OpenSslContextOption.CERTIFICATE_COMPRESSION_ALGORITHMS,
                                 OpenSslCertificateCompressionConfig.newBuilder().build())
                         .build(),
-                Certificates.readCertificates(certificateFile)[0].getNotAfter().toInstant());
+                chain[0].getNotAfter().toInstant());
     }
 }

@@ -1,5 +1,7 @@
 package io.stageflow.server.tls;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.netty.util.NetUtil;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.server.config.PrivateFiles;
@@ -14,8 +16,11 @@ import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.SecureRandom;
+import java.security.Signature;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.ECKey;
+import java.security.interfaces.RSAKey;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
@@ -30,6 +35,7 @@ import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.openssl.PEMKeyPair;
 import org.bouncycastle.openssl.PEMParser;
 import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
@@ -88,12 +94,49 @@ public final class Certificates {
         createCertificate("CN=Stageflow node", hosts, authorityKey, certificateFile, keyFile);
     }
 
-    static PrivateKey readKey(Path file) throws IOException {
-        try (PEMParser parser = new PEMParser(Files.newBufferedReader(file))) {
-            if (parser.readObject() instanceof PrivateKeyInfo key) {
-                return new JcaPEMKeyConverter().getPrivateKey(key);
+    /** Reads the key in {@code file}, and fails unless it is that of {@code certificate}. */
+    public static PrivateKey readMatchingKey(Path file, X509Certificate certificate) throws IOException {
+        PrivateKey key = readKey(file);
+        String mismatch = "file=%s is not the key of the certificate with serial=%x"
+                .formatted(file, certificate.getSerialNumber());
+        try {
+            Signature signature = Signature.getInstance(
+                    switch (key) {
+                        case RSAKey _ -> "SHA256withRSA";
+                        case ECKey _ -> "SHA256withECDSA";
+                        default -> key.getAlgorithm();
+                    });
+            signature.initSign(key);
+            byte[] proof = signature.sign();
+            signature.initVerify(certificate.getPublicKey());
+            if (!signature.verify(proof)) {
+                throw new IOException(mismatch);
             }
-            throw new IOException(file + " does not hold a PKCS #8 private key");
+        } catch (GeneralSecurityException failure) {
+            throw new IOException(mismatch, failure);
+        }
+        return key;
+    }
+
+    /** Whether {@code authority} has signed {@code certificate}. */
+    static boolean isSignedBy(X509Certificate certificate, X509Certificate authority) {
+        try {
+            certificate.verify(authority.getPublicKey());
+            return true;
+        } catch (GeneralSecurityException _) {
+            return false;
+        }
+    }
+
+    static PrivateKey readKey(Path file) throws IOException {
+        try (PEMParser parser = new PEMParser(Files.newBufferedReader(file, ISO_8859_1))) {
+            for (Object object = parser.readObject(); object != null; object = parser.readObject()) {
+                if ((object instanceof PEMKeyPair pair ? pair.getPrivateKeyInfo() : object)
+                        instanceof PrivateKeyInfo key) {
+                    return new JcaPEMKeyConverter().getPrivateKey(key);
+                }
+            }
+            throw new IOException(file + " does not hold an unencrypted private key");
         }
     }
 

@@ -39,7 +39,13 @@ public final class NodeCredentials {
     public NodeCredentials(Path directory) throws IOException {
         authorities = Certificates.readCertificates(directory.resolve(AUTHORITY_FILE));
         chain = Certificates.readCertificates(directory.resolve(CERTIFICATE_FILE));
-        key = Certificates.readKey(directory.resolve(KEY_FILE));
+        key = Certificates.readMatchingKey(directory.resolve(KEY_FILE), chain[0]);
+        if (Stream.of(chain)
+                .noneMatch(certificate -> Stream.of(authorities)
+                        .anyMatch(authority -> Certificates.isSignedBy(certificate, authority)))) {
+            throw new IOException("no authority in file=%s has signed file=%s"
+                    .formatted(directory.resolve(AUTHORITY_FILE), directory.resolve(CERTIFICATE_FILE)));
+        }
         adminToken = readToken(directory);
         transportTls = new TransportConfig.Tls(
                 SslContextBuilder.forServer(key, chain)

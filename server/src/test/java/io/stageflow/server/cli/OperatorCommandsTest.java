@@ -21,6 +21,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class OperatorCommandsTest {
     @TempDir
@@ -73,6 +75,23 @@ class OperatorCommandsTest {
             assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
                     .matches("[1-9]\\d{0,2}%\n");
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "public.key, authority/ca.key, is not the key",
+        "authority/127.0.0.1/node.key, authority/ca.key, is not the key"
+    })
+    void refusesToReloadACertificateWithAnotherKey(String file, String replacement, String expectedCause)
+            throws Exception {
+        byte[] original = Files.readAllBytes(directory.resolve(file));
+        Files.write(directory.resolve(file), Files.readAllBytes(directory.resolve(replacement)));
+        try {
+            cluster.runCommand("node reload").assertResult(1, expectedCause);
+        } finally {
+            Files.write(directory.resolve(file), original);
+        }
+        cluster.runCommand("node reload").assertResult(0, "node 0: reloaded");
     }
 
     @Test
