@@ -8,11 +8,16 @@ import io.stageflow.cluster.membership.Copyset;
 import io.stageflow.core.scheduler.Priority;
 import io.stageflow.core.scheduler.TaskExecutor;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
+import org.apache.commons.io.function.IOConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -70,10 +75,10 @@ final class DataEraser {
             return;
         }
         try {
-            deletePaths(listDamagedStores());
-            deletePaths(applicationPaths);
-            deletePaths(
-                    RUNTIME_DIRECTORY_NAMES.stream().map(dataDirectory::resolve).toList());
+            List<Path> directories = new ArrayList<>(listDamagedStores());
+            directories.addAll(applicationPaths);
+            RUNTIME_DIRECTORY_NAMES.forEach(name -> directories.add(dataDirectory.resolve(name)));
+            deletePaths(directories);
         } catch (IOException exception) {
             LOGGER.error("Cannot erase data_directory={}", dataDirectory, exception);
         }
@@ -83,11 +88,45 @@ final class DataEraser {
         return RocksDbStore.listDamagedStores(dataDirectory.resolve(ProductionEnvironment.STORE_DIRECTORY_NAME));
     }
 
-    private static void deletePaths(List<Path> paths) throws IOException {
-        for (Path path : paths.stream().filter(Files::exists).toList()) {
-            LOGGER.info("Deleting {}", path);
+    /** A failure stops the deletion of no other directory. */
+    static void deletePaths(List<Path> directories) throws IOException {
+        IOConsumer.forAll(DataEraser::deleteDirectory, directories.stream().filter(Files::exists));
+    }
+
+    private static void deleteDirectory(Path directory) throws IOException {
+        LOGGER.info("Deleting {}", directory);
+        Path renamed;
+        try {
             // After the rename, no background thread creates or deletes a file there.
-            PathUtils.delete(Files.move(path, Path.of(path + ".deleted")).toRealPath());
+            renamed = Files.move(directory, Path.of(directory + ".deleted"));
+        } catch (FileSystemException _) {
+            // A mount point can be neither renamed nor deleted.
+            deleteContents(directory);
+            return;
+        }
+        if (Files.isDirectory(renamed)) {
+            deleteContents(renamed);
+        }
+        Files.delete(renamed);
+    }
+
+    /** Repeats until no background thread has added a file. */
+    private static void deleteContents(Path directory) throws IOException {
+        for (List<Path> children = listChildren(directory); !children.isEmpty(); children = listChildren(directory)) {
+            for (Path child : children) {
+                try {
+                    PathUtils.delete(child);
+                } catch (NoSuchFileException _) {
+                    // A background thread has deleted a file.
+                }
+            }
+        }
+    }
+
+    /** The file system's own {@code lost+found} belongs to root. */
+    private static List<Path> listChildren(Path directory) throws IOException {
+        try (Stream<Path> children = Files.list(directory)) {
+            return children.filter(child -> !child.endsWith("lost+found")).toList();
         }
     }
 }
