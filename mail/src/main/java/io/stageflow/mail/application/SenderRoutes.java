@@ -2,7 +2,6 @@ package io.stageflow.mail.application;
 
 import com.sun.net.httpserver.HttpExchange;
 import io.stageflow.mail.net.IpRange;
-import io.stageflow.mail.proto.SenderGossip;
 import io.stageflow.mail.proto.SenderRule;
 import io.stageflow.mail.sender.SenderRegistry;
 import io.stageflow.server.admin.AdminServer;
@@ -12,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -28,11 +28,15 @@ public final class SenderRoutes {
             List<SenderRegistry.Report> senders, List<RuleDescription> rules, List<Integer> unreachableNodeIds) {}
 
     private static final int MAX_LISTED_SENDER_COUNT = 200;
+    /** A change on two nodes survives the loss or removal of one. */
+    private static final int MIN_CONFIRMATION_COUNT = 2;
+
     private static final String OPERATION = "senders";
     private static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(3);
 
     private final SenderRegistry registry;
     private final SenderRulesFile rulesFile;
+    private byte[] savedRules = {};
 
     SenderRoutes(SenderRegistry registry, Path rulesFile) throws IOException {
         this.registry = registry;
@@ -50,6 +54,7 @@ public final class SenderRoutes {
     }
 
     void addRoutes(AdminServer adminServer, NodeOperations operations) {
+        new SenderRuleExchange(registry, operations).start(this::saveRules);
         operations.addOperation(
                 OPERATION,
                 address -> address.isEmpty()
@@ -61,11 +66,17 @@ public final class SenderRoutes {
                 "/senders/show",
                 exchange -> collectReports(operations, parseRange(exchange).toString()));
         adminServer.addRoute(
-                "POST", "/senders/allow", exchange -> setRule(parseRange(exchange), SenderRule.Action.ALLOW));
+                "POST",
+                "/senders/allow",
+                exchange -> setRule(operations, parseRange(exchange), SenderRule.Action.ALLOW));
         adminServer.addRoute(
-                "POST", "/senders/block", exchange -> setRule(parseRange(exchange), SenderRule.Action.BLOCK));
+                "POST",
+                "/senders/block",
+                exchange -> setRule(operations, parseRange(exchange), SenderRule.Action.BLOCK));
         adminServer.addRoute(
-                "POST", "/senders/clear", exchange -> setRule(parseRange(exchange), SenderRule.Action.NONE));
+                "POST",
+                "/senders/clear",
+                exchange -> setRule(operations, parseRange(exchange), SenderRule.Action.NONE));
     }
 
     private AdminServer.Response collectReports(NodeOperations operations, String address) {
@@ -89,14 +100,24 @@ public final class SenderRoutes {
                 unreachableNodeIds);
     }
 
-    private AdminServer.Response setRule(IpRange range, SenderRule.Action action) throws IOException {
+    private AdminServer.Response setRule(NodeOperations operations, IpRange range, SenderRule.Action action)
+            throws IOException {
+        SenderRuleExchange exchange = new SenderRuleExchange(registry, operations);
+        // The new rule must succeed every earlier one, whatever this node's clock says.
+        exchange.exchangeWithAllNodes();
         try {
             registry.getRules().setRule(range, action, System.currentTimeMillis());
         } catch (IllegalArgumentException failure) {
             throw new UserError(String.valueOf(failure.getMessage()), failure);
         }
         saveRules();
-        return createResponse(List.of(), List.of());
+        List<Integer> unconfirmedNodeIds = exchange.exchangeWithAllNodes();
+        if (operations.listNodeIds().size() - unconfirmedNodeIds.size() < MIN_CONFIRMATION_COUNT) {
+            throw new UserError(
+                    "the change is in effect on this node, but nodeIds=%s have not confirmed it. Repeat the command when one of them is reachable."
+                            .formatted(unconfirmedNodeIds));
+        }
+        return createResponse(List.of(), unconfirmedNodeIds);
     }
 
     private AdminServer.Response createResponse(List<SenderRegistry.Report> senders, List<Integer> unreachableNodeIds) {
@@ -111,11 +132,11 @@ public final class SenderRoutes {
     }
 
     private synchronized void saveRules() throws IOException {
-        rulesFile.writeRules(SenderGossip.newBuilder()
-                .setFormatVersion(SenderRegistry.FORMAT_VERSION)
-                .addAllRules(registry.getRules().exportRules())
-                .build()
-                .toByteArray());
+        byte[] rules = SenderRuleExchange.encodeRules(registry);
+        if (!Arrays.equals(rules, savedRules)) {
+            rulesFile.writeRules(rules);
+            savedRules = rules;
+        }
     }
 
     private static IpRange parseRange(HttpExchange exchange) {

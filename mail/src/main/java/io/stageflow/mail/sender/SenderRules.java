@@ -33,7 +33,9 @@ public final class SenderRules {
     /** Sets the action for {@code range}; {@code NONE} clears its rule. */
     public synchronized void setRule(IpRange range, Action action, long epochMillis) {
         SenderRule previous = rules.getOrDefault(range, SenderRule.getDefaultInstance());
-        if (previous.getAction() == Action.NONE && (action == Action.NONE || activeEntries.size() >= MAX_RULE_COUNT)) {
+        if (action == Action.NONE
+                ? !rules.containsKey(range)
+                : previous.getAction() == Action.NONE && activeEntries.size() >= MAX_RULE_COUNT) {
             throw new IllegalArgumentException(
                     action == Action.NONE
                             ? "there is no rule for " + range

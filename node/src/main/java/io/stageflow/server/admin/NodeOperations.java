@@ -43,13 +43,15 @@ public final class NodeOperations {
     // Platform threads, because virtual ones wait for as long as an application's sessions use all carriers.
     private final Executor executor = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("admin-operation").daemon().factory());
+    private final int ownNodeId;
     private final EventLoop eventLoop;
     private final Rpc rpc;
     private final Membership membership;
     private final Map<String, Operation> operations = new ConcurrentHashMap<>();
 
     /** Called on the event loop; the other methods are thread-safe. */
-    public NodeOperations(EventLoop eventLoop, Rpc rpc, Membership membership) {
+    public NodeOperations(int ownNodeId, EventLoop eventLoop, Rpc rpc, Membership membership) {
+        this.ownNodeId = ownNodeId;
         this.eventLoop = eventLoop;
         this.rpc = rpc;
         this.membership = membership;
@@ -62,6 +64,19 @@ public final class NodeOperations {
     /** Throws an {@code IllegalArgumentException} if {@code nodeId} is not in the cluster. */
     public NodeInfo getNode(int nodeId) {
         return membership.getMap().getNode(nodeId);
+    }
+
+    public int getOwnNodeId() {
+        return ownNodeId;
+    }
+
+    /** Returns the ids of the nodes that are not lost, ascending. */
+    public List<Integer> listNodeIds() {
+        ClusterMap map = membership.getMap();
+        return map.nodes().keySet().stream()
+                .filter(nodeId -> !map.isLost(nodeId))
+                .sorted()
+                .toList();
     }
 
     public void addOperation(String name, Operation operation) {
@@ -100,9 +115,7 @@ public final class NodeOperations {
      * expired.
      */
     public <T> List<Result<T>> runOnAllNodes(String name, String argument, Class<T> type, Duration timeout) {
-        ClusterMap map = membership.getMap();
-        List<CompletableFuture<Result<T>>> results = map.nodes().keySet().stream()
-                .filter(nodeId -> !map.isLost(nodeId))
+        List<CompletableFuture<Result<T>>> results = listNodeIds().stream()
                 .map(nodeId -> runOnNode(nodeId, name, argument, type, timeout))
                 .toList();
         return results.stream().map(CompletableFuture::join).toList();

@@ -77,8 +77,11 @@ public final class NodeProcess {
                                     node.getMembership().getPeerHealth().isLocalCpuSlow()));
             return node;
         });
-        NodeOperations operations = environment.callOnEventLoop(() ->
-                new NodeOperations(environment.getEventLoop(), startedNode.getRpc(), startedNode.getMembership()));
+        NodeOperations operations = environment.callOnEventLoop(() -> new NodeOperations(
+                environment.getNodeId(),
+                environment.getEventLoop(),
+                startedNode.getRpc(),
+                startedNode.getMembership()));
         Application.Services<I> services = new Application.Services<>(
                 startedNode,
                 createFrontEndLoops(environment),

@@ -62,7 +62,11 @@ final class SenderCommand {
                             report.refusedCount(),
                             report.sender()));
             if (!listing.unreachableNodeIds().isEmpty()) {
-                System.out.println("The counts omit the unreachable nodes " + listing.unreachableNodeIds() + ".");
+                System.out.printf(
+                        method.equals("GET")
+                                ? "The counts omit the unreachable nodes %s.%n"
+                                : "The nodes %s did not answer, and get the change when they return.%n",
+                        listing.unreachableNodeIds());
             }
             System.out.println(listing.rules().isEmpty() ? "There are no rules." : "Rules:");
             listing.rules().forEach(rule -> System.out.println("  " + rule.action() + " " + rule.range()));

@@ -29,7 +29,37 @@ class SenderCommandTest {
             List.of(0, 1, 2).forEach(cluster::stopNode);
             cluster.startNode(0);
             cluster.waitUntil("sender list", result -> result.toString().contains("BLOCK 127.5.0.0/16"));
-            cluster.runCommand("sender clear 127.5.0.0/16").assertResult(0, "There are no rules.");
+            cluster.runCommand("sender clear 127.5.0.0/16").assertResult(1, "nodeIds=[1, 2] have not confirmed");
+            cluster.runCommand("sender list").assertResult(0, "There are no rules.");
+            cluster.startNode(1);
+            cluster.waitUntil("sender list", result -> result.output().contains("unreachable nodes [2]"));
+            cluster.runCommand("sender clear 127.5.0.0/16").assertResult(0, "There are no rules.", "nodes [2] did not");
+        }
+    }
+
+    @Test
+    void reachesANodeWithoutSlots(@TempDir Path directory) throws Exception {
+        try (ProductionCluster cluster = new ProductionCluster(directory)) {
+            cluster.startNode(3);
+            cluster.waitUntil("node drain --id 3", result -> result.exitCode() == 0);
+            String configOption = "--config=" + directory.resolve("3.conf");
+            cluster.waitUntil(
+                    "sender list",
+                    _ -> CommandResult.runCommand("sender", "list", configOption)
+                                    .exitCode()
+                            == 0);
+            CommandResult.runCommand("sender", "block", "127.5.0.0/16", configOption)
+                    .assertResult(0, "BLOCK");
+            cluster.stopNode(3);
+            cluster.runCommand("sender list").assertResult(0, "BLOCK 127.5.0.0/16");
+
+            cluster.runCommand("sender clear 127.5.0.0/16").assertResult(0, "nodes [3] did not answer");
+            cluster.startNode(3);
+            cluster.waitUntil(
+                    "sender list",
+                    _ -> CommandResult.runCommand("sender", "list", configOption)
+                            .output()
+                            .contains("There are no rules."));
         }
     }
 
