@@ -37,7 +37,9 @@ public record ParameterizedValue(String value, List<Parameter> parameters) {
             parameters.add(new Parameter(value.substring(nameStart), reader.readWords(';')));
             value = value.substring(0, nameStart).strip();
         }
-        while (parameters.size() < MAX_PARAMETER_COUNT && reader.acceptCharacter(';')) {
+        while (parameters.size() < MAX_PARAMETER_COUNT && reader.hasRemaining()) {
+            // Some senders separate parameters only by white space.
+            reader.acceptCharacter(';');
             String name = reader.readWords('=');
             if (reader.acceptCharacter('=')) {
                 parameters.add(new Parameter(name, reader.readWords(';')));

@@ -2,6 +2,7 @@ package io.stageflow.mail.search;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.stageflow.mail.mime.ValueReader;
 import java.time.LocalDate;
 import java.time.YearMonth;
 import java.util.Arrays;
@@ -40,7 +41,7 @@ final class SentDays {
 
     /** As in Dovecot, a value without a valid day means 1970-01-01, so that every message is in some range of days. */
     static LocalDate parseDay(String fieldValue) {
-        String folded = new String(TextFolding.foldText(fieldValue), UTF_8);
+        String folded = new String(TextFolding.foldText(ValueReader.removeComments(fieldValue)), UTF_8);
         for (Pattern form : DATE_FORMS) {
             Matcher matcher = form.matcher(folded);
             if (matcher.find()) {
