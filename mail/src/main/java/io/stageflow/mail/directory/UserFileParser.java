@@ -30,6 +30,10 @@ final class UserFileParser {
      * password field.
      */
     static DirectoryEntry.@Nullable Builder parseLine(String line, LocalDomains domains) {
+        if (line.indexOf(0) >= 0) {
+            throw new IllegalArgumentException(
+                    "the file is not encoded in UTF-8: it has NUL characters, as UTF-16 does");
+        }
         List<String> fields = splitFields(line);
         if (fields.isEmpty()) {
             return null;

@@ -122,6 +122,12 @@ class FileUserStoreTest {
     }
 
     @Test
+    void namesUtf16WithoutAByteOrderMark() {
+        assertThatThrownBy(() -> openDirectory("user ann@a.test *".replaceAll("[ -~]", "$0\0")))
+                .hasMessageContaining("UTF-16");
+    }
+
+    @Test
     void readsQuotedFields() throws IOException {
         openDirectory("""
                 "# users","",""

@@ -54,8 +54,11 @@ public final class Settings {
             }
         };
         try {
-            properties.load(new StringReader(
-                    Files.readString(file).replace("\uFEFF", "").replace('\u00A0', ' ')));
+            String text = Files.readString(file);
+            if (text.indexOf(0) >= 0) {
+                throw new IOException("it has NUL characters, as UTF-16 does");
+            }
+            properties.load(new StringReader(text.replace("\uFEFF", "").replace('\u00A0', ' ')));
         } catch (IOException | IllegalArgumentException exception) {
             throw new UserError("cannot read " + file + " as a UTF-8 configuration file: " + exception, exception);
         }

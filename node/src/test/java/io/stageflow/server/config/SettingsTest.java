@@ -20,6 +20,11 @@ class SettingsTest {
     }
 
     @Test
+    void namesUtf16WithoutAByteOrderMark() {
+        assertThatThrownBy(() -> readSettings("a\0=\0b\0")).hasMessageContaining("UTF-16");
+    }
+
+    @Test
     void rejectsTrailingCommentsAndQuotes() {
         assertThatThrownBy(() -> readSettings("data_directory = /data  # SSD"))
                 .hasMessageContainingAll("data_directory", "own line");
