@@ -20,7 +20,22 @@ public record MailboxEraser(MailboxInventory inventory) {
 
     /** Erases a bounded part of the mailbox, and returns whether nothing was left to erase. Blocks. */
     public boolean eraseNextPart(String mailbox) {
-        MailboxClient client = inventory.createClient(mailbox);
+        try {
+            return eraseNextPart(inventory.createClient(mailbox));
+        } catch (MailboxException rejection) {
+            return switch (rejection.getStatus()) {
+                // A client or an import has changed the mailbox meanwhile.
+                case NO_SUCH_FOLDER, FOLDER_RENAMED, FOLDER_NOT_EMPTY, PREVIOUS_MESSAGE_MISSING -> false;
+                case UNSUPPORTED ->
+                    throw new IllegalArgumentException(
+                            "The mail is erased, but a later import or restore would omit it. Run the command again once all nodes are upgraded.",
+                            rejection);
+                default -> throw rejection;
+            };
+        }
+    }
+
+    private static boolean eraseNextPart(MailboxClient client) {
         MailboxReply listing = client.runQuery(ImportRecords.createCatalogQuery());
         FolderCatalog catalog = listing.getCatalog();
         for (FolderEntry folder : Folders.listFolders(catalog)) {
@@ -42,7 +57,10 @@ public record MailboxEraser(MailboxInventory inventory) {
                 .limit(MAX_BATCH_COUNT)
                 .toList();
         names.forEach(name -> client.executeCommand(MailboxCommand.newBuilder().setUnsubscribe(name)));
-        return names.isEmpty() && eraseImportRecords(client, listing.getDeletedImportsList());
+        // A client may have moved messages to a folder that this call had already visited.
+        return names.isEmpty()
+                && client.readUsage().join().getMessageCount() == 0
+                && eraseImportRecords(client, listing.getDeletedImportsList());
     }
 
     /** Returns whether there was none. */
@@ -60,16 +78,7 @@ public record MailboxEraser(MailboxInventory inventory) {
                 .limit(MAX_BATCH_COUNT)
                 .map(progress -> ImportProgress.newBuilder().setSourceName(progress.getSourceName()))
                 .forEach(removal -> commands.add(MailboxCommand.newBuilder().setSetDeletedImport(removal)));
-        try {
-            commands.forEach(client::executeCommand);
-        } catch (MailboxException rejection) {
-            if (rejection.getStatus() == MailboxReply.Status.UNSUPPORTED) {
-                throw new IllegalArgumentException(
-                        "The mail is erased, but a later import or restore would omit it. Run the command again once all nodes are upgraded.",
-                        rejection);
-            }
-            // An import has continued meanwhile, so the next part has messages again.
-        }
+        commands.forEach(client::executeCommand);
         return commands.isEmpty();
     }
 }

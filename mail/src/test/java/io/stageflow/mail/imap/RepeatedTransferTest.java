@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stageflow.mail.lifecycle.MailboxEraser;
 import io.stageflow.mail.lifecycle.MailboxInventory;
+import io.stageflow.mail.mailbox.Folders;
+import io.stageflow.mail.mailbox.InterceptingClient;
 import io.stageflow.mail.maildir.ImportOptions;
 import io.stageflow.mail.maildir.MaildirExporter;
 import io.stageflow.mail.maildir.MaildirImporter;
@@ -66,6 +68,19 @@ class RepeatedTransferTest {
         fixture.runtime.getKeyedClient().setStageVersion(2);
         importMaildir();
         assertThatThrownBy(this::eraseMailbox).hasMessageContaining("once all nodes are upgraded");
+        assertMessageCount("INBOX", 0);
+    }
+
+    @Test
+    void erasureFindsAMessageThatMovesToAVisitedFolder() throws Exception {
+        runCommand("APPEND Junk {1+}\na");
+        fixture.requests.interceptQuery(
+                query -> query.getFolderId() == Folders.JUNK.getFolderId(), InterceptingClient.runBefore(() -> {
+                    ImapFixture.Client client = fixture.selectInbox();
+                    client.runCommand("SELECT Junk");
+                    return client.runCommand("MOVE 1 INBOX");
+                }));
+        eraseMailbox();
         assertMessageCount("INBOX", 0);
     }
 
@@ -200,8 +215,7 @@ class RepeatedTransferTest {
     }
 
     private void eraseMailbox() {
-        MailboxEraser eraser =
-                new MailboxEraser(new MailboxInventory(null, fixture.runtime.getKeyedClient(), null, null, null));
+        MailboxEraser eraser = new MailboxEraser(new MailboxInventory(null, fixture.requests, null, null, null));
         boolean isEmpty;
         do {
             isEmpty = eraser.eraseNextPart(ImapFixture.USER);
