@@ -35,6 +35,8 @@ final class StageBatch<I, O> {
     private int retainedCount;
     private int observedIndex;
     private int stalledCheckCount;
+    private boolean hasSeenOutage;
+    private boolean mayHaveCausedOutage;
 
     StageBatch(StatelessStage<I, O> stage, List<Item<I, O>> items) {
         this.stage = stage;
@@ -81,8 +83,23 @@ final class StageBatch<I, O> {
     /** Passes the results so far to their callbacks. */
     void reportResults() {
         while (reportedCount < retainedCount && !results.isEmpty()) {
-            items.get(reportedCount++).callback().accept(results.remove());
+            reportResult(results.remove());
         }
+    }
+
+    /** Records that the stage's service does not answer, which explains any failure of this batch. */
+    void recordOutage(boolean isPossibleCause) {
+        hasSeenOutage = true;
+        mayHaveCausedOutage |= isPossibleCause;
+    }
+
+    private void reportResult(StageResult<O> result) {
+        StageResult<O> reported = result;
+        if (hasSeenOutage && !(result instanceof StageResult.Completed<O>)) {
+            reported = mayHaveCausedOutage ? new StageResult.Interrupted<>() : new StageResult.Unavailable<>();
+            mayHaveCausedOutage = false;
+        }
+        items.get(reportedCount++).callback().accept(reported);
     }
 
     /** Returns the number of consecutive calls during which the same item was running without progress. */
@@ -111,7 +128,7 @@ final class StageBatch<I, O> {
 
     /** Fails the running item and interrupts its thread, which has left its pool. */
     void failRunningItem(String cause) {
-        items.get(reportedCount++).callback().accept(new StageResult.Failed<>(cause));
+        reportResult(new StageResult.Failed<>(cause));
         Thread runningThread = thread;
         if (runningThread != null) {
             runningThread.interrupt();

@@ -13,9 +13,11 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -26,7 +28,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>An item that runs for a whole {@link #WATCHDOG_INTERVAL} is isolated: the rest of its batch returns to the queue
  * and its thread leaves the pool. It fails if it is still running at its timeout. Time is counted in watchdog runs, so
- * a pause of the process does not expire anything.
+ * a pause of the process does not expire anything. An item that ran while the stage was unavailable does not fail.
  */
 public final class StageRunner<I, O> {
     /** The thread limit of the executor for blocking calls. */
@@ -54,6 +56,11 @@ public final class StageRunner<I, O> {
     private final Lane streamingLane;
 
     private final List<StageBatch<I, O>> isolatedBatches = new ArrayList<>();
+
+    /** The running and the isolated batches, in the order of their start. */
+    private final Set<StageBatch<I, O>> startedBatches = new LinkedHashSet<>();
+
+    private boolean wasStageAvailable = true;
     private long queuedBytes;
     private long processedCount;
 
@@ -131,7 +138,21 @@ public final class StageRunner<I, O> {
         return inMemoryLane.queue.size() + streamingLane.queue.size();
     }
 
+    /** A service that an item blocks has answered the earlier items, so only the oldest one is a possible cause. */
+    private void checkAvailability() {
+        boolean isAvailable = stage.isAvailable();
+        if (!isAvailable) {
+            boolean isPossibleCause = wasStageAvailable;
+            for (StageBatch<I, O> batch : startedBatches) {
+                batch.recordOutage(isPossibleCause);
+                isPossibleCause = false;
+            }
+        }
+        wasStageAvailable = isAvailable;
+    }
+
     private void checkProgress() {
+        checkAvailability();
         inMemoryLane.isolateStalledBatches();
         streamingLane.isolateStalledBatches();
         for (StageBatch<I, O> batch : isolatedBatches) {
@@ -143,7 +164,7 @@ public final class StageRunner<I, O> {
                 batch.failRunningItem("timeout");
             }
         }
-        isolatedBatches.removeIf(StageBatch::isReported);
+        isolatedBatches.removeIf(batch -> batch.isReported() && startedBatches.remove(batch));
     }
 
     /** A queue with its controllers and executor. */
@@ -190,8 +211,10 @@ public final class StageRunner<I, O> {
             CompletableFuture<Long> future =
                     executor.submit(Priority.ACCEPTED, () -> batch.processItems(executors.eventLoop()));
             runningBatches.put(batch, future);
+            startedBatches.add(batch);
             future.thenAccept(serviceNanos -> {
                         runningBatches.remove(batch);
+                        startedBatches.remove(batch);
                         processedCount += batchSize;
                         batching.recordBatch(batchSize, serviceNanos);
                         concurrency.recordCompletion(serviceNanos / batchSize, !queue.isEmpty());

@@ -24,6 +24,7 @@ class StageRunnerTest {
     private final ManualEventLoop eventLoop = new ManualEventLoop();
     private final CountDownLatch hangStarted = new CountDownLatch(1);
     private final Map<String, StageResult<String>> results = new HashMap<>();
+    private boolean isStageAvailable = true;
 
     private StageRunner<String, String> createRunner(long capacityBytes) {
         StatelessStage<String, String> stage = new StatelessStage<>() {
@@ -44,6 +45,11 @@ class StageRunnerTest {
                     default -> {}
                 }
                 return input + "!";
+            }
+
+            @Override
+            public boolean isAvailable() {
+                return isStageAvailable;
             }
 
             @Override
@@ -125,6 +131,18 @@ class StageRunnerTest {
         replica.close();
         eventLoop.runUntil(() -> results.size() == 1);
         assertThat(results.get("read")).isEqualTo(new StageResult.Completed<>("read!"));
+    }
+
+    @Test
+    void timeoutAfterOutageOfServiceIsNoFailure() throws Exception {
+        submitItems(createRunner(1000), "hang");
+        eventLoop.runPendingTasks();
+        hangStarted.await();
+        for (int checkIndex = 0; checkIndex < 25; checkIndex++) {
+            isStageAvailable = checkIndex < 8 || checkIndex > 16;
+            eventLoop.advanceTime(Duration.ofMillis(500));
+        }
+        assertThat(results.get("hang")).isNotNull().isNotInstanceOf(StageResult.Failed.class);
     }
 
     @Test

@@ -47,6 +47,9 @@ public final class DistributedQueue<I, O> {
 
     private static final int MAX_FAILURE_COUNT = 2;
 
+    /** An item that was the oldest one at the start of this many outages of a service is taken for their cause. */
+    private static final int MAX_INTERRUPTION_COUNT = 3;
+
     private static final int MAX_BATCH_SIZE_BYTES = 256 * 1024;
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
 
@@ -56,6 +59,11 @@ public final class DistributedQueue<I, O> {
         final BooleanSupplier isFinished;
         final Consumer<O> callback;
         int failureCount;
+        int interruptionCount;
+
+        /** The attempts up to this batch number had started when the last failure or interruption was counted. */
+        long countedBatchNumber;
+
         int unansweredCount;
         int lastNodeId = -1;
         boolean isDone;
@@ -79,6 +87,7 @@ public final class DistributedQueue<I, O> {
     private List<Task> pendingTasks = new ArrayList<>();
     private EventLoop.Timer retryTimer = () -> {};
     private boolean isDispatchScheduled;
+    private long lastBatchNumber;
     private long remoteCount;
     private long hedgedCount;
     private long fallbackCount;
@@ -207,6 +216,7 @@ public final class DistributedQueue<I, O> {
 
     /** Tasks that went to one consumer together. */
     private final class Batch {
+        private final long batchNumber = ++lastBatchNumber;
         private final ConsumerQueue consumer;
         private final List<Task> tasks = new ArrayList<>();
 
@@ -297,6 +307,21 @@ public final class DistributedQueue<I, O> {
             });
         }
 
+        /**
+         * Returns whether the task must take the fallback. One fault of an external service can end all hedged attempts
+         * of an item, so those that overlap count once.
+         */
+        private boolean countFailure(Task task, StageResult<O> result) {
+            if (result instanceof StageResult.Unavailable<O>
+                    || (vertex.stage().isBlocking() && batchNumber <= task.countedBatchNumber)) {
+                return false;
+            }
+            task.countedBatchNumber = lastBatchNumber;
+            return result instanceof StageResult.Failed<O>
+                    ? ++task.failureCount >= MAX_FAILURE_COUNT
+                    : ++task.interruptionCount >= MAX_INTERRUPTION_COUNT;
+        }
+
         private void handleResult(int taskIndex, StageResult<O> result) {
             scheduleDispatch(); // A consumer has room again.
             Task task = tasks.get(taskIndex);
@@ -314,14 +339,13 @@ public final class DistributedQueue<I, O> {
             if (result instanceof StageResult.Completed<O>(O output)) {
                 outputListeners.forEach(listener -> listener.accept(task.input, output));
                 completeTask(task, output);
-            } else if (result instanceof StageResult.Failed<O>(String cause)
-                    && ++task.failureCount >= MAX_FAILURE_COUNT) {
+            } else if (countFailure(task, result)) {
                 if (Long.bitCount(fallbackCount) <= 1) {
                     LOGGER.warn(
                             "An item takes the fallback of stage={} (earlier fallbackCount={}): {}",
                             vertex.name(),
                             fallbackCount,
-                            cause);
+                            result instanceof StageResult.Failed<O>(String cause) ? cause : "it blocks the service");
                 }
                 completeTask(task, createFallback(task.input));
             } else if (wasAwaited) {

@@ -108,7 +108,8 @@ final class StageConsumer<I, O> {
                 new StageResult.Completed<>(Codec.decodeTrusted(
                         vertex.outputCodec()::decode, result.getOutput().toByteArray()));
             case FAILURE -> new StageResult.Failed<>(result.getFailure());
-            case KIND_NOT_SET -> new StageResult.Unavailable<>();
+            case KIND_NOT_SET ->
+                result.getIsInterrupted() ? new StageResult.Interrupted<>() : new StageResult.Unavailable<>();
         };
     }
 
@@ -118,6 +119,7 @@ final class StageConsumer<I, O> {
                 ItemResult.newBuilder()
                         .setOutput(ByteString.copyFrom(vertex.outputCodec().encode(output)));
             case StageResult.Failed<O>(String cause) -> ItemResult.newBuilder().setFailure(cause);
+            case StageResult.Interrupted<O> _ -> ItemResult.newBuilder().setIsInterrupted(true);
             case StageResult.Unavailable<O> _ -> ItemResult.newBuilder();
         };
     }

@@ -1,0 +1,96 @@
+package io.stageflow.simulation.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.simulation.SimulatedProcess;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** All nodes share the external service of a blocking stage. They notice its pause after a delay. */
+class ServiceOutageTest {
+    private static final long DETECTION_NANOS = Duration.ofSeconds(3).toNanos();
+    private static final long CALL_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
+    private static final List<Integer> REQUEST_IDS =
+            IntStream.rangeClosed(1, 15).boxed().toList();
+
+    private final StageCluster cluster = new StageCluster(3);
+    private long pauseStartNanos;
+    private long pauseEndNanos;
+
+    ServiceOutageTest() {
+        cluster.work = (environment, _) -> awaitService(environment);
+        cluster.isStageAvailable = () -> getNanoTime() < pauseStartNanos + DETECTION_NANOS || !isPaused();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {11_500, 16_000, 40_000})
+    void pauseCausesNoFallback(int pauseMillis) {
+        pauseService(Duration.ofMillis(pauseMillis));
+        sendRequests();
+        cluster.awaitItemCount(REQUEST_IDS.size());
+        assertThat(cluster.appliedItems).containsExactlyInAnyOrderElementsOf(REQUEST_IDS);
+    }
+
+    @Test
+    void oneRestartThatFailsAllAttemptsCausesNoFallback() {
+        long restartNanos = getNanoTime() + Duration.ofSeconds(2).toNanos();
+        cluster.work = (environment, _) -> {
+            if (getNanoTime() < restartNanos) {
+                SimulatedProcess.blockTask(environment, restartNanos - getNanoTime());
+                throw new IllegalStateException("the connection was reset");
+            }
+        };
+        sendRequests();
+        cluster.awaitItemCount(REQUEST_IDS.size());
+        assertThat(cluster.appliedItems).containsExactlyInAnyOrderElementsOf(REQUEST_IDS);
+    }
+
+    @Test
+    void onlyRequestThatBlocksTheServiceTakesFallback() {
+        cluster.work = (environment, requestId) -> {
+            if (requestId == 100) {
+                if (!isPaused()) {
+                    pauseService(Duration.ofSeconds(12));
+                }
+                SimulatedProcess.blockTask(environment, CALL_TIMEOUT_NANOS);
+                throw new IllegalStateException("the call timed out");
+            }
+            awaitService(environment);
+        };
+        cluster.sendRequest(cluster.openSession(0), 100);
+        cluster.simulation.advanceTime(Duration.ofSeconds(1));
+        sendRequests();
+        cluster.awaitItemCount(REQUEST_IDS.size() + 1);
+        assertThat(cluster.appliedItems).containsAll(REQUEST_IDS).contains(-100);
+    }
+
+    private void sendRequests() {
+        REQUEST_IDS.forEach(requestId -> cluster.sendRequest(cluster.openSession(requestId % 3), requestId));
+    }
+
+    private void pauseService(Duration duration) {
+        pauseStartNanos = getNanoTime();
+        pauseEndNanos = pauseStartNanos + duration.toNanos();
+    }
+
+    private void awaitService(NodeEnvironment environment) {
+        long waitNanos = Math.clamp(pauseEndNanos - getNanoTime(), 1_000_000, CALL_TIMEOUT_NANOS);
+        SimulatedProcess.blockTask(environment, waitNanos);
+        if (waitNanos == CALL_TIMEOUT_NANOS) {
+            throw new IllegalStateException("the call timed out");
+        }
+    }
+
+    private boolean isPaused() {
+        return getNanoTime() < pauseEndNanos;
+    }
+
+    private long getNanoTime() {
+        return cluster.simulation.getNanoTime();
+    }
+}
