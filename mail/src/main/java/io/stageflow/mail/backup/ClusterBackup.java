@@ -37,6 +37,7 @@ public record ClusterBackup(
                 Thread.sleep(Duration.ofSeconds(1));
             }
             long epochSeconds = Instant.now().getEpochSecond();
+            String name = selectName(epochSeconds);
             List<Path> interruptedRuns;
             try (Stream<Path> children = Files.list(root)) {
                 interruptedRuns = children.filter(
@@ -63,11 +64,23 @@ public record ClusterBackup(
                             mailboxCount,
                             Snapshot.computeDigest(unfinished.resolve(Snapshot.REGISTRY_NAME)))));
             FileSystemSync.syncFileSystem(unfinished);
-            Path snapshot = Files.move(unfinished, root.resolve(Snapshot.formatName(epochSeconds)));
+            Path snapshot = Files.move(unfinished, root.resolve(name));
             FileSystemSync.syncFileSystem(snapshot);
             IOUtils.rm(interruptedRuns.toArray(Path[]::new));
             return snapshot;
         }
+    }
+
+    /** The greatest name is the newest snapshot, so the name succeeds all others even if a clock was wrong. */
+    private String selectName(long epochSeconds) throws IOException {
+        long newestSeconds = Snapshot.findNewest(root).map(Snapshot::parseName).orElse(Long.MIN_VALUE);
+        if (newestSeconds < epochSeconds) {
+            return Snapshot.formatName(epochSeconds);
+        }
+        String name = Snapshot.formatName(newestSeconds + 1);
+        jobs.reportWarning("snapshot=%s is ahead of this host's clock, so the new one is named %s"
+                .formatted(Snapshot.formatName(newestSeconds), name));
+        return name;
     }
 
     /** Returns the number of mailboxes that the cluster has listed. */

@@ -58,10 +58,12 @@ final class PackWriter {
                 linkedPacks.add(pack.getKey());
             }
         }
+        // A copied frame gets a new checksum, so its pack is read even if only its size has been checked.
+        Map<ByteString, Boolean> checkedPacks = new HashMap<>();
         for (Map.Entry<ContentId, PackExtent> entry : available.entrySet()) {
             if (linkedPacks.contains(entry.getValue().getPackSha256())) {
                 extents.put(entry.getKey(), entry.getValue());
-            } else {
+            } else if (checkedPacks.computeIfAbsent(entry.getValue().getPackSha256(), source::isPackIntact)) {
                 addFrame(entry.getKey(), source.readFrame(entry.getValue()));
             }
         }

@@ -68,6 +68,12 @@ public record Snapshot(Path directory, Header header) {
         return NAME_FORMAT.format(Instant.ofEpochSecond(epochSeconds));
     }
 
+    static long parseName(Path directory) {
+        return NAME_FORMAT
+                .parse(String.valueOf(directory.getFileName()), Instant::from)
+                .getEpochSecond();
+    }
+
     /** Reads every file. */
     void verifyFiles(TransferJobs jobs) throws IOException, InterruptedException {
         getVerifiedRegistryFile();

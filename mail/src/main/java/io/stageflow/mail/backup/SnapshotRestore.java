@@ -1,6 +1,7 @@
 package io.stageflow.mail.backup;
 
 import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
 import com.google.protobuf.ByteString;
 import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.lifecycle.KeyShard;
@@ -190,7 +191,7 @@ public record SnapshotRestore(
                                                     : "delete that folder and run the command again"));
                 }
                 messages.forEach(jobs::countMessage);
-            } catch (IOException | TransferException failure) {
+            } catch (IOException | TransferException | ZstdException failure) {
                 jobs.reportFailure(description, failure);
             }
         }

@@ -1,5 +1,6 @@
 package io.stageflow.server.cli;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.server.config.PrivateFiles;
@@ -9,6 +10,7 @@ import java.nio.file.Path;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.commons.codec.digest.Crypt;
+import org.apache.commons.codec.digest.DigestUtils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -98,10 +100,51 @@ class RepeatedRestoreTest {
         assertThat(cluster.runImap("dee", "EXAMINE INBOX")).contains("* 1 EXISTS");
     }
 
+    @Test
+    void quickBackupCopiesNoDamagedMessage(@TempDir Path backup) throws Exception {
+        cluster.runImap("eve", "APPEND INBOX {5+}\r\nfirst");
+        cluster.runCommand("backup " + backup).assertResult(0, "0 errors");
+        Path pack = findPack(backup, "eve");
+        Files.writeString(pack, Files.readString(pack, ISO_8859_1).replace("first", "fxrst"), ISO_8859_1);
+        cluster.runImap("eve", "APPEND INBOX {6+}\r\nsecond");
+
+        cluster.runCommand("backup --quick " + backup).assertResult(0, "; 2 messages transferred");
+    }
+
+    @Test
+    void restoreWithARepairedPackReportsWhatItHasLeftOut(@TempDir Path backup) throws Exception {
+        cluster.runImap("fay", "APPEND INBOX {1+}\r\nf");
+        cluster.runCommand("backup " + backup).assertResult(0, "0 errors");
+        Path pack = findPack(backup, "fay");
+        Path movedPack = Files.move(pack, backup.resolve("pack"));
+        cluster.runCommand("restore --mailbox fay@example.test " + backup).assertResult(1, "damaged packs");
+        Files.move(movedPack, pack);
+
+        cluster.runCommand("restore --mailbox fay@example.test " + backup).assertResult(1, "lacks 1 messages");
+    }
+
+    @Test
+    void snapshotSucceedsOneThatIsAheadOfTheClock(@TempDir Path backup) throws Exception {
+        String first = cluster.runCommand("backup " + backup).output().replaceFirst("(?s):.*", "");
+        Files.move(Path.of(first), backup.resolve("29990101T000000Z"));
+
+        cluster.runCommand("backup " + backup).assertResult(0, "ahead of this host's clock");
+
+        CommandResult.runCommand("verify-backup", backup).assertResult(0, "29990101T000001Z");
+    }
+
+    private static Path findPack(Path backup, String user) throws IOException {
+        String pattern = ".*" + DigestUtils.sha256Hex(user + "@example.test") + "/[0-9a-f]+";
+        try (Stream<Path> packs =
+                Files.find(backup, 5, (path, _) -> path.toString().matches(pattern))) {
+            return packs.findAny().orElseThrow();
+        }
+    }
+
     private static ProductionCluster startCluster(Path clusterDirectory) throws Exception {
         PrivateFiles.writeString(
                 Files.createDirectories(clusterDirectory).resolve("users.txt"),
-                Stream.of("ann", "bob", "cy", "dee", "rest")
+                Stream.of("ann", "bob", "cy", "dee", "eve", "fay", "rest")
                         .map(user -> "user %s@example.test %s\n".formatted(user, Crypt.crypt("secret", "$6$" + user)))
                         .collect(Collectors.joining("", "", "alias @example.test rest@example.test\n")));
         ProductionCluster started = new ProductionCluster(clusterDirectory, """
