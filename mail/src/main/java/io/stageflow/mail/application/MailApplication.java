@@ -62,7 +62,8 @@ public final class MailApplication implements Application<Envelope> {
                 .orElse(receiver.smtpSettings().maxConnectionCount());
         migrationDirectory = settings.find("migration.directory", settings::resolvePath)
                 .orElse(nodeSettings.dataDirectory().resolve("migration"));
-        retentionRules = settings.getList("retention", text -> RetentionRule.parseRule(text, Settings::parseDuration));
+        retentionRules = settings.getList(
+                "retention", text -> RetentionRule.parseRule(text, delimiter, Settings::parseDuration));
         if (retentionRules.stream().map(RetentionRule::folderName).distinct().count() < retentionRules.size()) {
             throw settings.createError("retention", "a folder has two rules");
         }
@@ -124,7 +125,7 @@ public final class MailApplication implements Application<Envelope> {
                                 services.runtime().getSource(MailGraph.IMPORT_STAGE, MailGraph.ENVELOPE),
                                 directory))
                 .addRoutes();
-        new RetentionSweeper(inventory, retentionRules).start();
+        new RetentionSweeper(inventory, retentionRules, new NodeClocks(services.operations())::readClocks).start();
         ImapResources imapResources =
                 new ImapResources(maxImapConnectionCount, nodeSettings.getFrontEndMemoryBytes(), services.metrics());
         LoginThrottle loginThrottle = new LoginThrottle(services.runtime(), System::nanoTime);

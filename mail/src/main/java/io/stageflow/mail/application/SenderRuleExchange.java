@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -65,9 +64,7 @@ final class SenderRuleExchange {
     }
 
     private void exchangeWithSuccessor() {
-        for (int nodeId : operations.listNodeIds().stream()
-                .sorted(Comparator.comparing(id -> id <= operations.getOwnNodeId()))
-                .toList()) {
+        for (int nodeId : operations.listSuccessorIds()) {
             if (mergeResult(operations
                     .runOnNode(nodeId, OPERATION, formatRules(), String.class, TIMEOUT)
                     .join())) {

@@ -16,14 +16,8 @@ record FolderNames(char delimiter) {
         return formatName("/");
     }
 
-    /** Exchanges the two characters, so that every stored name has a client name under either delimiter. */
     String swapDelimiters(String name) {
-        char[] characters = name.toCharArray();
-        for (int index = 0; index < characters.length; index++) {
-            char character = characters[index];
-            characters[index] = character == '/' ? delimiter : character == delimiter ? '/' : character;
-        }
-        return new String(characters);
+        return Folders.swapDelimiters(name, delimiter);
     }
 
     /** Returns the stored {@code name} without a trailing delimiter. */

@@ -1,18 +1,23 @@
 package io.stageflow.mail.lifecycle;
 
+import com.google.protobuf.ByteString;
 import io.stageflow.core.graph.Codec;
 import io.stageflow.core.util.SequenceSets;
 import io.stageflow.mail.mailbox.MailboxClient;
 import io.stageflow.mail.mailbox.MailboxException;
 import io.stageflow.mail.proto.ArrivalMarks;
 import io.stageflow.mail.proto.MailboxReply;
+import io.stageflow.mail.proto.RuleStartTimes;
 import io.stageflow.mail.registry.RegistryTransfer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,28 +26,85 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A message keeps its date when it moves, so that date would expire old mail as soon as it enters Trash. Instead
  * each sweep records the folder's last UID with the time.
+ *
+ * @param clockReader returns the epoch milliseconds of up to three nodes
  */
-public record RetentionSweeper(MailboxInventory inventory, List<RetentionRule> rules) {
+public record RetentionSweeper(
+        MailboxInventory inventory, List<RetentionRule> rules, Supplier<List<Long>> clockReader) {
     private static final Logger LOGGER = LoggerFactory.getLogger(RetentionSweeper.class);
     private static final int MARKS_PER_PERIOD = 30;
     private static final long MIN_INTERVAL_MILLIS = 1000;
     private static final long MAX_START_DELAY_MILLIS = Duration.ofMinutes(10).toMillis();
 
+    /** What all mailboxes of one sweep share. */
+    record Sweep(SweepClock clock, RuleStartTimes ruleStartTimes) {}
+
     @SuppressWarnings("FutureReturnValueIgnored") // A sweep catches its failures.
     public void start() {
-        rules.stream().map(RetentionRule::period).min(Comparator.naturalOrder()).ifPresent(period -> {
-            long intervalMillis = Math.max(MIN_INTERVAL_MILLIS, period.toMillis() / MARKS_PER_PERIOD);
-            Executors.newSingleThreadScheduledExecutor(
-                            Thread.ofPlatform().name("retention").daemon().factory())
-                    .scheduleWithFixedDelay(
-                            this::sweepPartitions,
-                            Math.min(intervalMillis, MAX_START_DELAY_MILLIS),
-                            intervalMillis,
-                            TimeUnit.MILLISECONDS);
-        });
+        ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor(
+                Thread.ofPlatform().name("retention").daemon().factory());
+        executor.execute(() -> scheduleSweeps(executor));
     }
 
-    private void sweepPartitions() {
+    /** Even a node without rules first records that, so that a rule that returns starts its period again. */
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private void scheduleSweeps(ScheduledExecutorService executor) {
+        try {
+            recordRules(() -> readClock().getLatestMillis());
+        } catch (RuntimeException _) {
+            // The registry or the other nodes are not available yet.
+            executor.schedule(() -> scheduleSweeps(executor), MIN_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+            return;
+        }
+        rules.stream()
+                .map(RetentionRule::period)
+                .min(Comparator.naturalOrder())
+                .ifPresentOrElse(
+                        period -> {
+                            long intervalMillis = Math.max(MIN_INTERVAL_MILLIS, period.toMillis() / MARKS_PER_PERIOD);
+                            executor.scheduleWithFixedDelay(
+                                    this::runSweep,
+                                    Math.min(intervalMillis, MAX_START_DELAY_MILLIS),
+                                    intervalMillis,
+                                    TimeUnit.MILLISECONDS);
+                        },
+                        executor::shutdown);
+    }
+
+    Sweep startSweep() {
+        SweepClock clock = readClock();
+        return new Sweep(clock, recordRules(clock::getLatestMillis));
+    }
+
+    private SweepClock readClock() {
+        long startNanos = System.nanoTime();
+        return SweepClock.combineReadings(clockReader.get(), startNanos);
+    }
+
+    private RuleStartTimes recordRules(LongSupplier epochMillis) {
+        ByteString startTimes = inventory.registry().updateNote("retention-rules", value -> {
+            RuleStartTimes previous = Codec.decodeTrusted(RuleStartTimes::parseFrom, value.toByteArray());
+            RuleStartTimes.Builder current = RuleStartTimes.newBuilder().setIsRecorded(true);
+            for (RetentionRule rule : rules) {
+                String name = rule.folderName();
+                boolean isNew = previous.getIsRecorded() && !previous.containsEpochMillisByFolder(name);
+                current.putEpochMillisByFolder(
+                        name, isNew ? epochMillis.getAsLong() : previous.getEpochMillisByFolderOrDefault(name, 0));
+            }
+            return current.build().equals(previous) ? value : current.build().toByteString();
+        });
+        return Codec.decodeTrusted(RuleStartTimes::parseFrom, startTimes.toByteArray());
+    }
+
+    private void runSweep() {
+        try {
+            sweepPartitions(startSweep());
+        } catch (RuntimeException failure) {
+            LOGGER.warn("Retention waits for the next sweep: {}", failure.toString());
+        }
+    }
+
+    private void sweepPartitions(Sweep sweep) {
         for (int partitionId : inventory.keyLister().listAssignedPartitionIds()) {
             int partitionCount = inventory.keyLister().getPartitionCount();
             try {
@@ -57,7 +119,7 @@ public record RetentionSweeper(MailboxInventory inventory, List<RetentionRule> r
                                 .join()) {
                     keys.stream()
                             .filter(key -> !RegistryTransfer.isRegistryKey(key))
-                            .forEach(this::sweepMailbox);
+                            .forEach(mailbox -> sweepMailbox(mailbox, sweep));
                 }
             } catch (RuntimeException failure) {
                 LOGGER.warn(
@@ -66,7 +128,7 @@ public record RetentionSweeper(MailboxInventory inventory, List<RetentionRule> r
         }
     }
 
-    void sweepMailbox(String mailbox) {
+    void sweepMailbox(String mailbox, Sweep sweep) {
         try {
             inventory.registry().updateNote("retention:" + mailbox, value -> {
                 ArrivalMarks previous = Codec.decodeTrusted(ArrivalMarks::parseFrom, value.toByteArray());
@@ -75,8 +137,8 @@ public record RetentionSweeper(MailboxInventory inventory, List<RetentionRule> r
                     inventory
                             .createClient(mailbox)
                             .findFolder(rule.folderName())
-                            .ifPresent(folder ->
-                                    current.addAllMarks(sweepFolder(mailbox, folder.getFolderId(), rule, previous)));
+                            .ifPresent(folder -> current.addAllMarks(
+                                    sweepFolder(mailbox, folder.getFolderId(), rule, previous, sweep)));
                 }
                 return current.build().toByteString();
             });
@@ -87,15 +149,19 @@ public record RetentionSweeper(MailboxInventory inventory, List<RetentionRule> r
 
     /** Returns the marks that the folder still needs. */
     private List<ArrivalMarks.Mark> sweepFolder(
-            String mailbox, int folderId, RetentionRule rule, ArrivalMarks previous) {
+            String mailbox, int folderId, RetentionRule rule, ArrivalMarks previous, Sweep sweep) {
         Duration period = rule.period();
         MailboxReply folder = inventory.createClient(mailbox).peekState(folderId);
-        long nowMillis = System.currentTimeMillis();
+        long nowMillis = sweep.clock().getLatestMillis();
+        long expiryMillis = sweep.clock().getEarliestMillis() - period.toMillis();
+        long ruleStartMillis = sweep.ruleStartTimes().getEpochMillisByFolderOrThrow(rule.folderName());
         List<ArrivalMarks.Mark> marks = new ArrayList<>();
         long lastExpiredUid = 0;
         for (ArrivalMarks.Mark mark : previous.getMarksList()) {
-            if (mark.getFolderId() == folderId && mark.getUidValidity() == folder.getUidValidity()) {
-                if (nowMillis - mark.getEpochMillis() >= period.toMillis()) {
+            if (mark.getFolderId() == folderId
+                    && mark.getUidValidity() == folder.getUidValidity()
+                    && mark.getReplayCount() == folder.getReplayCount()) {
+                if (Math.max(mark.getEpochMillis(), ruleStartMillis) <= expiryMillis) {
                     lastExpiredUid = mark.getLastUid();
                 } else {
                     marks.add(mark);
@@ -122,6 +188,7 @@ public record RetentionSweeper(MailboxInventory inventory, List<RetentionRule> r
                     .setUidValidity(folder.getUidValidity())
                     .setLastUid(folder.getState().getLastUid())
                     .setEpochMillis(nowMillis)
+                    .setReplayCount(folder.getReplayCount())
                     .build());
         }
         return marks;

@@ -47,6 +47,18 @@ public final class Folders {
         return text.substring(0, maxLength - suffix.length()).replaceFirst("&[^-]*$", "") + suffix;
     }
 
+    /**
+     * Exchanges the slash and {@code delimiter}, so that every stored name has a client name under either delimiter.
+     */
+    public static String swapDelimiters(String name, char delimiter) {
+        char[] characters = name.toCharArray();
+        for (int index = 0; index < characters.length; index++) {
+            char character = characters[index];
+            characters[index] = character == '/' ? delimiter : character == delimiter ? '/' : character;
+        }
+        return new String(characters);
+    }
+
     /** Returns {@code name} with a first level of INBOX, whose letter case has no meaning, in upper case. */
     public static String normalizeInbox(String name) {
         String inbox = INBOX.getName();

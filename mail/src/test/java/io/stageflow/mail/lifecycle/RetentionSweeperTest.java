@@ -2,6 +2,7 @@ package io.stageflow.mail.lifecycle;
 
 import static io.stageflow.mail.mailbox.InterceptingClient.runBefore;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.Graph;
@@ -17,6 +18,8 @@ import io.stageflow.mail.registry.AccountRegistry;
 import io.stageflow.mail.registry.RegistryStage;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -31,7 +34,6 @@ class RetentionSweeperTest {
 
     @ParameterizedTest
     @CsvSource({"Trash, 1", "Other, 0"})
-    @SuppressWarnings("NullAway") // The sweep of one mailbox lists no keys and reads no users.
     void expungesOnlyWhileTheFolderHasTheNameOfTheRule(String renamedFolder, long expectedCount) {
         runtime.submitRequest(List.of(MAILBOX), Delivery.getDefaultInstance(), new byte[1]);
         client.executeCommand(MailboxCommand.newBuilder().setCreateFolder("Trash"));
@@ -41,10 +43,7 @@ class RetentionSweeperTest {
                 .setFolderId(Folders.INBOX.getFolderId())
                 .addUids(1)
                 .setMoveToFolderId(folderId));
-        RetentionSweeper sweeper = new RetentionSweeper(
-                new MailboxInventory(null, requests, runtime.getBodyReader(), new AccountRegistry(requests), null),
-                List.of(new RetentionRule("Trash", Duration.ZERO)));
-        sweeper.sweepMailbox(MAILBOX);
+        runSweep("Trash 7", 100, 100, 100);
 
         requests.interceptBatch(
                 0,
@@ -52,8 +51,75 @@ class RetentionSweeperTest {
                         .setRenameFolder(MailboxCommand.Rename.newBuilder()
                                 .setName(renamedFolder)
                                 .setNewName("Kept")))));
-        sweeper.sweepMailbox(MAILBOX);
+        runSweep("Trash 7", 108, 108, 108);
 
         assertThat(client.readState(folderId).getState().getMessageCount()).isEqualTo(expectedCount);
+    }
+
+    @Test
+    void oneWrongClockExpungesNothingEarly() {
+        runtime.submitRequest(List.of(MAILBOX), Delivery.getDefaultInstance(), new byte[1]);
+        runSweep("INBOX 7", 1, 100, 100);
+        runSweep("INBOX 7", 1, 100);
+        runSweep("INBOX 7", 200, 106, 106);
+        runSweep("INBOX 7", 200, 106);
+        assertThatThrownBy(() -> runSweep("INBOX 7", 200)).hasMessageContaining("confirmed the time");
+        assertThat(countMessages()).isOne();
+
+        runSweep("INBOX 7", 1, 108, 108);
+        assertThat(countMessages()).isZero();
+    }
+
+    @Test
+    void ruleThatReturnsStartsItsPeriodAgain() {
+        runtime.submitRequest(List.of(MAILBOX), Delivery.getDefaultInstance(), new byte[1]);
+        runSweep("INBOX 7", 100, 100, 100);
+        createSweeper(List.of(), 101, 101, 101).startSweep();
+        runSweep("INBOX 7", 110, 110, 110);
+        runSweep("INBOX 7", 116, 116, 116);
+        assertThat(countMessages()).isOne();
+
+        runSweep("INBOX 7", 118, 118, 118);
+        assertThat(countMessages()).isZero();
+    }
+
+    @Test
+    void restoredCopyStartsThePeriodAgain() {
+        runtime.submitRequest(List.of(MAILBOX), Delivery.getDefaultInstance(), new byte[1]);
+        runSweep("INBOX 7", 100, 100, 100);
+        runtime.getKeyedClient().setReplayCount(1);
+        runSweep("INBOX 7", 110, 110, 110);
+        assertThat(countMessages()).isOne();
+
+        runSweep("INBOX 7", 118, 118, 118);
+        assertThat(countMessages()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"., inbox.Trash, INBOX/Trash", "/, a.b/c, a.b/c"})
+    void ruleHasTheNameThatClientsSee(char delimiter, String name, String storedName) {
+        assertThat(RetentionRule.parseRule(name + " 1", delimiter, _ -> Duration.ZERO)
+                        .folderName())
+                .isEqualTo(storedName);
+    }
+
+    private long countMessages() {
+        return client.readUsage().join().getMessageCount();
+    }
+
+    /** The period of {@code rule} and the clocks are in days. */
+    private void runSweep(String rule, long... clockDays) {
+        RetentionSweeper sweeper = createSweeper(
+                List.of(RetentionRule.parseRule(rule, '/', days -> Duration.ofDays(Long.parseLong(days)))), clockDays);
+        sweeper.sweepMailbox(MAILBOX, sweeper.startSweep());
+    }
+
+    private RetentionSweeper createSweeper(List<RetentionRule> rules, long... clockDays) {
+        return new RetentionSweeper(
+                new MailboxInventory(null, requests, runtime.getBodyReader(), new AccountRegistry(requests), null),
+                rules,
+                () -> LongStream.of(clockDays)
+                        .mapToObj(days -> Duration.ofDays(days).toMillis())
+                        .toList());
     }
 }

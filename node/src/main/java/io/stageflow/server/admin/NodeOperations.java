@@ -13,6 +13,7 @@ import io.stageflow.cluster.rpc.RpcMethod;
 import io.stageflow.core.scheduler.EventLoop;
 import io.stageflow.server.config.Json;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -66,8 +67,11 @@ public final class NodeOperations {
         return membership.getMap().getNode(nodeId);
     }
 
-    public int getOwnNodeId() {
-        return ownNodeId;
+    /** Returns the nodes that are not lost in the cyclic order of their ids, ending with this node. */
+    public List<Integer> listSuccessorIds() {
+        return listNodeIds().stream()
+                .sorted(Comparator.comparing(nodeId -> nodeId <= ownNodeId))
+                .toList();
     }
 
     /** Returns the ids of the nodes that are not lost, ascending. */
