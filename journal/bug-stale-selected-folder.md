@@ -16,3 +16,8 @@ command would let `UID STORE 1:* +FLAGS (\Deleted)` reach mail that the client h
 the expunged hit, and now expects its absence.
 
 **Cost.** One query for CAPABILITY, ID or a refused command while a folder is selected. They wait for its timeout if the partition is unavailable.
+
+## A false report of lost content
+
+Another lead, confirmed by `searchReportsNoLossForAMessageThatIsReclaimedDuringItsScan`: a search sent the untagged NO about lost content
+for a message that another session had expunged during its scan. The count now excludes expunged messages.

@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TraceRoutes {
 
-    private record FolderMessage(String folder, StoredMessage message) {}
+    private record FolderMessage(String folder, long clientUid, StoredMessage message) {}
 
     private static final int MAX_TRACE_COUNT = 20;
 
@@ -142,7 +142,7 @@ final class TraceRoutes {
                             .filter(entry -> getQueueId(entry).equals(queueId))
                             .map(entry -> new MessageTrace.Copy(
                                     entry.folder(),
-                                    entry.message().getUid(),
+                                    entry.clientUid(),
                                     entry.message()
                                             .getHeaderPrefix()
                                             .toStringUtf8()
@@ -171,7 +171,7 @@ final class TraceRoutes {
             client.extendSequenceBlocks(folderId, blocks, state.getLastUid());
             FolderSearch folder = new FolderSearch(search, client, folderId, state, () -> blocks, _ -> {});
             return folder.readMessages(filter.apply(folder, uids))
-                    .map(message -> new FolderMessage(entry.getName(), message));
+                    .map(message -> new FolderMessage(entry.getName(), message.getUid() - state.getUidBase(), message));
         });
     }
 

@@ -50,6 +50,11 @@ public final class StoredDirectory implements UserDirectory, AutoCloseable {
 
     @Override
     public CompletableFuture<Optional<Account>> authenticate(String userName, String password) {
+        return startLogin(userName, password).thenCompose(StoredDirectory::completeLogin);
+    }
+
+    @Override
+    public CompletableFuture<Optional<CompletableFuture<Account>>> startLogin(String userName, String password) {
         // LDAP treats a bind with an empty password as a successful anonymous one.
         return password.isEmpty()
                 ? CompletableFuture.completedFuture(Optional.empty())
@@ -58,7 +63,7 @@ public final class StoredDirectory implements UserDirectory, AutoCloseable {
 
     @Override
     public CompletableFuture<Optional<Account>> confirmLogin(String userName, String password, Account account) {
-        return checkLogin(userName, password, account.credentialVersion());
+        return checkLogin(userName, password, account.credentialVersion()).thenCompose(StoredDirectory::completeLogin);
     }
 
     @Override
@@ -100,16 +105,21 @@ public final class StoredDirectory implements UserDirectory, AutoCloseable {
         return callStore(keys.isEmpty() || store.isInMemory() ? Runnable::run : pool, () -> store.findUsers(keys));
     }
 
-    private CompletableFuture<Optional<Account>> checkLogin(String userName, String password, long checkedVersion) {
+    private CompletableFuture<Optional<CompletableFuture<Account>>> checkLogin(
+            String userName, String password, long checkedVersion) {
         return findUser(userName)
                 .thenCompose(user -> user.isEmpty()
                                 || (checkedVersion != 0 && user.get().getCredentialVersion() == checkedVersion)
                         ? CompletableFuture.completedFuture(user)
                         : callStore(
                                 passwordPool, () -> user.get().checkPassword(password) ? user : Optional.<User>empty()))
-                .thenCompose(user -> user.isEmpty()
-                        ? CompletableFuture.completedFuture(Optional.empty())
-                        : resolveLogin(user.get()).thenApply(Optional::of));
+                .thenApply(user -> user.map(this::resolveLogin));
+    }
+
+    private static CompletableFuture<Optional<Account>> completeLogin(Optional<CompletableFuture<Account>> login) {
+        return login.isEmpty()
+                ? CompletableFuture.completedFuture(Optional.empty())
+                : login.get().thenApply(Optional::of);
     }
 
     private CompletableFuture<Account> resolveLogin(User user) {

@@ -43,6 +43,14 @@ public interface UserDirectory {
     /** Returns the account if {@code password} is correct for {@code userName}. */
     CompletableFuture<Optional<Account>> authenticate(String userName, String password);
 
+    /**
+     * Like {@link #authenticate}, but completes once the password is checked. The account follows, and may wait for the
+     * registry.
+     */
+    default CompletableFuture<Optional<CompletableFuture<Account>>> startLogin(String userName, String password) {
+        return authenticate(userName, password).thenApply(account -> account.map(CompletableFuture::completedFuture));
+    }
+
     /** Like {@link #authenticate}, for credentials that were correct for {@code account}, which may save work. */
     default CompletableFuture<Optional<Account>> confirmLogin(String userName, String password, Account account) {
         return authenticate(userName, password);

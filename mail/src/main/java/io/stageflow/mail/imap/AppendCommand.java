@@ -143,7 +143,8 @@ final class AppendCommand {
                     folderId, LongStream.range(startUid, endUid).boxed().toList());
             for (StoredMessage message : reply.getMessagesList()) {
                 if (message.getAppendId() == appendId) {
-                    return "APPENDUID " + reply.getUidValidity() + " " + message.getUid();
+                    return "APPENDUID " + reply.getUidValidity() + " "
+                            + (message.getUid() - reply.getState().getUidBase());
                 }
             }
             if (endUid > reply.getState().getLastUid()) {

@@ -6,6 +6,7 @@ import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.mailbox.MailboxClient;
 import io.stageflow.mail.mailbox.MailboxException;
 import io.stageflow.mail.mailbox.MailboxStage;
+import io.stageflow.mail.mailbox.UidRenumbering;
 import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.mail.proto.MailboxReply;
 import io.stageflow.mail.proto.StoredMessage;
@@ -23,6 +24,8 @@ final class CopyCommand {
     private final String targetName;
     private final int targetId;
     private final long copyId = ThreadLocalRandom.current().nextLong();
+
+    // As the client sees them.
     private final SequenceSet sourceUids = new SequenceSet();
     private final SequenceSet newUids = new SequenceSet();
 
@@ -30,6 +33,8 @@ final class CopyCommand {
     private final SequenceSet unrecordedUids = new SequenceSet();
 
     private long targetValidity;
+    private long targetUidBase;
+    private boolean isTargetRenumbered;
 
     /** Whether the batch that completes the COPY was sent, and has no reply. */
     private boolean mayBeComplete;
@@ -41,9 +46,11 @@ final class CopyCommand {
         this.targetId = client.findFolderId(targetName, MailboxReply.Status.NO_SUCH_TARGET);
     }
 
-    /** Returns the COPYUID code of the messages that are in the target so far, or nothing if there are none. */
+    /**
+     * Returns the COPYUID code of the messages that are in the target so far, or nothing if they have no valid UIDs.
+     */
     String formatResponseCode() {
-        return newUids.isEmpty()
+        return newUids.isEmpty() || isTargetRenumbered
                 ? ""
                 : "COPYUID " + targetValidity + " " + ImapSyntax.formatSet(sourceUids) + " "
                         + ImapSyntax.formatSet(newUids);
@@ -106,8 +113,13 @@ final class CopyCommand {
 
     private MailboxReply sendBatch(MailboxCommand.Builder command) {
         MailboxReply reply = folder.client.executeCommand(command.setRequiredTargetName(targetName));
-        reply.getUidsList().forEach(sourceUids::add);
-        reply.getNewUidsList().forEach(newUids::add);
+        isTargetRenumbered |= !newUids.isEmpty() && reply.getNewUidBase() != targetUidBase;
+        targetUidBase = reply.getNewUidBase();
+        reply.getUidsList().forEach(uid -> sourceUids.add(folder.getClientUid(uid)));
+        for (long uid : reply.getNewUidsList()) {
+            newUids.add(uid - targetUidBase);
+            isTargetRenumbered |= uid - targetUidBase > UidRenumbering.MAX_CLIENT_UID;
+        }
         targetValidity = reply.getNewUidValidity();
         return reply;
     }

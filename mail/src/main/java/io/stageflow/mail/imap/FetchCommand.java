@@ -149,6 +149,11 @@ final class FetchCommand {
 
     private MailboxReply readBatch(List<Long> batch) throws IOException {
         recordsBytes = (long) batch.size() * (RECORD_BYTES + (readsExcerpts ? HeaderExcerpt.MAX_SIZE_BYTES : 0));
+        if (recordsBytes > SessionMemory.UNRESERVED_BYTES && connection.resources.isCommandMemoryScarce()) {
+            // The sessions of an unavailable partition wait here, so they leave half of the pool to the others.
+            connection.reserveCommandMemory(0);
+            folder.client.readState(folder.folderId);
+        }
         reserveCommandMemory(0);
         return folder.readMessages(batch, readsExcerpts);
     }
@@ -307,7 +312,7 @@ final class FetchCommand {
     private void writeItem(String name, FolderState state, StoredMessage message, Response response)
             throws IOException {
         switch (name) {
-            case "UID" -> connection.writeText(Long.toString(message.getUid()));
+            case "UID" -> connection.writeText(Long.toString(folder.getClientUid(message.getUid())));
             case "FLAGS" -> connection.writeText(folder.formatFlags(state, message));
             case "INTERNALDATE" -> connection.writeText(ImapSyntax.formatInternalDate(message));
             case "RFC822.SIZE" -> connection.writeText(Long.toString(message.getSizeBytes()));

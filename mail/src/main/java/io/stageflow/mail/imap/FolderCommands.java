@@ -93,7 +93,7 @@ record FolderCommands(
                                                 SequenceSets.createRange(
                                                         state.getLastClaimedUid() + 1, state.getLastUid() + 1),
                                                 MailboxClient.collectExpungedUids(reply)));
-                                    case "UIDNEXT" -> state.getLastUid() + 1;
+                                    case "UIDNEXT" -> state.getLastUid() + 1 - state.getUidBase();
                                     case "UIDVALIDITY" -> reply.getUidValidity();
                                     case "UNSEEN" -> state.getMessageCount() - state.getSeenCount();
                                     case "APPENDLIMIT" -> settings.maxMessageSizeBytes();

@@ -146,6 +146,10 @@ final class ImapConnection extends SimpleChannelInboundHandler<ByteBuf> {
         memory.reserveCommandMemory(sizeBytes);
     }
 
+    void awaitMailbox(CompletableFuture<?> reply) {
+        memory.awaitMailbox(reply);
+    }
+
     void releaseMemory() {
         memory.releaseAll();
         commandLength = 0;

@@ -23,6 +23,7 @@ public final class ImapResources {
     final FairShareLimiter<String> contentMemory;
     final FairShareLimiter<String> commandMemory;
     final FetchCache fetchCache;
+    private final long commandMemoryBytes;
 
     public ImapResources(int maxConnectionCount, long memoryBytes, Metrics metrics) {
         connections =
@@ -30,7 +31,12 @@ public final class ImapResources {
         long cacheBytes = memoryBytes / 24;
         fetchCache = new FetchCache(cacheBytes);
         contentMemory = createMemoryPool("content", memoryBytes * 2 / 3 - cacheBytes, metrics);
-        commandMemory = createMemoryPool("command", memoryBytes / 3, metrics);
+        commandMemoryBytes = memoryBytes / 3;
+        commandMemory = createMemoryPool("command", commandMemoryBytes, metrics);
+    }
+
+    boolean isCommandMemoryScarce() {
+        return commandMemory.getUsedAmount() > commandMemoryBytes / 2;
     }
 
     /** Returns the owner of a session that is not authenticated: its IPv4 address or its IPv6 /64 prefix. */

@@ -327,7 +327,8 @@ final class ImapSession implements Runnable {
 
     private MailboxClient createClient() {
         return new MailboxClient(
-                context.runtime().getKeyedClient(), requireAccount().mailbox());
+                new SessionKeyedClient(context.runtime().getKeyedClient(), connection),
+                requireAccount().mailbox());
     }
 
     private SelectedFolder requireSelected() {

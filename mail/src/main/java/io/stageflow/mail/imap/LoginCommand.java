@@ -9,6 +9,7 @@ import io.stageflow.mail.events.MailEvent;
 import java.io.IOException;
 import java.util.Base64;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** LOGIN and AUTHENTICATE PLAIN. */
 record LoginCommand(ImapContext context, ImapConnection connection) {
@@ -23,20 +24,17 @@ record LoginCommand(ImapContext context, ImapConnection connection) {
         String userName = credentials.get(0);
         String password = credentials.get(1);
         UserDirectory directory = context.directory();
-        UserDirectory.Account account = context.loginThrottle()
+        // The throttle's permits are free again before the account's partition must answer.
+        CompletableFuture<UserDirectory.Account> pendingAccount = context.loginThrottle()
                 .runAttempt(
                         connection.getClientAddress(),
                         userName,
-                        () -> directory
-                                .authenticate(userName, password)
-                                .exceptionally(_ -> {
-                                    throw new UnavailableException("the user directory is unavailable");
-                                })
-                                .join())
+                        () -> awaitDirectory(directory.startLogin(userName, password)))
                 .orElseThrow(() -> {
                     recordLogin(userName, "Wrong user name or password");
                     return ImapException.createNo("[AUTHENTICATIONFAILED] Wrong user name or password");
                 });
+        UserDirectory.Account account = awaitDirectory(pendingAccount);
         recordLogin(userName, "Logged in");
         connection.assignOwner(account.mailbox());
         return new ActiveLogin(
@@ -45,6 +43,13 @@ record LoginCommand(ImapContext context, ImapConnection connection) {
                 connection.getScheduler(),
                 previous -> directory.confirmLogin(userName, password, previous),
                 connection::terminateSession);
+    }
+
+    private static <T> T awaitDirectory(CompletableFuture<T> result) {
+        return result.exceptionally(_ -> {
+                    throw new UnavailableException("the user directory is unavailable");
+                })
+                .join();
     }
 
     private void recordLogin(String userName, String result) {

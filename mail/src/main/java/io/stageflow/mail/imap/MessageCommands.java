@@ -39,7 +39,7 @@ record MessageCommands(
 
     /** A client may know a new UID from another connection. A wildcard alone names no message that it does not know. */
     private SequenceSet resolveSet(String text) throws IOException {
-        if (usesUids && UidView.findGreatestNumber(text) > folder.state.getLastUid()) {
+        if (usesUids && UidView.findGreatestNumber(text) > folder.getClientUid(folder.state.getLastUid())) {
             folder.synchronize(/* mayExpunge= */ false);
         }
         return folder.view.resolveSet(text, usesUids, true);

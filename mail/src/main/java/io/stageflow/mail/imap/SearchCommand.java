@@ -79,18 +79,27 @@ final class SearchCommand {
             matches = SequenceSets.computeDifference(matches, folder.unreportedExpunges);
         }
         if (!sequencesWithoutBody.isEmpty()) {
-            connection.writeLine("* NO Messages whose content no longer exists were searched as empty: "
-                    + SequenceSets.countSequences(sequencesWithoutBody));
+            reportLostBodies();
         }
         connection.writeText("* SEARCH");
         NumberListWriter numbers = new NumberListWriter(connection);
         for (int index = 0; index < matches.getRangeCount(); index++) {
             SequenceSet.Range range = matches.getRange(index);
-            long offset = usesUids ? 0 : folder.view.findNumber(range.start()) - range.start();
+            long offset = (usesUids ? folder.getClientUid(range.start()) : folder.view.findNumber(range.start()))
+                    - range.start();
             numbers.writeRange(range.start() + offset, range.end() + offset);
         }
         numbers.flushNumbers();
         connection.writeLine("");
+    }
+
+    /** A message that was expunged and reclaimed during the search is no loss. */
+    private void reportLostBodies() throws IOException {
+        SequenceSet uids = SequenceSets.computeDifference(folder.view.copyUids(), folder.readUnreportedExpunges());
+        long lostCount = SequenceSets.countSequences(filters.filterBySequence(uids, sequencesWithoutBody));
+        if (lostCount > 0) {
+            connection.writeLine("* NO Messages whose content no longer exists were searched as empty: " + lostCount);
+        }
     }
 
     /** A search that the index answers needs no memory for bodies, so it does not wait for other searches' scans. */

@@ -24,7 +24,7 @@ final class SelectedFolder {
     final MailboxClient client;
     final int folderId;
     final boolean isReadOnly;
-    UidView view = new UidView(new SequenceSet());
+    UidView view = new UidView(new SequenceSet(), 0);
     FolderState state = FolderState.getDefaultInstance();
     /** Messages of the view that no longer exist, because the protocol has not yet allowed an EXPUNGE response. */
     SequenceSet unreportedExpunges = new SequenceSet();
@@ -60,7 +60,12 @@ final class SelectedFolder {
                     "* OK [UNSEEN " + view.findNumber(snapshot.getFirstUnseenUid()) + "] First unseen message");
         }
         connection.writeLine("* OK [UIDVALIDITY " + snapshot.getUidValidity() + "] UIDs are valid");
-        connection.writeLine("* OK [UIDNEXT " + (state.getLastUid() + 1) + "] Next UID");
+        connection.writeLine("* OK [UIDNEXT " + getClientUid(state.getLastUid() + 1) + "] Next UID");
+    }
+
+    /** The base changes only with the UIDVALIDITY, which ends the selection. */
+    long getClientUid(long storedUid) {
+        return storedUid - state.getUidBase();
     }
 
     StateQuery.Builder createQuery() {
@@ -176,7 +181,7 @@ final class SelectedFolder {
             if (recentCount != previousRecentCount) {
                 connection.writeLine("* " + recentCount + " RECENT");
             }
-            view = new UidView(SequenceSets.computeDifference(view.copyUids(), unreportedExpunges));
+            view = new UidView(SequenceSets.computeDifference(view.copyUids(), unreportedExpunges), state.getUidBase());
             unreportedExpunges = new SequenceSet();
         }
         if (reply.getState().getLastUid() > state.getLastUid()) {
@@ -190,7 +195,7 @@ final class SelectedFolder {
     void writeFlags(MailboxReply reply, boolean includesUid) throws IOException {
         for (StoredMessage message : reply.getMessagesList()) {
             connection.writeLine("* " + view.findNumber(message.getUid()) + " FETCH ("
-                    + (includesUid ? "UID " + message.getUid() + " " : "") + "FLAGS "
+                    + (includesUid ? "UID " + getClientUid(message.getUid()) + " " : "") + "FLAGS "
                     + formatFlags(reply.getState(), message) + ")");
         }
     }
@@ -254,7 +259,7 @@ final class SelectedFolder {
         }
         SequenceSet uids = view.copyUids();
         uids.addAll(newUids);
-        view = new UidView(uids);
+        view = new UidView(uids, newState.getUidBase());
         newUids.removeRange(1, lastClaimedUid + 1);
         recentUids.addAll(newUids);
         connection.writeLine("* " + view.getMessageCount() + " EXISTS");

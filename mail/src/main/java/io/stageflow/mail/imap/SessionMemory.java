@@ -1,8 +1,10 @@
 package io.stageflow.mail.imap;
 
 import io.stageflow.control.admission.FairShareLimiter;
+import io.stageflow.mail.net.TimeSlice;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,6 +90,15 @@ final class SessionMemory {
         if (contentLease == null && contentBytes > 0) {
             contentLease = resources.contentMemory.acquire(owner, contentBytes).join();
         }
+    }
+
+    /** Waits until {@code reply} is done. A command that holds no content gives up its content memory meanwhile. */
+    void awaitMailbox(CompletableFuture<?> reply) {
+        if (!reply.isDone() && contentBytes <= MIN_CONTENT_BYTES) {
+            suspendContent();
+        }
+        TimeSlice.awaitResult(reply.exceptionally(_ -> null));
+        resumeContent();
     }
 
     boolean hasCommandLease() {

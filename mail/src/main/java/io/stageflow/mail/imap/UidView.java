@@ -18,8 +18,12 @@ final class UidView {
 
     private final long messageCount;
 
-    UidView(SequenceSet uids) {
+    /** What a stored UID exceeds the client's by. */
+    private final long uidBase;
+
+    UidView(SequenceSet uids, long uidBase) {
         this.uids = uids;
+        this.uidBase = uidBase;
         List<SequenceSet.Range> ranges = uids.listRanges();
         firstUids = ranges.stream().mapToLong(SequenceSet.Range::start).toArray();
         firstNumbers = new long[ranges.size()];
@@ -48,7 +52,7 @@ final class UidView {
      * are ignored, unless they are sequence numbers and {@code isStrict} is set.
      */
     SequenceSet resolveSet(String text, boolean isUidSet, boolean isStrict) {
-        long last = isUidSet && messageCount > 0 ? findUid(messageCount) : messageCount;
+        long last = isUidSet && messageCount > 0 ? findUid(messageCount) - uidBase : messageCount;
         SequenceSet selected = new SequenceSet();
         for (String element : text.split(",", -1)) {
             long[] bounds = Stream.of(element.split(":", 2))
@@ -58,7 +62,7 @@ final class UidView {
             long low = bounds[0];
             long high = bounds[bounds.length - 1];
             if (isUidSet) {
-                selected.addRange(low, high + 1);
+                selected.addRange(uidBase + low, uidBase + high + 1);
             } else if (isStrict && (low == 0 || high > messageCount)) {
                 throw ImapException.createBad("A sequence number exceeds messageCount=" + messageCount);
             } else if (low > 0 && low <= messageCount) {

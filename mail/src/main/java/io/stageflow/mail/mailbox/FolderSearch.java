@@ -48,12 +48,16 @@ public record FolderSearch(
                 size -> size >= startBytes && size < endBytes);
     }
 
+    public SequenceSet filterBySequence(SequenceSet uids, SequenceSet sequences) {
+        return filterByValue(uids, sequenceBlocks.get(), sequences::contains);
+    }
+
     /** Passes the sequence of each message whose body no longer exists to {@code onMissingBody}. */
     public SequenceSet filterByText(SequenceSet uids, TextCondition condition, LongConsumer onMissingBody) {
         MailSearch.CandidateSource source = new MailSearch.CandidateSource() {
             @Override
             public Iterator<MailSearch.Candidate> listCandidates(SequenceSet sequences) {
-                SequenceSet candidateUids = filterByValue(uids, sequenceBlocks.get(), sequences::contains);
+                SequenceSet candidateUids = filterBySequence(uids, sequences);
                 beforeScan.accept(SequenceSets.countSequences(candidateUids));
                 // Concurrent searches then start with different messages.
                 return readNewestFirst(candidateUids)

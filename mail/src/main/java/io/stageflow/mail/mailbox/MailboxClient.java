@@ -69,7 +69,10 @@ public record MailboxClient(KeyedClient keyedClient, String mailbox, long uidVal
                 keyedClient.executeCommand(mailbox, command.build().toByteArray())));
     }
 
-    /** The first query of an unused INBOX or Junk assigns its UIDVALIDITY. Any query aborts an abandoned COPY. */
+    /**
+     * The first query of an unused INBOX or Junk assigns its UIDVALIDITY. Any query aborts an abandoned COPY, and
+     * renumbers a folder whose UIDs are exhausted.
+     */
     public MailboxReply runQuery(StateQuery.Builder query) {
         while (true) {
             MailboxReply reply = sendQuery(query);
@@ -82,7 +85,8 @@ public record MailboxClient(KeyedClient keyedClient, String mailbox, long uidVal
                 executeCommand(MailboxCommand.newBuilder()
                         .setFolderId(query.getFolderId())
                         .setClaimRecentUpToUid(0));
-            } else {
+            } else if (!UidRenumbering.isExhausted(reply.getState())
+                    || !UidRenumbering.advanceRenumbering(this, query.getFolderId())) {
                 return reply;
             }
         }
@@ -120,7 +124,7 @@ public record MailboxClient(KeyedClient keyedClient, String mailbox, long uidVal
         return sendQuery(StateQuery.newBuilder().setFolderId(folderId).setState(true));
     }
 
-    private MailboxReply sendQuery(StateQuery.Builder query) {
+    MailboxReply sendQuery(StateQuery.Builder query) {
         return decodeReply(TimeSlice.awaitResult(keyedClient.runQuery(
                 mailbox, query.setRequiredName(requiredName).build().toByteArray())));
     }
@@ -250,8 +254,11 @@ public record MailboxClient(KeyedClient keyedClient, String mailbox, long uidVal
     }
 
     public SequenceSet readUids(int folderId) {
-        MailboxReply snapshot =
-                runQuery(StateQuery.newBuilder().setFolderId(folderId).setSnapshot(true));
+        return collectExistingUids(
+                runQuery(StateQuery.newBuilder().setFolderId(folderId).setSnapshot(true)));
+    }
+
+    static SequenceSet collectExistingUids(MailboxReply snapshot) {
         return SequenceSets.computeDifference(
                 SequenceSets.createRange(1, snapshot.getState().getLastUid() + 1), collectExpungedUids(snapshot));
     }

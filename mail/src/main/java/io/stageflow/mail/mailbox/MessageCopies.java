@@ -33,7 +33,7 @@ record MessageCopies(KeyedState state) {
                                 target.defineKeywords(Keywords.listKeywords(source.folder, message.getKeywordMask())))
                         .build())
                 .toList();
-        reply.setNewUidValidity(target.getUidValidity());
+        reply.setNewUidValidity(target.getUidValidity()).setNewUidBase(target.folder.getUidBase());
         messages.forEach(message -> reply.addUids(message.getUid()));
         copies.forEach(copy -> reply.addNewUids(target.addMessage(copy)));
         if (isCopyBatch) {

@@ -65,7 +65,7 @@ final class ExportedFolder {
         for (String keyword : Keywords.listKeywords(state, message.getKeywordMask())) {
             addKeywordNumber(keyword, keywordNumbers);
         }
-        String baseName = formatBaseName(message.getReceivedEpochSeconds(), message.getUid());
+        String baseName = formatBaseName(message.getReceivedEpochSeconds(), message.getUid() - state.getUidBase());
         Path file = folder.directory().resolve("cur", baseName + MaildirFolder.formatFlags(message, keywordNumbers));
         existingFiles.markListed(baseName);
         Path existingFile = existingFiles.findFile(baseName);

@@ -43,6 +43,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** An IMAP server on the real mailbox and index stages, in one process. */
 final class ImapFixture implements AutoCloseable {
@@ -76,6 +77,20 @@ final class ImapFixture implements AutoCloseable {
     }
 
     ImapFixture(Path indexDirectory, boolean usesImplicitTls, List<IpRange> loadBalancers, char delimiter)
+            throws IOException {
+        this(indexDirectory, usesImplicitTls, loadBalancers, delimiter, null);
+    }
+
+    ImapFixture(Path indexDirectory, UserDirectory users) throws IOException {
+        this(indexDirectory, false, List.of(), '/', users);
+    }
+
+    private ImapFixture(
+            Path indexDirectory,
+            boolean usesImplicitTls,
+            List<IpRange> loadBalancers,
+            char delimiter,
+            @Nullable UserDirectory users)
             throws IOException {
         if (usesImplicitTls) {
             tlsContext = TestCertificate.getServerContext();
@@ -125,7 +140,7 @@ final class ImapFixture implements AutoCloseable {
                 new MailEventLog(Path.of("target", "events")),
                 eventLoops,
                 createInterceptedRuntime(),
-                directory,
+                users == null ? directory : users,
                 () -> tlsContext,
                 new Metrics());
         server.start();

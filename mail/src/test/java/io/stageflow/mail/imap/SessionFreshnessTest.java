@@ -2,9 +2,12 @@ package io.stageflow.mail.imap;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stageflow.core.graph.BodyReclaimedException;
 import io.stageflow.mail.imap.ImapFixture.Client;
+import io.stageflow.mail.proto.StateQuery;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -56,6 +59,30 @@ class SessionFreshnessTest {
         assertThat(client.runCommand("UID STORE 3 +FLAGS (\\Deleted)")).contains("UID 3 FLAGS (\\Deleted");
         otherClient.runCommand("UID EXPUNGE 3");
         assertThat(client.runCommand("UID SEARCH ALL")).isEqualTo("* SEARCH 1 2\n");
+    }
+
+    @Test
+    void searchReportsNoLossForAMessageThatIsReclaimedDuringItsScan() throws IOException {
+        Client otherClient = fixture.selectInbox();
+        otherClient.runCommand("STORE 1 +FLAGS (\\Deleted)");
+        fixture.requests.interceptQuery(StateQuery::hasSequencesFromUid, sendRequest -> {
+            fixture.requests.interceptQuery(StateQuery::hasMessages, sendCandidateQuery -> {
+                CompletableFuture<byte[]> candidates = sendCandidateQuery.get();
+                otherClient.runCommand("EXPUNGE");
+                fixture.runtime.setReadFailure(0, new BodyReclaimedException("no copy exists"));
+                return candidates;
+            });
+            return sendRequest.get();
+        });
+        assertThat(client.tryCommand("SEARCH NOT BODY apple"))
+                .contains("* SEARCH 2\n", "[EXPUNGEISSUED]")
+                .doesNotContain("* NO");
+    }
+
+    @Test
+    void searchReportsALostBody() throws IOException {
+        fixture.runtime.setReadFailure(0, new BodyReclaimedException("no copy exists"));
+        assertThat(client.runCommand("SEARCH BODY pear")).endsWith("searched as empty: 1\n* SEARCH 2\n");
     }
 
     @Test

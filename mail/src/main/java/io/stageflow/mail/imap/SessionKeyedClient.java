@@ -1,0 +1,30 @@
+package io.stageflow.mail.imap;
+
+import io.stageflow.core.graph.KeyedClient;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A session's requests to its mailbox. Commands and queries block, so that the session can give up its memory while it
+ * waits. Otherwise the sessions of an unavailable partition would exhaust it. The session's thread owns this client.
+ */
+record SessionKeyedClient(KeyedClient delegate, ImapConnection connection) implements KeyedClient {
+    @Override
+    public CompletableFuture<byte[]> executeCommand(String key, byte[] command) {
+        return awaitReply(delegate.executeCommand(key, command));
+    }
+
+    @Override
+    public CompletableFuture<byte[]> runQuery(String key, byte[] query) {
+        return awaitReply(delegate.runQuery(key, query));
+    }
+
+    @Override
+    public CompletableFuture<Void> awaitChange(String key, byte[] query, byte[] knownResult) {
+        return delegate.awaitChange(key, query, knownResult);
+    }
+
+    private CompletableFuture<byte[]> awaitReply(CompletableFuture<byte[]> reply) {
+        connection.awaitMailbox(reply);
+        return reply;
+    }
+}
