@@ -33,6 +33,8 @@ change without a new version of the keyed stage.
   and sets the password later, would hand over the mail. A rename also needs the alias from the old address.
 - *Order a node's file and a removal by wall-clock time.* A slow clock would give the new user the old mailbox. The
   registry has a counter, and the index stores its value.
+- *A version has the counter's value at the time when a node records it.* A late node then dated an old version after newer
+  changes. See [the order of versions](bug-user-file-order.md).
 - *An added address that has mail but no history had an earlier user.* A node that starts with a sample file and then
   gets the real one would detach every mailbox. Only nodes that served the file before the upgrade conclude this.
 - *The first LDAP entry that is looked up owns the mail at its address.* If the owner is replaced before its first
@@ -44,7 +46,7 @@ change without a new version of the keyed stage.
 ## What remains
 
 A removal and an addition in one edit are a password change: the file does not hold the difference. A new user with
-the very hash that the old one had last is taken for the old one.
+the very hash that the old one had last is taken for the old one. [No rule can separate these](bug-replaced-user.md).
 
 ## Sessions and logins
 

@@ -10,9 +10,15 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.commons.codec.digest.MurmurHash2;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,6 +42,7 @@ public final class FileUserStore implements UserStore {
     private final Path userFile;
     private final Path indexFile;
     private final LocalDomains domains;
+    private final LongSupplier nanoClock;
     private final ScheduledExecutorService reloader = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("directory-reload").daemon().factory());
     private final ScheduledExecutorService recorder = Executors.newSingleThreadScheduledExecutor(
@@ -46,27 +53,25 @@ public final class FileUserStore implements UserStore {
     private volatile boolean isStale;
     private volatile boolean isRecordingFailing;
 
-    private int reloadCount;
+    private long nextVersionNumber;
     private long observedFingerprint;
     private long unchangedCheckCount = 1;
 
     /** Throws {@link IllegalArgumentException}, naming the line, if {@code userFile} is invalid. */
     public FileUserStore(Path userFile, Path indexFile, LocalDomains domains) throws IOException {
+        this(userFile, indexFile, domains, System::nanoTime);
+    }
+
+    FileUserStore(Path userFile, Path indexFile, LocalDomains domains, LongSupplier nanoClock) throws IOException {
+        this.nanoClock = nanoClock;
         this.userFile = userFile;
         this.indexFile = indexFile;
         this.domains = domains;
         this.observedFingerprint = computeFingerprint(userFile, domains);
-        for (int versionNumber = 0; versionNumber < MAX_UNRECORDED_VERSION_COUNT; versionNumber++) {
-            Files.deleteIfExists(getTemporaryFile(indexFile, versionNumber));
-        }
-        UserFileVersion stored = UserFileVersion.openRecordedVersion(indexFile);
-        Path temporaryFile = getTemporaryFile(indexFile, 0);
+        UserFileVersion stored = openStoredVersions();
         this.version = stored != null && stored.index.hasEpoch() && stored.index.getFingerprint() == observedFingerprint
                 ? stored
-                : new UserFileVersion(
-                        UserIndex.buildIndex(userFile, temporaryFile, domains, observedFingerprint),
-                        temporaryFile,
-                        stored);
+                : addVersion(UserIndex.buildIndex(userFile, getTemporaryFile(), domains, observedFingerprint), stored);
     }
 
     @Override
@@ -116,9 +121,17 @@ public final class FileUserStore implements UserStore {
         recorder.shutdownNow();
     }
 
+    boolean hasUnrecordedVersion() {
+        return !version.hasPosition();
+    }
+
+    boolean canLoadVersion() {
+        return version.countUnrecordedVersions() < MAX_UNRECORDED_VERSION_COUNT;
+    }
+
     /** Reloads at the second check that sees the same new version, so that a file being written is not loaded. */
     synchronized void checkForChange() {
-        if (reloader.isShutdown() || version.countUnrecordedVersions() == MAX_UNRECORDED_VERSION_COUNT) {
+        if (reloader.isShutdown() || !canLoadVersion()) {
             return;
         }
         try {
@@ -137,14 +150,12 @@ public final class FileUserStore implements UserStore {
     }
 
     private void reloadIndex(long fingerprint) throws IOException {
-        Path temporaryFile = getTemporaryFile(indexFile, reloadCount + 1);
-        UserIndex newIndex = UserIndex.buildIndex(userFile, temporaryFile, domains, fingerprint);
+        UserIndex newIndex = UserIndex.buildIndex(userFile, getTemporaryFile(), domains, fingerprint);
         if (computeFingerprint(userFile, domains) != fingerprint) {
             newIndex.close();
             return;
         }
-        version = new UserFileVersion(newIndex, temporaryFile, version);
-        reloadCount++;
+        version = addVersion(newIndex, version);
         isStale = false;
         LOGGER.info("Loaded userFile={} with entryCount={}", userFile, getEntryCount());
         recorder.execute(this::synchronizeRegistry);
@@ -156,12 +167,13 @@ public final class FileUserStore implements UserStore {
             try {
                 getAccounts().registry().readChanges();
                 version.recordVersions(
-                        getAccounts(),
+                        getAccounts().registry(),
                         indexFile,
+                        nanoClock.getAsLong(),
                         index -> reloader.schedule(index::close, UNMAP_DELAY_SECONDS, TimeUnit.SECONDS));
                 isRecordingFailing = false;
             } catch (IOException | RuntimeException failure) {
-                if (!isRecordingFailing && version.countUnrecordedVersions() > 0) {
+                if (!isRecordingFailing && hasUnrecordedVersion()) {
                     LOGGER.info("Cannot record the changes of userFile={} yet: {}", userFile, failure.toString());
                     isRecordingFailing = true;
                 }
@@ -169,9 +181,45 @@ public final class FileUserStore implements UserStore {
         }
     }
 
-    private static Path getTemporaryFile(Path indexFile, int versionNumber) {
-        return indexFile.resolveSibling(
-                "%s.%d.tmp".formatted(indexFile.getFileName(), versionNumber % MAX_UNRECORDED_VERSION_COUNT));
+    /**
+     * Returns the version that this node loaded last. The unrecorded ones outlast a restart, because no other node may
+     * have seen their removals.
+     */
+    private @Nullable UserFileVersion openStoredVersions() throws IOException {
+        UserIndex recorded = UserIndex.openIndex(indexFile);
+        UserFileVersion stored = recorded == null ? null : new UserFileVersion(recorded, null, null);
+        Pattern namePattern = Pattern.compile(Pattern.quote(indexFile.getFileName() + ".") + "([0-9]{1,18})\\.tmp");
+        SortedMap<Long, Path> filesByNumber = new TreeMap<>();
+        try (Stream<Path> files = Files.list(indexFile.toAbsolutePath().getParent())) {
+            files.forEach(file -> {
+                Matcher name = namePattern.matcher(file.getFileName().toString());
+                if (name.matches()) {
+                    filesByNumber.put(Long.parseLong(name.group(1)), file);
+                }
+            });
+        }
+        for (Path file : filesByNumber.values()) {
+            UserIndex index = UserIndex.openIndex(file);
+            if (index == null) {
+                Files.delete(file);
+            } else {
+                stored = new UserFileVersion(index, file, stored);
+            }
+        }
+        nextVersionNumber = filesByNumber.isEmpty() ? 0 : filesByNumber.lastKey() + 1;
+        return stored;
+    }
+
+    /** {@link #getTemporaryFile} holds {@code index}. */
+    private UserFileVersion addVersion(UserIndex index, @Nullable UserFileVersion predecessor) {
+        index.persistIndex();
+        UserFileVersion added = new UserFileVersion(index, getTemporaryFile(), predecessor);
+        nextVersionNumber++;
+        return added;
+    }
+
+    private Path getTemporaryFile() {
+        return indexFile.resolveSibling("%s.%d.tmp".formatted(indexFile.getFileName(), nextVersionNumber));
     }
 
     private FileAccounts getAccounts() {

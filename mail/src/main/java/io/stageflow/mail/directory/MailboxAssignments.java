@@ -1,6 +1,7 @@
 package io.stageflow.mail.directory;
 
 import io.stageflow.mail.registry.AccountRegistry;
+import io.stageflow.mail.registry.UnknownAccountException;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -17,7 +18,7 @@ public record MailboxAssignments(StoredDirectory directory, AccountRegistry regi
     /** Also lists the mailboxes of an address that has no user. */
     public List<Mailbox> listMailboxes(String address) {
         Optional<UserStore.User> user = directory.findUser(address).join();
-        Optional<String> current = user.map(UserStore.User::resolveMailbox);
+        Optional<String> current = user.flatMap(MailboxAssignments::findCurrentMailbox);
         Stream<String> recorded = user
                 .map(UserStore.User::getAddresses)
                 .orElseGet(() -> Addresses.listSpellings(Addresses.normalizeAddress(address)))
@@ -45,6 +46,15 @@ public record MailboxAssignments(StoredDirectory directory, AccountRegistry regi
         UserStore.User user = requireUser(address);
         user.attachMailbox(AccountRegistry.createMailboxKey(
                 user.getAddresses().getFirst(), UUID.randomUUID().toString()));
+    }
+
+    /** The operator needs the list most when this node cannot identify the account. */
+    private static Optional<String> findCurrentMailbox(UserStore.User user) {
+        try {
+            return Optional.of(user.resolveMailbox());
+        } catch (UnknownAccountException _) {
+            return Optional.empty();
+        }
     }
 
     private UserStore.User requireUser(String address) {

@@ -1,16 +1,23 @@
 package io.stageflow.mail.directory;
 
 import io.stageflow.mail.proto.DirectoryEntry;
+import io.stageflow.mail.registry.AccountRegistry;
 import io.stageflow.mail.registry.FileAccounts;
+import io.stageflow.mail.registry.FileVersions;
+import io.stageflow.mail.registry.VersionPosition;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,36 +29,35 @@ import org.jspecify.annotations.Nullable;
 final class UserFileVersion {
     private static final int BATCH_SIZE = 4096;
     private static final int RECORDING_TIMEOUT_SECONDS = 10;
+    /** How long a node that has missed a version waits for another node to record its new one. */
+    private static final Duration MISSED_VERSION_TIMEOUT = Duration.ofSeconds(30);
 
     final UserIndex index;
 
-    private final Path file;
-    /** Completes when this version is recorded. */
-    private final CompletableFuture<Long> epoch = new CompletableFuture<>();
+    /** Completes when the registry has this version. */
+    private final CompletableFuture<VersionPosition> position = new CompletableFuture<>();
+    /** Null once this version is recorded. */
+    private volatile @Nullable Path temporaryFile;
     /** Null once this version is recorded. */
     private volatile @Nullable UserFileVersion predecessor;
 
-    /** {@code file} holds {@code index}. */
-    UserFileVersion(UserIndex index, Path file, @Nullable UserFileVersion predecessor) {
-        this.index = index;
-        this.file = file;
-        this.predecessor = predecessor;
-    }
+    private @Nullable Long digest;
+    private @Nullable Long waitStartNanos;
 
-    /** Returns the version that was recorded last, if {@code indexFile} is readable. */
-    static @Nullable UserFileVersion openRecordedVersion(Path indexFile) throws IOException {
-        UserIndex index = UserIndex.openIndex(indexFile);
-        if (index == null) {
-            return null;
-        }
-        UserFileVersion version = new UserFileVersion(index, indexFile, null);
-        version.epoch.complete(index.getEpoch());
-        return version;
+    /** {@code temporaryFile} holds {@code index}, or is null for the version that this node recorded last. */
+    UserFileVersion(UserIndex index, @Nullable Path temporaryFile, @Nullable UserFileVersion predecessor) {
+        this.index = index;
+        this.temporaryFile = temporaryFile;
+        this.predecessor = predecessor;
     }
 
     int countUnrecordedVersions() {
         UserFileVersion previous = predecessor;
-        return epoch.isDone() ? 0 : 1 + (previous == null ? 0 : previous.countUnrecordedVersions());
+        return temporaryFile == null ? 0 : 1 + (previous == null ? 0 : previous.countUnrecordedVersions());
+    }
+
+    boolean hasPosition() {
+        return position.isDone();
     }
 
     boolean hasUnrecordedChange(DirectoryEntry user) {
@@ -63,32 +69,65 @@ final class UserFileVersion {
         return createUser(
                 user,
                 findOldestVersion(user)
-                        .epoch
+                        .position
                         .copy()
                         .orTimeout(RECORDING_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                         .join());
     }
 
     /** Records this version and its predecessors, oldest first, and stores each one as {@code indexFile}. */
-    void recordVersions(FileAccounts accounts, Path indexFile, Consumer<UserIndex> replacedIndexConsumer)
+    void recordVersions(
+            AccountRegistry registry, Path indexFile, long nowNanos, Consumer<UserIndex> replacedIndexConsumer)
             throws IOException {
-        if (epoch.isDone()) {
+        if (position.isDone()) {
+            return;
+        }
+        FileVersions versions = new FileVersions(registry);
+        Path file = temporaryFile;
+        if (file == null) {
+            position.complete(versions.locateStoredVersion(getDigest(), index.getEpoch()));
             return;
         }
         UserFileVersion previous = predecessor;
-        if (previous != null) {
-            previous.recordVersions(accounts, indexFile, replacedIndexConsumer);
-            recordDifferences(accounts, previous.index);
+        VersionPosition newPosition;
+        if (previous == null) {
+            newPosition = startVersion(versions, null, nowNanos);
+        } else {
+            previous.recordVersions(registry, indexFile, nowNanos, replacedIndexConsumer);
+            newPosition = startVersion(versions, previous.position.join(), nowNanos);
+            registry.readChanges();
+            recordDifferences(new FileAccounts(registry), previous.index, previous.position.join(), newPosition);
+            versions.completeVersion(newPosition, previous.position.join());
         }
-        long currentEpoch = accounts.readEpoch();
         // Another node may have recorded a removal from a version that this node never had.
-        accounts.registry().readChanges();
-        index.commitIndex(file, indexFile, currentEpoch, previous != null && previous.index.predatesRegistry());
-        epoch.complete(currentEpoch);
+        registry.readChanges();
+        index.commitIndex(
+                file, indexFile, newPosition.getEpoch(), previous != null && previous.index.predatesRegistry());
+        position.complete(newPosition);
+        temporaryFile = null;
         predecessor = null;
         if (previous != null) {
             replacedIndexConsumer.accept(previous.index);
         }
+    }
+
+    private VersionPosition startVersion(FileVersions versions, @Nullable VersionPosition previous, long nowNanos)
+            throws IOException {
+        boolean isWaitOver = waitStartNanos != null && nowNanos - waitStartNanos >= MISSED_VERSION_TIMEOUT.toNanos();
+        Optional<VersionPosition> started = versions.startVersion(getDigest(), previous, isWaitOver);
+        if (started.isEmpty()) {
+            waitStartNanos = Objects.requireNonNullElse(waitStartNanos, nowNanos);
+            throw new IOException("this node has missed a version, and waits up to %d s for a node that has not"
+                    .formatted(MISSED_VERSION_TIMEOUT.toSeconds()));
+        }
+        return started.get();
+    }
+
+    private long getDigest() {
+        if (digest == null) {
+            digest = index.computeDigest();
+        }
+        return digest;
     }
 
     /** Returns the oldest retained version since which {@code user} has had the same password hash. */
@@ -97,39 +136,47 @@ final class UserFileVersion {
         if (previous == null) {
             return this;
         }
-        DirectoryEntry previousUser = previous.index.findUser(user.getAddress());
-        return previousUser != null && previousUser.getPasswordHash().equals(user.getPasswordHash())
-                ? previous.findOldestVersion(user)
-                : this;
+        return hasSameHash(previous.index.findUser(user.getAddress()), user) ? previous.findOldestVersion(user) : this;
     }
 
-    private void recordDifferences(FileAccounts accounts, UserIndex previous) {
+    private void recordDifferences(
+            FileAccounts accounts, UserIndex previous, VersionPosition previousPosition, VersionPosition newPosition) {
         if (!previous.hasEpoch()) {
             accounts.reportUnrecordedRemovals();
         }
         // An empty value means that several users qualify, which is no rename.
         Map<String, Optional<FileAccounts.User>> formerUsers = new HashMap<>();
-        streamMissingUsers(previous, index).forEach(batch -> {
-            List<FileAccounts.User> users = batch.stream()
-                    .map(user -> createUser(user, previous.getEpoch()))
-                    .toList();
-            users.forEach(user -> findNewAddress(user, previous)
-                    .ifPresent(address -> formerUsers.merge(address, Optional.of(user), (_, _) -> Optional.empty())));
-            accounts.recordRemovals(users);
-        });
-        streamMissingUsers(index, previous)
-                .forEach(batch -> accounts.recordAdditions(
-                        batch.stream()
-                                .map(user -> new FileAccounts.Addition(
-                                        user.getAddress(),
-                                        user.getPasswordHash(),
-                                        formerUsers
-                                                .getOrDefault(user.getAddress(), Optional.empty())
-                                                .orElse(null)))
-                                .toList(),
-                        previous.getEpoch(),
-                        // The users of the first version that the registry sees own the mail at their addresses.
-                        previous.hasEpoch() && previous.predatesRegistry()));
+        streamBatches(previous, user -> index.findUser(user.getAddress()) == null)
+                .forEach(batch -> {
+                    List<FileAccounts.User> users = batch.stream()
+                            .map(user -> createUser(user, previousPosition))
+                            .toList();
+                    users.forEach(user -> findNewAddress(user, previous)
+                            .ifPresent(address ->
+                                    formerUsers.merge(address, Optional.of(user), (_, _) -> Optional.empty())));
+                    accounts.recordRemovals(users, newPosition);
+                });
+        streamBatches(index, user -> !hasSameHash(previous.findUser(user.getAddress()), user))
+                .forEach(batch -> {
+                    List<FileAccounts.Addition> additions = new ArrayList<>();
+                    List<FileAccounts.HashChange> changes = new ArrayList<>();
+                    for (DirectoryEntry entry : batch) {
+                        FileAccounts.User user = createUser(entry, newPosition);
+                        DirectoryEntry previousEntry = previous.findUser(user.address());
+                        if (previousEntry == null) {
+                            additions.add(new FileAccounts.Addition(
+                                    user,
+                                    formerUsers
+                                            .getOrDefault(user.address(), Optional.empty())
+                                            .orElse(null)));
+                        } else {
+                            changes.add(new FileAccounts.HashChange(user, createUser(previousEntry, previousPosition)));
+                        }
+                    }
+                    // The users of the first version that the registry sees own the mail at their addresses.
+                    accounts.recordAdditions(additions, previous.hasEpoch() && previous.predatesRegistry());
+                    accounts.recordHashChanges(changes);
+                });
     }
 
     /** A user was renamed if its address became an alias of one new user with the same password hash. */
@@ -142,13 +189,15 @@ final class UserFileVersion {
                 .filter(address -> previous.findUser(address) == null);
     }
 
-    private static Stream<List<DirectoryEntry>> streamMissingUsers(UserIndex source, UserIndex other) {
-        return source.streamUsers()
-                .filter(user -> other.findUser(user.getAddress()) == null)
-                .gather(Gatherers.windowFixed(BATCH_SIZE));
+    private static boolean hasSameHash(@Nullable DirectoryEntry previousUser, DirectoryEntry user) {
+        return previousUser != null && previousUser.getPasswordHash().equals(user.getPasswordHash());
     }
 
-    private static FileAccounts.User createUser(DirectoryEntry user, long epoch) {
-        return new FileAccounts.User(user.getAddress(), user.getPasswordHash(), epoch);
+    private static Stream<List<DirectoryEntry>> streamBatches(UserIndex source, Predicate<DirectoryEntry> condition) {
+        return source.streamUsers().filter(condition).gather(Gatherers.windowFixed(BATCH_SIZE));
+    }
+
+    private static FileAccounts.User createUser(DirectoryEntry user, VersionPosition position) {
+        return new FileAccounts.User(user.getAddress(), user.getPasswordHash(), position);
     }
 }

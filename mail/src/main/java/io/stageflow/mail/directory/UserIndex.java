@@ -29,6 +29,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.apache.commons.codec.digest.MurmurHash2;
+import org.apache.commons.codec.digest.MurmurHash3;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -83,9 +84,9 @@ final class UserIndex implements AutoCloseable {
         if (!Files.exists(indexFile) || Files.size(indexFile) <= HEADER_SIZE_BYTES) {
             return null;
         }
-        try (FileChannel channel = FileChannel.open(indexFile)) {
+        try (FileChannel channel = FileChannel.open(indexFile, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
             Arena arena = Arena.ofShared();
-            MemorySegment file = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
+            MemorySegment file = channel.map(FileChannel.MapMode.READ_WRITE, 0, channel.size(), arena);
             boolean isIntact = file.get(LONG, 0) == MAGIC && file.get(LONG, CHECKSUM_OFFSET) == computeChecksum(file);
             if ((isIntact || file.get(LONG, 0) == VERSION_1_MAGIC)
                     && file.byteSize()
@@ -143,9 +144,23 @@ final class UserIndex implements AutoCloseable {
     void commitIndex(Path temporaryFile, Path indexFile, long epoch, boolean predatesRegistry) throws IOException {
         file.set(LONG, EPOCH_OFFSET, epoch);
         file.set(LONG, PREDATES_REGISTRY_OFFSET, predatesRegistry ? 1 : 0);
+        persistIndex();
+        Files.move(temporaryFile, indexFile, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    /** Makes the file readable by {@link #openIndex}. */
+    void persistIndex() {
         file.set(LONG, CHECKSUM_OFFSET, computeChecksum(file));
         file.force();
-        Files.move(temporaryFile, indexFile, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    /** Identifies the entries, whatever their order and the comments between them. Reads the whole index. */
+    long computeDigest() {
+        return streamRecordOffsets()
+                .mapToObj(offset ->
+                        readEntry(offset).toBuilder().clearLineNumber().build().toByteArray())
+                .mapToLong(entry -> MurmurHash3.hash128x64(entry)[0])
+                .sum();
     }
 
     @Override

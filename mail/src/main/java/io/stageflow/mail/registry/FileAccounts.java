@@ -1,53 +1,88 @@
 package io.stageflow.mail.registry;
 
-import static io.stageflow.mail.registry.AccountRegistry.hasCurrentAssignment;
-
 import com.google.protobuf.ByteString;
 import io.stageflow.mail.proto.Assignment;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
  * Assigns mailboxes to the users of a file, which have no id: an account lasts from the addition of its line to its
- * removal. Every node reports the changes that it sees, at its own time, so each operation is idempotent. Thread-safe.
+ * removal. Every node reports the differences that it sees, at its own time. A change has the epoch of its version, and
+ * applies only if that version includes the address's last change, so a repeated or late report has no effect.
+ * Thread-safe.
  */
 public record FileAccounts(AccountRegistry registry) {
     /**
      * A user in one version of the file.
      *
      * @param passwordHash empty if the user cannot log in
-     * @param epoch the registry's epoch when the node loaded that version
      */
-    public record User(String address, String passwordHash, long epoch) {
-        private ByteString computeCredential() {
+    public record User(String address, String passwordHash, VersionPosition position) {
+        ByteString computeCredential() {
             return passwordHash.isEmpty() ? ByteString.EMPTY : ByteString.copyFrom(DigestUtils.sha256(passwordHash));
+        }
+
+        boolean hasCredentialOf(Assignment account) {
+            return !passwordHash.isEmpty() && account.getCredential().equals(computeCredential());
         }
     }
 
     /** A user that the previous version lacks. {@code formerUser} is its line in that version if it was renamed. */
-    public record Addition(
-            String address, String passwordHash, @Nullable User formerUser) {}
+    public record Addition(User user, @Nullable User formerUser) {}
+
+    /** The lines of an address whose password hash differs from that in the previous version. */
+    public record HashChange(User user, User previousUser) {}
 
     /** Whether the mailbox of the user {@code address} is known to be {@code address}. Does not block. */
     public boolean hasDefaultMailbox(String address) {
         return !registry.recordedNames.mayContainName(address);
     }
 
-    public long readEpoch() {
-        return registry.readRoot().getEpoch();
-    }
-
-    /** Returns the user's mailbox, which is a new one if the address's last user was removed. */
+    /**
+     * Returns the user's mailbox. A node with an outdated file gets that of the account in its version, or an
+     * {@link UnknownAccountException}.
+     */
     public String resolveMailbox(User user) {
-        return findMailbox(registry.updateHistory(user.address(), history -> assignIfAbsent(history, user)), user)
-                .orElseThrow();
+        AddressAccounts accounts = readAccounts(user.address());
+        if (user.position().includesChange(accounts.getLastChangeEpoch()) && accounts.isCurrentUser(user)) {
+            return accounts.getLastAccount().getMailbox();
+        }
+        User latestUser = findLatestUser(user);
+        return updateAccounts(user.address(), current -> admitUser(current, latestUser, null))
+                .findAccount(latestUser)
+                // A line without a hash may equally be that of a later account, in a file that no other node has yet.
+                .filter(account -> account.getRemovalEpoch() == 0
+                        || !(account.getIsSuperseded() || user.passwordHash().isEmpty()))
+                .orElseThrow(() -> new UnknownAccountException(user.address()))
+                .getMailbox();
     }
 
+    /** Also decides that {@code user} has the address now, unless its version is known to be outdated. */
     public void attachMailbox(User user, String mailbox) {
-        registry.updateHistory(user.address(), history -> assignMailbox(history, user, mailbox));
+        User latestUser = findLatestUser(user);
+        VersionPosition position = latestUser.position();
+        updateAccounts(user.address(), accounts -> {
+            admitUser(accounts, latestUser, null);
+            if (accounts.isCurrentUser(latestUser)) {
+                accounts.reassignAccount(latestUser, mailbox);
+            } else if (position.graph.isOrdered(position.getEpoch(), accounts.getLastChangeEpoch())
+                    && !accounts.isRemoved()) {
+                throw new IllegalArgumentException(
+                        "address=%s has a newer user than this node's user file; update the file, or use another node"
+                                .formatted(user.address()));
+            } else {
+                if (!accounts.isRemoved()) {
+                    accounts.endAccount(accounts.getLastAccount().getCredential(), position.getEpoch());
+                }
+                startAccount(accounts, latestUser, mailbox);
+            }
+        });
     }
 
     /** Declares that users may have been removed before the registry existed. */
@@ -55,110 +90,190 @@ public record FileAccounts(AccountRegistry registry) {
         registry.updateRoot(root -> root.setHasUnrecordedRemovals(true));
     }
 
-    public void recordRemovals(List<User> users) {
+    /** Records that the version at {@code position} lacks {@code users}, which are those of the previous version. */
+    public void recordRemovals(List<User> users, VersionPosition position) {
         registry.recordedNames.addNames(users.stream().map(User::address).toList());
-        long epoch =
-                registry.updateRoot(root -> root.setEpoch(root.getEpoch() + 1)).getEpoch();
         AccountRegistry.runConcurrently(
-                users, user -> registry.updateHistory(user.address(), history -> removeUser(history, user, epoch)));
+                users, user -> updateAccounts(user.address(), accounts -> removeUser(accounts, user, position)));
     }
 
     /**
-     * Records users that a version with {@code previousEpoch} lacks. {@code predatesRegistry} says that this node has
-     * followed the file since before the registry existed. Only such a node can tell that the mail at an added address
-     * without a history is a former user's: another node may have started with an incomplete file.
+     * {@code predatesRegistry} says that this node has followed the file since before the registry existed. Only such a
+     * node can tell that the mail at an added address without a history is a former user's: another node may have
+     * started with an incomplete file.
      */
-    public void recordAdditions(List<Addition> additions, long previousEpoch, boolean predatesRegistry) {
+    public void recordAdditions(List<Addition> additions, boolean predatesRegistry) {
         boolean hasUnrecordedRemovals = registry.readRoot().getHasUnrecordedRemovals();
         List<Addition> relevantAdditions = additions.stream()
                 .filter(addition -> hasUnrecordedRemovals
                         || addition.formerUser() != null
-                        || !hasDefaultMailbox(addition.address()))
+                        || !hasDefaultMailbox(addition.user().address()))
                 .toList();
-        AccountRegistry.runConcurrently(
-                relevantAdditions, addition -> recordAddition(addition, previousEpoch, predatesRegistry));
+        AccountRegistry.runConcurrently(relevantAdditions, addition -> recordAddition(addition, predatesRegistry));
     }
 
-    private void recordAddition(Addition addition, long previousEpoch, boolean predatesRegistry) {
-        User user = new User(addition.address(), addition.passwordHash(), Long.MAX_VALUE);
-        Optional<String> renamedMailbox =
-                Optional.ofNullable(addition.formerUser()).map(this::resolveMailbox);
-        List<Assignment> newHistory = registry.updateHistory(user.address(), history -> {
-            if (history.stream().anyMatch(assignment -> assignment.getRemovalEpoch() > previousEpoch)) {
-                // Other nodes have already recorded a later version of the file.
+    public void recordHashChanges(List<HashChange> changes) {
+        AccountRegistry.runConcurrently(
+                changes.stream()
+                        .filter(change -> !hasDefaultMailbox(change.user().address()))
+                        .toList(),
+                change -> updateAccounts(change.user().address(), accounts -> changeHash(accounts, change)));
+    }
+
+    private void recordAddition(Addition addition, boolean predatesRegistry) {
+        User user = addition.user();
+        User formerUser = addition.formerUser();
+        Optional<String> renamedMailbox = Optional.ofNullable(formerUser)
+                .flatMap(former -> readAccounts(former.address()).findAccount(former))
+                .map(Assignment::getMailbox);
+        AddressAccounts newAccounts = updateAccounts(user.address(), accounts -> {
+            if (!user.position().includesChange(accounts.getLastChangeEpoch())) {
                 return;
             }
-            if (renamedMailbox.isPresent() || !history.isEmpty() || registry.countMessages(user.address()) == 0) {
-                assignMailbox(
-                        history,
-                        user,
-                        renamedMailbox.or(() -> findMailbox(history, user)).orElseGet(() -> createKey(history, user)));
+            if (renamedMailbox.isPresent() && (accounts.history().isEmpty() || accounts.isRemoved())) {
+                startAccount(accounts, user, renamedMailbox.get());
+            } else if (!accounts.history().isEmpty()) {
+                admitUser(accounts, user, null);
+            } else if (registry.countMessages(user.address()) == 0) {
+                accounts.startAccount(user, user.address());
             } else if (predatesRegistry) {
-                assignMailbox(history, user, createKey(history, user));
+                accounts.startAccount(user, createKey(accounts, user));
             }
         });
-        findMailbox(newHistory, user)
+        if (formerUser != null) {
+            updateAccounts(
+                    formerUser.address(),
+                    accounts -> accounts.updateRemovedAccounts(
+                            account ->
+                                    account.getRemovalEpoch() == user.position().getEpoch(),
+                            account -> account.setIsSuperseded(true).setNewAddress(user.address())));
+        }
+        newAccounts
+                .findAccount(user)
+                .map(Assignment::getMailbox)
                 .filter(mailbox -> !mailbox.equals(user.address()))
                 .ifPresent(mailbox -> LoggerFactory.getLogger(FileAccounts.class)
                         .info("The added user address={} has mailbox={}", user.address(), mailbox));
     }
 
-    private static void removeUser(List<Assignment> history, User user, long epoch) {
-        if (history.isEmpty()) {
-            assignMailbox(history, user, user.address());
-        }
-        if (hasCurrentAssignment(history)
-                && findMailbox(history, user)
-                        .orElseThrow()
-                        .equals(history.getLast().getMailbox())) {
-            history.add(history.removeLast().toBuilder()
-                    .setCredential(user.computeCredential())
-                    .setRemovalEpoch(epoch)
-                    .build());
+    /**
+     * A removal also applies if it is unordered with the start of the account: otherwise the next user got the mail.
+     */
+    private void removeUser(AddressAccounts accounts, User user, VersionPosition position) {
+        admitUser(accounts, user, null);
+        long startEpoch = accounts.getLastAccount().getStartEpoch();
+        if (!accounts.isRemoved()
+                && !position.graph.isOrdered(position.getEpoch(), startEpoch)
+                && (position.includesChange(startEpoch) || accounts.isCurrentUser(user))) {
+            accounts.endAccount(user.computeCredential(), position.getEpoch());
         }
     }
 
     /**
-     * A salted hash identifies a restored line. Otherwise the user is the one that had the address when the node loaded
-     * the file, so that a node with an outdated file never gives a former user the next user's mailbox.
+     * The first new password after an attach or detach may be another person's. It starts an account with the same
+     * mailbox, so that nodes with an outdated file do not open that mailbox for an earlier password.
      */
-    private static Optional<String> findMailbox(List<Assignment> history, User user) {
-        if (history.isEmpty()) {
-            return Optional.of(user.address());
-        }
-        ByteString credential = user.computeCredential();
-        return history.reversed().stream()
-                .filter(assignment ->
-                        !credential.isEmpty() && assignment.getCredential().equals(credential))
-                .findFirst()
-                .or(() -> history.stream()
-                        .filter(assignment -> assignment.getRemovalEpoch() > user.epoch())
-                        .findFirst())
-                .or(() -> Optional.of(history.getLast()).filter(_ -> hasCurrentAssignment(history)))
-                .map(Assignment::getMailbox);
-    }
-
-    private static void assignIfAbsent(List<Assignment> history, User user) {
-        if (findMailbox(history, user).isEmpty()) {
-            assignMailbox(history, user, createKey(history, user));
+    private void changeHash(AddressAccounts accounts, HashChange change) {
+        User user = change.user();
+        User previousUser = change.previousUser();
+        admitUser(accounts, previousUser, null);
+        admitUser(accounts, user, previousUser);
+        Assignment account = accounts.getLastAccount();
+        if (accounts.isReassigned()
+                && previousUser.position().includesChange(account.getStartEpoch())
+                && !user.passwordHash().isEmpty()
+                && !user.hasCredentialOf(account)
+                && (previousUser.passwordHash().isEmpty() || previousUser.hasCredentialOf(account))) {
+            long epoch = user.position().getEpoch();
+            accounts.endAccount(ByteString.EMPTY, epoch);
+            accounts.updateRemovedAccounts(
+                    removed -> removed.getRemovalEpoch() == epoch, removed -> removed.setIsSuperseded(true));
+            accounts.startAccount(user, account.getMailbox());
         }
     }
 
-    private static void assignMailbox(List<Assignment> history, User user, String mailbox) {
-        if (hasCurrentAssignment(history)) {
-            if (history.getLast().getMailbox().equals(mailbox)) {
-                return;
+    /**
+     * Makes {@code user} the current user of its address, if its version includes the address's last change. The last
+     * hash of a removed account restores that account. Any other line continues the current account, or starts one.
+     */
+    private void admitUser(AddressAccounts accounts, User user, @Nullable User previousUser) {
+        VersionPosition position = user.position();
+        if (!position.includesChange(accounts.getLastChangeEpoch())) {
+            return;
+        }
+        Assignment last = accounts.getLastAccount();
+        Optional<String> restoredMailbox = accounts.findLastAccount(user::hasCredentialOf)
+                .filter(account -> account.getRemovalEpoch() != 0)
+                .flatMap(account -> findRestoredMailbox(account, user));
+        if (accounts.isRemoved()) {
+            if (position.getEpoch() != last.getRemovalEpoch()) {
+                startAccount(
+                        accounts,
+                        user,
+                        restoredMailbox.orElseGet(() ->
+                                isRemovalObsolete(last, position) ? last.getMailbox() : createKey(accounts, user)));
             }
-            history.add(history.removeLast().toBuilder().clearCredential().build());
+        } else if (restoredMailbox.isPresent()) {
+            accounts.endAccount(
+                    previousUser == null ? last.getCredential() : previousUser.computeCredential(),
+                    position.getEpoch());
+            startAccount(accounts, user, restoredMailbox.get());
+        } else if (previousUser != null) {
+            supersedeAccounts(accounts, user);
         }
-        history.add(Assignment.newBuilder()
-                .setMailbox(mailbox)
-                .setCredential(user.computeCredential())
-                .build());
     }
 
-    private static String createKey(List<Assignment> history, User user) {
-        long removalEpoch = history.isEmpty() ? 0 : history.getLast().getRemovalEpoch();
-        return AccountRegistry.createMailboxKey(user.address(), removalEpoch + " " + user.passwordHash());
+    /**
+     * Whether the removal came from a version that no other node recorded, and that may precede the account's start.
+     */
+    private static boolean isRemovalObsolete(Assignment account, VersionPosition position) {
+        VersionGraph graph = position.graph;
+        return graph.findVersion(account.getStartEpoch()).isPresent()
+                && graph.findVersion(account.getRemovalEpoch()).isPresent()
+                && position.includesChange(account.getStartEpoch())
+                && !graph.isOrdered(account.getStartEpoch(), account.getRemovalEpoch());
+    }
+
+    /** A renamed account is not restored while it has a user at another address: an equal hash is then a shared one. */
+    private Optional<String> findRestoredMailbox(Assignment account, User user) {
+        Assignment successor = account;
+        Set<String> visitedAddresses = new HashSet<>(Set.of(user.address()));
+        while (!successor.getNewAddress().isEmpty() && visitedAddresses.add(successor.getNewAddress())) {
+            successor = readAccounts(successor.getNewAddress()).getLastAccount();
+        }
+        return successor.getRemovalEpoch() == 0
+                ? Optional.empty()
+                : Optional.of((user.hasCredentialOf(successor) ? successor : account).getMailbox());
+    }
+
+    private static void startAccount(AddressAccounts accounts, User user, String mailbox) {
+        supersedeAccounts(accounts, user);
+        accounts.startAccount(user, mailbox);
+    }
+
+    /** A hash restores an account at most once. */
+    private static void supersedeAccounts(AddressAccounts accounts, User user) {
+        accounts.updateRemovedAccounts(
+                user::hasCredentialOf, account -> account.clearCredential().setIsSuperseded(true));
+    }
+
+    private User findLatestUser(User user) {
+        return new User(
+                user.address(), user.passwordHash(), new FileVersions(registry).findLatestPosition(user.position()));
+    }
+
+    private AddressAccounts readAccounts(String address) {
+        return updateAccounts(address, _ -> {});
+    }
+
+    private AddressAccounts updateAccounts(String address, Consumer<AddressAccounts> change) {
+        return new AddressAccounts(
+                address,
+                registry.updateHistory(address, history -> change.accept(new AddressAccounts(address, history))));
+    }
+
+    private static String createKey(AddressAccounts accounts, User user) {
+        return AccountRegistry.createMailboxKey(
+                user.address(), accounts.getLastAccount().getRemovalEpoch() + " " + user.passwordHash());
     }
 }

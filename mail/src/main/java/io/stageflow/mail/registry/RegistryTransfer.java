@@ -1,5 +1,6 @@
 package io.stageflow.mail.registry;
 
+import com.google.protobuf.ByteString;
 import io.stageflow.mail.proto.AddressHistory;
 import io.stageflow.mail.proto.Assignment;
 import io.stageflow.mail.proto.RegisterImage;
@@ -62,11 +63,10 @@ public record RegistryTransfer(AccountRegistry registry) {
             });
         } else if (!image.getValue().isEmpty()) {
             List<Assignment> restored = AddressHistory.parseFrom(image.getValue()).getAssignmentsList().stream()
-                    .map(assignment -> assignment.getRemovalEpoch() == 0
-                            ? assignment
-                            : assignment.toBuilder()
-                                    .setRemovalEpoch(RESTORED_REMOVAL_EPOCH)
-                                    .build())
+                    .map(assignment -> assignment.toBuilder()
+                            .clearStartEpoch()
+                            .setRemovalEpoch(assignment.getRemovalEpoch() == 0 ? 0 : RESTORED_REMOVAL_EPOCH)
+                            .build())
                     .toList();
             if (restored.size() > 1 || !AccountRegistry.hasCurrentAssignment(restored)) {
                 registry.recordedNames.addNames(List.of(image.getName()));
@@ -100,6 +100,14 @@ public record RegistryTransfer(AccountRegistry registry) {
 
     /** Records that {@code address} has no user, so that its next user gets an empty mailbox. */
     public void recordMissingUser(String address) {
-        new FileAccounts(registry).recordRemovals(List.of(new FileAccounts.User(address, "", Long.MAX_VALUE)));
+        registry.recordedNames.addNames(List.of(address));
+        long epoch =
+                registry.updateRoot(root -> root.setEpoch(root.getEpoch() + 1)).getEpoch();
+        registry.updateHistory(address, history -> {
+            AddressAccounts accounts = new AddressAccounts(address, history);
+            if (!accounts.isRemoved()) {
+                accounts.endAccount(ByteString.EMPTY, epoch);
+            }
+        });
     }
 }

@@ -6,7 +6,7 @@
  * and mailbox keys are in lower case. {@code registry.proto} defines the messages.
  *
  * <pre>{@code
- * Registry:             index 0   RegistryRoot
+ * Registry:             index 0   RegistryRoot, with the versions of the user file
  *                       index 1.. pages of RecordedNames: hashes of 4 bytes, big-endian
  * Registry:ADDRESS      index 0   AddressHistory
  * Registry:Id:ENTRY_ID  index 0   the mailbox of an LDAP entry, in UTF-8

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** The replicated state that the directories of several nodes share. */
@@ -30,7 +31,12 @@ final class TestCluster implements KeyedClient, AutoCloseable {
     private final List<StoredDirectory> directories = new ArrayList<>();
 
     StoredDirectory startDirectory(UserStore store) {
-        directories.add(new StoredDirectory(store, DOMAINS, new AccountRegistry(this), new Metrics()));
+        return startDirectory(store, () -> true);
+    }
+
+    StoredDirectory startDirectory(UserStore store, BooleanSupplier isConnected) {
+        directories.add(
+                new StoredDirectory(store, DOMAINS, new AccountRegistry(new NodeClient(isConnected)), new Metrics()));
         return directories.getLast();
     }
 
@@ -65,8 +71,33 @@ final class TestCluster implements KeyedClient, AutoCloseable {
 
     private CompletableFuture<byte[]> accessKey(String key, Supplier<CompletableFuture<byte[]>> operation) {
         accessedKeys.add(key);
-        return isUnavailable
-                ? CompletableFuture.failedFuture(new UnavailableException("no majority"))
-                : operation.get();
+        return isUnavailable ? createFailure() : operation.get();
+    }
+
+    private static CompletableFuture<byte[]> createFailure() {
+        return CompletableFuture.failedFuture(new UnavailableException("no majority"));
+    }
+
+    private final class NodeClient implements KeyedClient {
+        private final BooleanSupplier isConnected;
+
+        NodeClient(BooleanSupplier isConnected) {
+            this.isConnected = isConnected;
+        }
+
+        @Override
+        public CompletableFuture<byte[]> executeCommand(String key, byte[] command) {
+            return isConnected.getAsBoolean() ? TestCluster.this.executeCommand(key, command) : createFailure();
+        }
+
+        @Override
+        public CompletableFuture<byte[]> runQuery(String key, byte[] query) {
+            return isConnected.getAsBoolean() ? TestCluster.this.runQuery(key, query) : createFailure();
+        }
+
+        @Override
+        public CompletableFuture<Void> awaitChange(String key, byte[] query, byte[] knownResult) {
+            return TestCluster.this.awaitChange(key, query, knownResult);
+        }
     }
 }

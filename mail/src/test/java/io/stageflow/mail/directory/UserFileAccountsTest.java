@@ -3,6 +3,7 @@ package io.stageflow.mail.directory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.mail.directory.MailboxAssignments.Mailbox;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -98,6 +99,9 @@ class UserFileAccountsTest {
         assertThat(node.resolveMailbox(BOB)).isEqualTo(BOB);
         Node newNode = new Node(formatUser(CAROL, "second"), formatUser(BOB, "third"));
         assertThat(newNode.logIn(CAROL, "second")).isEqualTo(BOB);
+        // Until another node has that version, it may as well precede the rename.
+        assertThatThrownBy(() -> newNode.logIn(BOB, "third")).hasCauseInstanceOf(UnavailableException.class);
+        node.loadFile(formatUser(CAROL, "second"), formatUser(BOB, "third"));
         assertThat(newNode.logIn(BOB, "third")).isNotEqualTo(BOB);
     }
 
@@ -147,7 +151,9 @@ class UserFileAccountsTest {
         String[] lines = IntStream.range(0, 5000)
                 .mapToObj("user u%d@a.test *"::formatted)
                 .toArray(String[]::new);
-        new Node(lines).loadFile();
+        Node node = new Node(lines);
+        node.loadFile();
+        node.loadFile(lines);
         Node newNode = new Node(lines);
         assertThat(IntStream.range(0, 5000).mapToObj("u%d@a.test"::formatted))
                 .noneMatch(address -> newNode.resolveMailbox(address).equals(address));

@@ -1,0 +1,58 @@
+# A late node replayed edits of the user file (CO1, CO2, CO3, CO8)
+
+Found by an independent tester, connectors, on three node processes.
+
+| Id | How it showed |
+|---|---|
+| CO1 | A node that reconnected repeated the removal of a `*` user, and emptied the mailbox of the address's next user |
+| CO2 | A node that was stopped during a rename repeated it, and undid a later `directory detach` |
+| CO3 | On a node that got an old version late, the former user's password opened the next user's mailbox |
+| CO8 | A line was restored while another account had the address. The next password change switched to that other account |
+
+## Cause
+
+A version's epoch was the registry's counter at the time when a node recorded it, so an old version on a late node looked
+newer than every change. Additions had no epoch at all. And a restored hash selected an account in each lookup, but never
+made it the current one.
+
+## Fix
+
+A version has one epoch in the whole cluster. `FileVersions` identifies it by a digest of its entries, and keeps a graph in
+the registry's root whose edges say "a node had this version before that one". A change has the epoch of its version.
+
+- A change applies only if its version includes the address's last change. Repeated and late reports have no effect.
+- A lookup takes the account whose start its version includes and whose removal it precedes. If the graph does not order
+  them and the hash identifies no account, the client gets a temporary error.
+- A restored hash ends the current account and starts the restored one. A hash restores once.
+- A node that has missed a version sees other differences than the operator made: a rename after a password change looks like
+  a removal and an addition. It waits for a node that has missed none, and records its own differences only after 30 s.
+- A content that returns is a new version. A node takes the oldest candidate when it records, which undoes nothing, and the
+  newest when it looks up, because it cannot notice that it missed an edit and its reversal.
+- The first new password after a detach starts an account, so an outdated node does not open the new owner's mailbox for the
+  old password. This case was found by reading.
+
+The registers are still compare-and-set values with additional fields, so no stage version is needed. A change of an earlier
+release has an epoch without a version, and is ordered by number. Until the last node is upgraded, old nodes still have the bugs.
+
+## Options that were rejected on paper
+
+| Option | Why not |
+|---|---|
+| Order versions by the file's modification time | A late copy has a new time, as in CO3 |
+| A linear log that appends each unknown version | An old version that only a late node had would follow all changes, and so would that node's later ones |
+| Only a node with the newest version may append | The loss of that node blocks all edits |
+| Record every hash of each account | One write for each password change of 40 million users, and `*` lines still have no order |
+
+## Tests
+
+- `UserFileModelTest` applies 120 random steps for each of 30 seeds to four nodes, and compares every node with a model after each
+  step. Its first form failed for 40 of 40 seeds before the fix: 36 by assertions, and 4 by errors that were not examined.
+- `UserFileOrderTest` has the four cases, and versions that only one node had.
+- `RegistryUpgradeTest` reads a registry and an index that 09183ccf wrote, including the state of CO8, directly and as a backup.
+
+## Cost
+
+- Availability: see "Nodes with different files" in docs/directory.md. Two tests of `UserFileAccountsTest` expected a new node to
+  decide that its file, which no other node had, was newer than a removal. That guess is CO3, so they now give the file to the other node too.
+- Each load and each start reads the index once more for its digest. Not measured.
+- The root grows to 1,000 versions of about 30 bytes. A lookup of a reassigned address on an outdated node reads it.

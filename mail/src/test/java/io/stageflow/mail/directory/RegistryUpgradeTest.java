@@ -1,0 +1,135 @@
+package io.stageflow.mail.directory;
+
+import static io.stageflow.mail.directory.TestNode.formatUser;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stageflow.mail.proto.RegisterImage;
+import io.stageflow.mail.proto.RegisterUpdate;
+import io.stageflow.mail.registry.AccountRegistry;
+import io.stageflow.mail.registry.RegistryTransfer;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.TreeMap;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Reads a registry and an index that have no versions of the user file. The resource describes the edits, and has the
+ * mailbox that the writing release gave each user.
+ */
+class RegistryUpgradeTest {
+    private static final String REGISTER_PREFIX = "register.";
+    private static final String MAILBOX_PREFIX = "mailbox.";
+
+    @TempDir
+    Path testDirectory;
+
+    @AutoClose
+    private final TestCluster cluster = new TestCluster();
+
+    private final Properties fixture = new Properties();
+
+    @BeforeEach
+    void readFixture() throws IOException {
+        try (InputStream input = getClass().getResourceAsStream("/directory/registry-09183ccf.properties")) {
+            fixture.load(input);
+        }
+    }
+
+    @Test
+    void keepsEveryAssignmentOnAnUpgradedNodeAndOnANewOne() throws IOException {
+        writeRegisters();
+        cluster.isUnavailable = true;
+        TestNode upgraded = new TestNode(cluster, testDirectory);
+        upgraded.wipeDisk();
+        Files.write(upgraded.indexFile, decodeProperty("index"));
+        cluster.isUnavailable = false;
+        upgraded.restartNode(fixture.getProperty("file"));
+        checkAssignments(List.of(upgraded, new TestNode(cluster, testDirectory, fixture.getProperty("file"))));
+    }
+
+    @Test
+    void keepsEveryAssignmentWithoutAnIndex() throws IOException {
+        writeRegisters();
+        checkAssignments(List.of(new TestNode(cluster, testDirectory, fixture.getProperty("file"))));
+    }
+
+    @Test
+    void keepsEveryAssignmentOfABackup() throws IOException {
+        TestNode node = new TestNode(cluster, testDirectory, fixture.getProperty("file"));
+        RegistryTransfer transfer = new RegistryTransfer(new AccountRegistry(cluster));
+        for (Map.Entry<String, String> register :
+                readProperties(REGISTER_PREFIX).entrySet()) {
+            RegisterUpdate update = RegisterUpdate.parseFrom(Base64.getDecoder().decode(register.getValue()));
+            if (update.getIndex() == 0) {
+                transfer.restoreRegister(RegisterImage.newBuilder()
+                        .setName(getRegisterName(register.getKey()))
+                        .setValue(update.getNewValue())
+                        .build());
+            }
+        }
+        checkAssignments(List.of(node));
+    }
+
+    /** Checks the mailboxes before and after a password change of every user, and those of the next users. */
+    private void checkAssignments(List<TestNode> nodes) throws IOException {
+        Map<String, String> mailboxes = readProperties(MAILBOX_PREFIX);
+        assertThat(mailboxes).hasSize(9);
+        List<String> changedLines = new ArrayList<>();
+        List<String> nextLines = new ArrayList<>();
+        mailboxes.forEach((address, mailbox) -> {
+            nodes.forEach(node -> assertThat(node.resolveMailbox(address)).isEqualTo(mailbox));
+            changedLines.add(formatUser(address, "changed"));
+            nextLines.add(formatUser(address, "next"));
+        });
+        for (TestNode node : nodes) {
+            node.loadFile(changedLines.toArray(String[]::new));
+            mailboxes.forEach((address, mailbox) ->
+                    assertThat(node.logIn(address, "changed")).isEqualTo(mailbox));
+        }
+        for (TestNode node : nodes) {
+            node.loadFile();
+            node.loadFile(nextLines.toArray(String[]::new));
+            mailboxes
+                    .keySet()
+                    .forEach(address -> assertThat(node.logIn(address, "next"))
+                            .isNotIn(mailboxes.values())
+                            .isNotIn(List.of(
+                                    fixture.getProperty("former_mailboxes").split(" "))));
+        }
+    }
+
+    private void writeRegisters() {
+        readProperties(REGISTER_PREFIX)
+                .keySet()
+                .forEach(name -> cluster.executeCommand(
+                                "Registry:" + getRegisterName(name), decodeProperty(REGISTER_PREFIX + name))
+                        .join());
+    }
+
+    /** {@code propertyName} is the register's index, a dot and its name. */
+    private static String getRegisterName(String propertyName) {
+        return propertyName.substring(propertyName.indexOf('.') + 1);
+    }
+
+    private byte[] decodeProperty(String name) {
+        return Base64.getDecoder().decode(fixture.getProperty(name));
+    }
+
+    private Map<String, String> readProperties(String prefix) {
+        Map<String, String> values = new TreeMap<>();
+        fixture.stringPropertyNames().stream()
+                .filter(name -> name.startsWith(prefix))
+                .forEach(name -> values.put(name.substring(prefix.length()), fixture.getProperty(name)));
+        return values;
+    }
+}
