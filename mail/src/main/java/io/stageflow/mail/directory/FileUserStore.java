@@ -35,6 +35,7 @@ public final class FileUserStore implements UserStore {
     private static final long MAX_IN_MEMORY_SIZE_BYTES = 32 << 20;
 
     private static final int MAX_UNRECORDED_VERSION_COUNT = 8;
+    private static final int CLOSE_TIMEOUT_SECONDS = 10;
     private static final int CHECKS_PER_RETRY = 300;
     /** A lookup that still uses the previous index after this delay fails temporarily. */
     private static final int UNMAP_DELAY_SECONDS = 10;
@@ -115,10 +116,17 @@ public final class FileUserStore implements UserStore {
         return false;
     }
 
+    /** Waits until the background threads have stopped writing files, unless the registry blocks one of them. */
     @Override
     public void close() {
         reloader.shutdownNow();
         recorder.shutdownNow();
+        try {
+            reloader.awaitTermination(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+            recorder.awaitTermination(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
     }
 
     boolean hasUnrecordedVersion() {
