@@ -12,13 +12,13 @@ the folder's `uid_base`. A query that finds the folder exhausted runs `UidRenumb
 2. It moves the messages up to that base behind it, with ordinary batches of MOVE within the folder.
 3. It makes it the base, and raises the UIDVALIDITY.
 
-Any client can repeat or continue these steps. IMAP, export and `mail trace` subtract the base. A COPY or APPEND that crosses the limit names no UID.
+Any client can repeat or continue these steps. IMAP, export and `stageflow trace` subtract the base. A COPY or APPEND that crosses the limit names no UID.
 
 **Options that lost.** Refusing mail would break the delivery of accepted messages. Renumbering the stored UIDs from 1 has to delete about
 100 million index entries of a folder that really had 2^32 messages, while it is unreadable.
 
-**Test.** `UidExhaustionTest`. A backup and restore of a renumbered folder was not run. By the code, it restores the stored UIDs, and the first
-query renumbers them again.
+**Test.** `UidExhaustionTest`. One run on three processes also imported such UIDs, delivered two messages, and restored a backup into a new
+cluster. The restore renumbered the folder again: it had the UIDs 1 to 4 in order, under a greater UIDVALIDITY.
 
 **Cost.** Clients download the folder again, as after any change of UIDVALIDITY. If step 2 has work, the reading command waits for it, mail that
 arrives meanwhile can precede older mail, and a repeated import no longer copies its source's flag changes to the moved messages.
