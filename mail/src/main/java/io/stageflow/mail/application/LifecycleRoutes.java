@@ -1,6 +1,7 @@
 package io.stageflow.mail.application;
 
 import io.stageflow.core.graph.UnavailableException;
+import io.stageflow.mail.lifecycle.AccountLookup;
 import io.stageflow.mail.lifecycle.MailboxEraser;
 import io.stageflow.mail.lifecycle.MailboxInventory;
 import io.stageflow.mail.lifecycle.RestoreTarget;
@@ -42,6 +43,12 @@ record LifecycleRoutes(AdminServer server, MailboxInventory inventory, RestoreTa
         addJsonRoute(
                 "/mailboxes/resolve",
                 address -> target.directory().findMailbox(address).join().orElse(""));
+        AccountLookup accounts = new AccountLookup(inventory.registry(), inventory.directory());
+        addJsonRoute("/mailboxes/former", accounts::findFormerMailbox);
+        addJsonRoute("/mailboxes/identity", accounts::identifyUser);
+        addJsonRoute(
+                "/mailboxes/account",
+                accountId -> inventory.directory().containsAccount(accountId).join());
         addJsonRoute("/mailboxes/erase", new MailboxEraser(inventory)::eraseNextPart);
         addJsonRoute("/restore/start", target::startRestore);
         addJsonRoute("/restore/id", target::assignRestoreId);

@@ -2,7 +2,10 @@ package io.stageflow.mail.backup;
 
 import io.stageflow.mail.lifecycle.KeyShard;
 import io.stageflow.mail.proto.MailboxImage;
+import io.stageflow.mail.proto.RegisterImages;
+import java.io.BufferedInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -96,6 +99,20 @@ public record Snapshot(Path directory, Header header) {
 
     static String computeDigest(Path file) throws IOException {
         return new DigestUtils(DigestUtils.getSha256Digest()).digestAsHex(file);
+    }
+
+    interface RegisterVisitor {
+        void visitPage(RegisterImages page) throws IOException;
+    }
+
+    static void visitRegisters(Path registryFile, RegisterVisitor visitor) throws IOException {
+        try (InputStream input = new BufferedInputStream(Files.newInputStream(registryFile))) {
+            for (RegisterImages page = RegisterImages.parseDelimitedFrom(input);
+                    page != null;
+                    page = RegisterImages.parseDelimitedFrom(input)) {
+                visitor.visitPage(page);
+            }
+        }
     }
 
     interface MailboxVisitor {

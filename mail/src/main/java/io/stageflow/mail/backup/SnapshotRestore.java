@@ -18,11 +18,8 @@ import io.stageflow.mail.proto.RestoreBatch;
 import io.stageflow.mail.proto.RestoreProgress;
 import io.stageflow.mail.proto.SubscriptionImage;
 import io.stageflow.mail.registry.AccountRegistry;
-import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -86,13 +83,7 @@ public record SnapshotRestore(
 
     private void restoreRegistry(List<Path> files, Set<String> confirmedAddresses) throws IOException {
         for (Path file : files) {
-            try (InputStream input = new BufferedInputStream(Files.newInputStream(file))) {
-                for (RegisterImages page = RegisterImages.parseDelimitedFrom(input);
-                        page != null;
-                        page = RegisterImages.parseDelimitedFrom(input)) {
-                    restoreRegisters(page.toBuilder(), confirmedAddresses);
-                }
-            }
+            Snapshot.visitRegisters(file, page -> restoreRegisters(page.toBuilder(), confirmedAddresses));
         }
         client.channel().sendName("/restore/registry-end", backup.computeId(), Boolean.class);
     }

@@ -6,6 +6,7 @@ import io.stageflow.mail.lifecycle.KeyPages;
 import io.stageflow.mail.lifecycle.KeyShard;
 import io.stageflow.mail.proto.FolderImage;
 import io.stageflow.mail.proto.FolderSummary;
+import io.stageflow.mail.proto.KeyCursor;
 import io.stageflow.mail.proto.KeyPage;
 import io.stageflow.mail.proto.MailboxImage;
 import io.stageflow.mail.proto.MessagePageRequest;
@@ -22,14 +23,16 @@ public record StoredMailClient(Channel channel) {
     }
 
     public Stream<KeyPage> streamPages(KeyShard shard) {
+        return streamPages(KeyCursor.newBuilder().setShardNumber(shard.number()).setShardCount(shard.count()));
+    }
+
+    /** Every request has the fields of {@code selection}. */
+    Stream<KeyPage> streamPages(KeyCursor.Builder selection) {
         return KeyPages.streamPages(cursor -> Codec.decodeTrusted(
                 KeyPage::parseFrom,
                 sendMessage(
                         "/mailboxes/page",
-                        cursor.toBuilder()
-                                .setShardNumber(shard.number())
-                                .setShardCount(shard.count())
-                                .build())));
+                        cursor.toBuilder().mergeFrom(selection.build()).build())));
     }
 
     public MailboxImage summarizeMailbox(String mailbox) {

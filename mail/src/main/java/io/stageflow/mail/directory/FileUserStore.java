@@ -48,6 +48,8 @@ public final class FileUserStore implements UserStore {
             Thread.ofPlatform().name("directory-reload").daemon().factory());
     private final ScheduledExecutorService recorder = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("directory-registry").daemon().factory());
+    private final ScheduledExecutorService changeReader = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("directory-registry").daemon().factory());
     private final Object recordingLock = new Object();
     private volatile UserFileVersion version;
     private volatile @Nullable FileAccounts accounts;
@@ -85,7 +87,9 @@ public final class FileUserStore implements UserStore {
                 "1 while the user file cannot be loaded and its previous version is in use, or its changes cannot be recorded",
                 () -> isStale || isRecordingFailing ? 1 : 0);
         reloader.scheduleWithFixedDelay(this::checkForChange, 1, 1, TimeUnit.SECONDS);
-        recorder.scheduleWithFixedDelay(this::synchronizeRegistry, 0, 1, TimeUnit.SECONDS);
+        recorder.scheduleWithFixedDelay(this::recordVersions, 0, 1, TimeUnit.SECONDS);
+        // Recording a large change can take minutes.
+        changeReader.scheduleWithFixedDelay(registry::tryReadChanges, 0, 1, TimeUnit.SECONDS);
     }
 
     public long getEntryCount() {
@@ -121,6 +125,7 @@ public final class FileUserStore implements UserStore {
     public void close() {
         reloader.shutdownNow();
         recorder.shutdownNow();
+        changeReader.shutdownNow();
         try {
             reloader.awaitTermination(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
             recorder.awaitTermination(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
@@ -166,14 +171,21 @@ public final class FileUserStore implements UserStore {
         version = addVersion(newIndex, version);
         isStale = false;
         LOGGER.info("Loaded userFile={} with entryCount={}", userFile, getEntryCount());
-        recorder.execute(this::synchronizeRegistry);
+        recorder.execute(this::recordVersions);
     }
 
-    /** Reads the changes of other nodes, and records the versions that this node has loaded. */
+    /**
+     * Reads the changes of other nodes, and records the versions that this node has loaded, without waiting for the
+     * periodic tasks.
+     */
     void synchronizeRegistry() {
+        getAccounts().registry().tryReadChanges();
+        recordVersions();
+    }
+
+    private void recordVersions() {
         synchronized (recordingLock) {
             try {
-                getAccounts().registry().readChanges();
                 version.recordVersions(
                         getAccounts().registry(),
                         indexFile,

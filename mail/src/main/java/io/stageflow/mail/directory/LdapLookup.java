@@ -2,10 +2,12 @@ package io.stageflow.mail.directory;
 
 import com.unboundid.ldap.sdk.Entry;
 import com.unboundid.ldap.sdk.Filter;
+import com.unboundid.ldap.sdk.LDAPConnection;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.LDAPURL;
 import com.unboundid.ldap.sdk.ResultCode;
 import com.unboundid.ldap.sdk.SearchRequest;
+import com.unboundid.ldap.sdk.SearchResult;
 import com.unboundid.ldap.sdk.SearchScope;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -15,13 +17,20 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** The searches for one recipient or login name. It expands groups and follows references to configured servers. */
+/**
+ * The searches for one recipient, login name or scan. It expands groups and follows references to configured servers.
+ */
 final class LdapLookup {
     /** A user's entry and the servers that hold it. */
     record Match(Entry entry, LdapServers servers) {}
+
+    private interface Search {
+        void runSearch(LdapServers servers, SearchRequest request) throws IOException, LDAPException;
+    }
 
     static final List<String> GROUP_ATTRIBUTES = List.of("objectClass", "member", "uniqueMember", "memberUid");
 
@@ -47,18 +56,40 @@ final class LdapLookup {
         this.allServers = allServers;
     }
 
-    /** Fails rather than return an empty list if a part of the subtree was not searched. */
+    /**
+     * Fails rather than use a fallback of the first address, or return an empty list, if a part of the subtree was not
+     * searched.
+     */
     List<Match> findUsers(List<String> addresses) throws IOException, LDAPException {
         for (String address : addresses) {
+            if (!UserDirectory.normalizeUserName(address)
+                    .equals(UserDirectory.normalizeUserName(addresses.getFirst()))) {
+                requireCompleteSearch();
+            }
             collectUsers(allServers.getFirst(), options.createRequest(Filter.encodeValue(address)));
             if (!matches.isEmpty()) {
                 return matches;
             }
         }
-        if (!unfollowedUrls.isEmpty()) {
-            throw createReferenceFailure();
-        }
+        requireCompleteSearch();
         return List.of();
+    }
+
+    /** Whether a user matches {@code filter}, whether or not it matches the configured one. */
+    boolean containsUser(Filter filter) throws IOException, LDAPException {
+        SearchRequest request = options.createRequest("*");
+        request.setFilter(filter);
+        collectUsers(allServers.getFirst(), request);
+        if (matches.isEmpty()) {
+            requireCompleteSearch();
+        }
+        return !matches.isEmpty();
+    }
+
+    /** Passes all pages of {@code request} to {@code consumer}, and returns the references that it cannot follow. */
+    Set<String> scanEntries(SearchRequest request, Consumer<SearchResult> consumer) throws IOException, LDAPException {
+        scanServers(allServers.getFirst(), request, consumer);
+        return unfollowedUrls;
     }
 
     static boolean isUser(Entry entry) {
@@ -86,8 +117,7 @@ final class LdapLookup {
                                 /* isPaged= */ false,
                                 result -> {
                                     result.getSearchEntries().forEach(entry -> entries.put(entry.getDN(), entry));
-                                    result.getSearchReferences()
-                                            .forEach(reference -> references.add(List.of(reference.getReferralURLs())));
+                                    addReferences(result, references);
                                     checkUserCount(entries.size());
                                 })
                         .runSearch();
@@ -112,11 +142,49 @@ final class LdapLookup {
                 checkUserCount(matches.size());
             }
         }
+        followReferences(references, request, this::collectUsers);
+    }
+
+    private void scanServers(LdapServers servers, SearchRequest request, Consumer<SearchResult> consumer)
+            throws IOException, LDAPException {
+        Set<List<String>> references = new LinkedHashSet<>();
+        servers.runOperation(pool -> {
+            LDAPConnection connection = pool.getConnection();
+            try {
+                new LdapSearch(
+                                connection,
+                                request,
+                                options.mailboxAttribute(),
+                                /* isPaged= */ true,
+                                consumer.andThen(result -> addReferences(result, references)))
+                        .runSearch();
+            } catch (LDAPException failure) {
+                if (!failure.getResultCode().equals(ResultCode.REFERRAL)) {
+                    throw failure;
+                }
+                references.add(List.of(failure.getReferralURLs()));
+            } finally {
+                pool.discardConnection(connection);
+            }
+            return references;
+        });
+        followReferences(
+                references,
+                request,
+                (referredServers, referredRequest) -> scanServers(referredServers, referredRequest, consumer));
+    }
+
+    private static void addReferences(SearchResult result, Set<List<String>> references) {
+        result.getSearchReferences().forEach(reference -> references.add(List.of(reference.getReferralURLs())));
+    }
+
+    private void followReferences(Set<List<String>> references, SearchRequest request, Search search)
+            throws IOException, LDAPException {
         for (List<String> urls : references) {
             if (visitedReferences.add(
                     Stream.concat(urls.stream(), Stream.of(request.getFilter().toString()))
                             .toList())) {
-                followReference(urls, request);
+                followReference(urls, request, search);
             }
         }
     }
@@ -126,7 +194,8 @@ final class LdapLookup {
         for (String attribute : List.of("member", "uniqueMember")) {
             for (String memberName : listValues(group, attribute)) {
                 SearchRequest request = options.createRequest("*");
-                request.setBaseDN(memberName);
+                // RFC 4517 allows a bit string after the name of a uniqueMember.
+                request.setBaseDN(memberName.replaceFirst("#'[01]*'B$", ""));
                 request.setScope(SearchScope.BASE);
                 request.setFilter(Filter.createORFilter(request.getFilter(), GROUP_FILTER));
                 collectUsers(servers, request);
@@ -140,7 +209,8 @@ final class LdapLookup {
     }
 
     /** {@code urls} are alternatives. The bind password goes only to servers that the configuration names. */
-    private void followReference(List<String> urls, SearchRequest request) throws IOException, LDAPException {
+    private void followReference(List<String> urls, SearchRequest request, Search search)
+            throws IOException, LDAPException {
         for (String text : urls) {
             LDAPURL url = new LDAPURL(text);
             if (SYSTEM_PARTITION.matcher(url.getBaseDN().toString()).matches()) {
@@ -152,20 +222,22 @@ final class LdapLookup {
                     if (url.baseDNProvided()) {
                         referredRequest.setBaseDN(url.getBaseDN());
                     }
-                    collectUsers(servers, referredRequest);
+                    search.runSearch(servers, referredRequest);
                     return;
                 }
             }
         }
         unfollowedUrls.addAll(urls);
         if (isMemberRequest(request)) {
-            throw createReferenceFailure();
+            requireCompleteSearch();
         }
     }
 
-    private IOException createReferenceFailure() {
-        return new IOException("the LDAP server refers to %s; add that server to directory.ldap.referral_urls"
-                .formatted(unfollowedUrls));
+    private void requireCompleteSearch() throws IOException {
+        if (!unfollowedUrls.isEmpty()) {
+            throw new IOException("the LDAP server refers to %s; add that server to directory.ldap.referral_urls"
+                    .formatted(unfollowedUrls));
+        }
     }
 
     private static boolean isMemberRequest(SearchRequest request) {

@@ -2,8 +2,6 @@ package io.stageflow.mail.directory;
 
 import com.unboundid.ldap.sdk.Entry;
 import com.unboundid.ldap.sdk.Filter;
-import com.unboundid.ldap.sdk.LDAPConnection;
-import com.unboundid.ldap.sdk.LDAPConnectionPool;
 import com.unboundid.ldap.sdk.LDAPException;
 import com.unboundid.ldap.sdk.SearchRequest;
 import com.unboundid.ldap.sdk.SearchResult;
@@ -18,9 +16,12 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.commons.codec.digest.MurmurHash2;
 import org.jspecify.annotations.Nullable;
@@ -65,8 +66,9 @@ public final class LdapUserStore implements UserStore {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(LdapUserStore.class);
     private static final String CREATION_ATTRIBUTE = "createTimestamp";
+    private static final String MODIFICATION_ATTRIBUTE = "modifyTimestamp";
     /** A server changes at least one of these with each modification of an entry. */
-    private static final List<String> VERSION_ATTRIBUTES = List.of("modifyTimestamp", "entryCSN", "uSNChanged");
+    private static final List<String> VERSION_ATTRIBUTES = List.of(MODIFICATION_ATTRIBUTE, "entryCSN", "uSNChanged");
 
     private static final int SCAN_PAGE_TIMEOUT_MILLIS = 50_000;
 
@@ -98,8 +100,8 @@ public final class LdapUserStore implements UserStore {
 
     @Override
     public void startStore(AccountRegistry registry, Metrics metrics) {
-        accounts = new LdapAccounts(registry);
-        scheduler.scheduleWithFixedDelay(() -> readChanges(registry), 0, 1, TimeUnit.SECONDS);
+        accounts = new LdapAccounts(registry, options.referralUrls());
+        scheduler.scheduleWithFixedDelay(registry::tryReadChanges, 0, 1, TimeUnit.SECONDS);
         scheduler.scheduleWithFixedDelay(this::scanIfNeeded, 0, 5, TimeUnit.SECONDS);
     }
 
@@ -114,20 +116,28 @@ public final class LdapUserStore implements UserStore {
     }
 
     @Override
+    public boolean containsAccount(String accountId) throws IOException {
+        byte[] id = Base64.getDecoder().decode(accountId);
+        try {
+            return new LdapLookup(options, allServers)
+                    .containsUser(Filter.createORFilter(options.idAttributes().stream()
+                            .map(attribute -> Filter.createEqualityFilter(attribute, id))
+                            .toList()));
+        } catch (LDAPException failure) {
+            throw new IOException(failure.getMessage(), failure);
+        }
+    }
+
+    @Override
     public void close() {
         scheduler.shutdownNow();
         allServers.forEach(LdapServers::close);
     }
 
-    private static void readChanges(AccountRegistry registry) {
-        try {
-            registry.readChanges();
-        } catch (RuntimeException failure) {
-            LOGGER.debug("The account registry is unavailable: {}", failure.toString());
-        }
-    }
-
-    /** Once per cluster, binds the stored mail to the present entries, before one of them is renamed or replaced. */
+    /**
+     * Once per cluster and server, binds the stored mail to the present entries, before one of them is renamed or
+     * replaced.
+     */
     private void scanIfNeeded() {
         try {
             if (isScanComplete) {
@@ -137,37 +147,46 @@ public final class LdapUserStore implements UserStore {
                 if (!getAccounts().tryAcquireScanLease()) {
                     return;
                 }
-                allServers.getFirst().runOperation(this::scanEntries);
+                scanEntries();
                 getAccounts().completeScan();
             }
             isScanComplete = true;
             LOGGER.info("The stored mailboxes are bound to their LDAP entries");
-        } catch (IOException | RuntimeException failure) {
+        } catch (IOException | LDAPException | RuntimeException failure) {
             LOGGER.warn("Cannot bind the stored mailboxes to their LDAP entries yet: {}", failure.toString());
         }
     }
 
-    private boolean scanEntries(LDAPConnectionPool pool) throws LDAPException {
+    private void scanEntries() throws IOException, LDAPException {
         SearchRequest request = options.createRequest("*");
         // Entries that the filter excludes now, such as disabled ones, own their mail too.
         request.setFilter(Filter.createPresenceFilter(options.mailboxAttribute()));
         request.setResponseTimeoutMillis(SCAN_PAGE_TIMEOUT_MILLIS);
-        LDAPConnection connection = pool.getConnection();
-        try {
-            new LdapSearch(connection, request, options.mailboxAttribute(), /* isPaged= */ true, this::recordPage)
-                    .runSearch();
-            return true;
-        } finally {
-            pool.discardConnection(connection);
+        // An entry without an id fails the scan only after the others are bound.
+        AtomicReference<@Nullable IllegalArgumentException> entryFailure = new AtomicReference<>();
+        Set<String> unfollowedUrls =
+                new LdapLookup(options, allServers).scanEntries(request, page -> recordPage(page, entryFailure::set));
+        if (entryFailure.get() != null) {
+            throw new IOException(entryFailure.get());
+        }
+        if (!unfollowedUrls.isEmpty()) {
+            LOGGER.warn(
+                    "The entries at {} are bound once directory.ldap.referral_urls has their servers", unfollowedUrls);
         }
     }
 
-    private void recordPage(SearchResult page) {
-        getAccounts()
-                .recordScannedUsers(page.getSearchEntries().stream()
-                        .filter(LdapLookup::isUser)
-                        .map(this::identifyEntry)
-                        .toList());
+    private void recordPage(SearchResult page, Consumer<IllegalArgumentException> failureConsumer) {
+        List<LdapAccounts.User> users = new ArrayList<>();
+        for (Entry entry : page.getSearchEntries()) {
+            try {
+                if (LdapLookup.isUser(entry)) {
+                    users.add(identifyEntry(entry));
+                }
+            } catch (IllegalArgumentException failure) {
+                failureConsumer.accept(failure);
+            }
+        }
+        getAccounts().recordScannedUsers(users);
     }
 
     private LdapAccounts getAccounts() {
@@ -193,10 +212,19 @@ public final class LdapUserStore implements UserStore {
         }
         return new LdapAccounts.User(
                 Base64.getEncoder().encodeToString(entry.getAttributeValueBytes(idAttribute.get())),
-                addresses.getFirst(),
-                Optional.ofNullable(entry.getAttributeValueAsDate(CREATION_ATTRIBUTE))
-                        .map(date -> date.toInstant().toEpochMilli())
-                        .orElse(0L));
+                Stream.concat(
+                                addresses.stream(),
+                                addresses.stream().flatMap(address -> Addresses.listSpellings(address).stream()))
+                        .distinct()
+                        .toList(),
+                getEpochMillis(entry, CREATION_ATTRIBUTE),
+                getEpochMillis(entry, MODIFICATION_ATTRIBUTE));
+    }
+
+    private static long getEpochMillis(Entry entry, String attribute) {
+        return Optional.ofNullable(entry.getAttributeValueAsDate(attribute))
+                .map(date -> date.toInstant().toEpochMilli())
+                .orElse(0L);
     }
 
     private final class LdapUser implements User {
@@ -208,6 +236,11 @@ public final class LdapUserStore implements UserStore {
             this.entry = match.entry();
             this.servers = match.servers();
             this.identity = identifyEntry(entry);
+        }
+
+        @Override
+        public Optional<String> getAccountId() {
+            return Optional.of(identity.entryId());
         }
 
         @Override

@@ -38,14 +38,27 @@ public record MailboxAssignments(StoredDirectory directory, AccountRegistry regi
         if (registry.countMessages(key) == 0) {
             throw new IllegalArgumentException("mailbox=%s does not exist or has no messages".formatted(mailbox));
         }
-        user.attachMailbox(key);
+        assignMailbox(user, key);
     }
 
     /** Gives the user a new, empty mailbox. */
     public void detachMailbox(String address) {
         UserStore.User user = requireUser(address);
-        user.attachMailbox(AccountRegistry.createMailboxKey(
-                user.getAddresses().getFirst(), UUID.randomUUID().toString()));
+        assignMailbox(
+                user,
+                AccountRegistry.createMailboxKey(
+                        user.getAddresses().getFirst(), UUID.randomUUID().toString()));
+    }
+
+    private void assignMailbox(UserStore.User user, String mailbox) {
+        Optional<String> current = findCurrentMailbox(user);
+        if (!current.equals(Optional.of(mailbox))) {
+            Stream<String> recorded =
+                    user.getAddresses().stream().flatMap(address -> registry.listMailboxes(address).stream());
+            registry.raiseUidValidity(
+                    mailbox, Stream.concat(recorded, current.stream()).toList());
+        }
+        user.attachMailbox(mailbox);
     }
 
     /** The operator needs the list most when this node cannot identify the account. */

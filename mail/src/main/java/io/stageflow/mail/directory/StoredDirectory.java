@@ -83,6 +83,16 @@ public final class StoredDirectory implements UserDirectory, AutoCloseable {
     }
 
     @Override
+    public CompletableFuture<Optional<String>> findAccountId(String userName) {
+        return findUser(userName).thenApply(user -> user.flatMap(User::getAccountId));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> containsAccount(String accountId) {
+        return callStore(loginPool, () -> store.containsAccount(accountId));
+    }
+
+    @Override
     public void close() {
         lookupPool.shutdown();
         loginPool.shutdown();

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Maps addresses and credentials to mailboxes. Thread-safe and non-blocking; a future fails if the directory is
@@ -40,6 +41,16 @@ public interface UserDirectory {
         return CompletableFuture.completedFuture(OptionalLong.empty());
     }
 
+    /** Returns the id of the user's account, if the directory stores one. */
+    default CompletableFuture<Optional<String>> findAccountId(String userName) {
+        return CompletableFuture.completedFuture(Optional.empty());
+    }
+
+    /** Whether a user has an id that {@link #findAccountId} has returned. */
+    default CompletableFuture<Boolean> containsAccount(String accountId) {
+        return CompletableFuture.completedFuture(false);
+    }
+
     /** Returns the account if {@code password} is correct for {@code userName}. */
     CompletableFuture<Optional<Account>> authenticate(String userName, String password);
 
@@ -54,6 +65,14 @@ public interface UserDirectory {
     /** Like {@link #authenticate}, for credentials that were correct for {@code account}, which may save work. */
     default CompletableFuture<Optional<Account>> confirmLogin(String userName, String password, Account account) {
         return authenticate(userName, password);
+    }
+
+    /** Returns {@code userName} in normal form, and then with each form of its domain. */
+    static List<String> listSpellings(String userName) {
+        String address = Addresses.normalizeAddress(userName);
+        return Stream.concat(Stream.of(address), Addresses.listSpellings(address).stream())
+                .distinct()
+                .toList();
     }
 
     /** Returns the same text for all spellings of {@code userName}. */

@@ -4,6 +4,7 @@ import io.stageflow.core.metrics.Metrics;
 import io.stageflow.mail.registry.AccountRegistry;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The blocking back end of a {@link StoredDirectory}. Addresses are normalized. Thread-safe. */
@@ -12,6 +13,11 @@ public interface UserStore extends AutoCloseable {
     interface User {
         /** Returns the addresses that are login names of this user: at least one. */
         List<String> getAddresses();
+
+        /** Empty unless the store {@link UserStore#hasAccountIds}. */
+        default Optional<String> getAccountId() {
+            return Optional.empty();
+        }
 
         long getQuotaBytes();
 
@@ -43,6 +49,11 @@ public interface UserStore extends AutoCloseable {
     /** Whether a user has an id that outlasts a change of the password. */
     default boolean hasAccountIds() {
         return true;
+    }
+
+    /** Whether a user has the id {@code accountId}. */
+    default boolean containsAccount(String accountId) throws IOException {
+        return false;
     }
 
     @Override

@@ -30,7 +30,6 @@ import io.stageflow.mail.proto.MailboxImage;
 import io.stageflow.mail.proto.MailboxReply;
 import io.stageflow.mail.proto.MessageImage;
 import io.stageflow.mail.proto.MessagePageRequest;
-import io.stageflow.mail.proto.RegisterImage;
 import io.stageflow.mail.proto.StoredMessage;
 import io.stageflow.mail.registry.AccountRegistry;
 import io.stageflow.mail.registry.RegistryTransfer;
@@ -63,6 +62,7 @@ public record MailboxInventory(
                 : new KeyShard(cursor.getShardNumber(), cursor.getShardCount());
         keys.stream()
                 .filter(shard::containsKey)
+                .filter(key -> !cursor.getOmitsMailboxes() || RegistryTransfer.isRegistryKey(key))
                 .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_READ_COUNT, this::readKey))
                 .forEach(page::mergeFrom);
         if (!keys.isEmpty()) {
@@ -75,25 +75,13 @@ public record MailboxInventory(
 
     private KeyPage readKey(String key) {
         KeyPage.Builder page = KeyPage.newBuilder();
-        RegistryTransfer transfer = new RegistryTransfer(registry);
+        AccountLookup accounts = new AccountLookup(registry, directory);
         if (RegistryTransfer.isRegistryKey(key)) {
-            transfer.readRegister(key).map(this::addUserFingerprint).ifPresent(page::addRegisters);
+            accounts.readRegister(key).ifPresent(page::addRegisters);
         } else {
-            transfer.findImplicitRegister(key)
-                    .map(this::addUserFingerprint)
-                    .filter(RegisterImage::hasUserFingerprint)
-                    .ifPresent(page::addRegisters);
-            page.addMailboxes(summarizeMailbox(key));
+            page.addAllRegisters(accounts.readMailboxRegisters(key)).addMailboxes(summarizeMailbox(key));
         }
         return page.build();
-    }
-
-    private RegisterImage addUserFingerprint(RegisterImage register) {
-        RegisterImage.Builder image = register.toBuilder();
-        if (RegistryTransfer.isAddressRegister(register)) {
-            directory.findUserFingerprint(register.getName()).join().ifPresent(image::setUserFingerprint);
-        }
-        return image.build();
     }
 
     /** Returns the folders that have a UIDVALIDITY, without their messages. The folders are read one after another. */

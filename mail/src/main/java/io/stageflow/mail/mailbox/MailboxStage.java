@@ -190,6 +190,7 @@ public final class MailboxStage implements KeyedStage<Delivery> {
             }
             case ABORT_COPY -> new MessageCopies(state).abortCopy(writer, command.getAbortCopy(), reply);
             case PREPARE_UID_BASE, COMMIT_UID_BASE -> UidRenumbering.applyCommand(state, writer, command);
+            case UID_VALIDITY_FLOOR -> UidValidityFloor.applyCommand(state, writer, command.getUidValidityFloor());
             case REPLACE_PROGRESS -> ImportRecords.replaceProgress(state, writer.folder, command.getReplaceProgress());
             case CLAIM_RECENT_UP_TO_UID ->
                 writer.folder.setLastClaimedUid(

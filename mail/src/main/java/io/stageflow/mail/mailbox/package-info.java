@@ -12,6 +12,7 @@
  * the bits of keywords, never moves a delivery, and adds the change number and the source UID to messages. An operation
  * of version 1 writes the bytes that it always has (I14).
  *
- * <p>Version 3 checks the conditions of an operation in each of its batches: see {@code CommandConditions}.
+ * <p>Version 3 checks the conditions of an operation in each of its batches: see {@code CommandConditions}. It also
+ * adds {@link UidValidityFloor}.
  */
 package io.stageflow.mail.mailbox;

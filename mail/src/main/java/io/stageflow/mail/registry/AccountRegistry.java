@@ -4,16 +4,20 @@ import com.google.protobuf.ByteString;
 import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.KeyedClient;
 import io.stageflow.mail.mailbox.MailboxClient;
+import io.stageflow.mail.mailbox.UidValidityFloor;
 import io.stageflow.mail.proto.AddressHistory;
 import io.stageflow.mail.proto.Assignment;
 import io.stageflow.mail.proto.RegistryRoot;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
 import org.apache.commons.codec.digest.DigestUtils;
+import org.slf4j.LoggerFactory;
 
 /**
  * One node's access to the registry. Thread-safe. Methods block, and throw {@code CompletionException} while a
@@ -29,8 +33,12 @@ public final class AccountRegistry {
     private final KeyedClient client;
 
     public AccountRegistry(KeyedClient client) {
+        this(client, System::nanoTime);
+    }
+
+    public AccountRegistry(KeyedClient client, LongSupplier nanoClock) {
         this.client = client;
-        this.recordedNames = new RecordedNames(client);
+        this.recordedNames = new RecordedNames(client, nanoClock);
     }
 
     /** Makes the changes that other nodes have recorded visible to lookups on this node. */
@@ -38,11 +46,39 @@ public final class AccountRegistry {
         recordedNames.readNewNames();
     }
 
+    /** Like {@link #readChanges}, for a periodic task. Lookups read the registry themselves while it fails. */
+    public void tryReadChanges() {
+        try {
+            readChanges();
+        } catch (RuntimeException failure) {
+            LoggerFactory.getLogger(AccountRegistry.class)
+                    .debug("The account registry is unavailable: {}", failure.toString());
+        }
+    }
+
     /** Returns the recorded mailboxes of {@code address}, oldest first, and the one that has its name. */
     public List<String> listMailboxes(String address) {
         List<String> mailboxes = new ArrayList<>(List.of(address));
         decodeHistory(getRegister(address).readValue()).forEach(assignment -> mailboxes.add(assignment.getMailbox()));
         return mailboxes.stream().distinct().toList();
+    }
+
+    /** Returns the mailbox that was assigned to {@code address} last, whether or not its user was removed. */
+    public Optional<String> findLastMailbox(String address) {
+        return decodeHistory(getRegister(address).readValue()).reversed().stream()
+                .findFirst()
+                .map(Assignment::getMailbox);
+    }
+
+    /**
+     * Prepares {@code mailbox} for an address whose clients may have cached folders of {@code formerMailboxes} (I15).
+     */
+    public void raiseUidValidity(String mailbox, Collection<String> formerMailboxes) {
+        formerMailboxes.stream()
+                .distinct()
+                .filter(former -> !former.equals(mailbox))
+                .forEach(former -> UidValidityFloor.raiseFolders(
+                        new MailboxClient(client, mailbox), new MailboxClient(client, former)));
     }
 
     public long countMessages(String mailbox) {
@@ -117,7 +153,7 @@ public final class AccountRegistry {
         return Codec.decodeTrusted(RegistryRoot::parseFrom, value.toByteArray());
     }
 
-    private static List<Assignment> decodeHistory(ByteString value) {
+    static List<Assignment> decodeHistory(ByteString value) {
         return Codec.decodeTrusted(AddressHistory::parseFrom, value.toByteArray())
                 .getAssignmentsList();
     }

@@ -131,7 +131,7 @@ public record FileAccounts(AccountRegistry registry) {
                 return;
             }
             if (renamedMailbox.isPresent() && (accounts.history().isEmpty() || accounts.isRemoved())) {
-                startAccount(accounts, user, renamedMailbox.get());
+                continueAccount(accounts, user, renamedMailbox.get());
             } else if (!accounts.history().isEmpty()) {
                 admitUser(accounts, user, null);
             } else if (registry.countMessages(user.address()) == 0) {
@@ -207,17 +207,17 @@ public record FileAccounts(AccountRegistry registry) {
                 .flatMap(account -> findRestoredMailbox(account, user));
         if (accounts.isRemoved()) {
             if (position.getEpoch() != last.getRemovalEpoch()) {
-                startAccount(
-                        accounts,
-                        user,
-                        restoredMailbox.orElseGet(() ->
-                                isRemovalObsolete(last, position) ? last.getMailbox() : createKey(accounts, user)));
+                restoredMailbox
+                        .or(() -> Optional.of(last.getMailbox()).filter(_ -> isRemovalObsolete(last, position)))
+                        .ifPresentOrElse(
+                                mailbox -> continueAccount(accounts, user, mailbox),
+                                () -> startAccount(accounts, user, createKey(accounts, user)));
             }
         } else if (restoredMailbox.isPresent()) {
             accounts.endAccount(
                     previousUser == null ? last.getCredential() : previousUser.computeCredential(),
                     position.getEpoch());
-            startAccount(accounts, user, restoredMailbox.get());
+            continueAccount(accounts, user, restoredMailbox.get());
         } else if (previousUser != null) {
             supersedeAccounts(accounts, user);
         }
@@ -244,6 +244,13 @@ public record FileAccounts(AccountRegistry registry) {
         return successor.getRemovalEpoch() == 0
                 ? Optional.empty()
                 : Optional.of((user.hasCredentialOf(successor) ? successor : account).getMailbox());
+    }
+
+    /** Gives the address the mailbox of a renamed or restored account. */
+    private void continueAccount(AddressAccounts accounts, User user, String mailbox) {
+        registry.raiseUidValidity(
+                mailbox, accounts.history().stream().map(Assignment::getMailbox).toList());
+        startAccount(accounts, user, mailbox);
     }
 
     private static void startAccount(AddressAccounts accounts, User user, String mailbox) {

@@ -9,12 +9,17 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Assigns mailboxes to LDAP entries, by the id that the server gave each entry. Thread-safe. */
 public final class LdapAccounts {
-    /** An entry; {@code createdEpochMillis} is 0 if the server does not report it. */
-    public record User(String entryId, String address, long createdEpochMillis) {}
+    /**
+     * An entry. A time is 0 if the server does not report it.
+     *
+     * @param addresses every address under which the entry's mail may be stored; a new mailbox is named after the first
+     */
+    public record User(String entryId, List<String> addresses, long createdEpochMillis, long modifiedEpochMillis) {}
 
     private record CachedMailbox(String entryId, String mailbox) {}
 
@@ -22,11 +27,16 @@ public final class LdapAccounts {
     private static final int CACHE_SLOT_COUNT = 1 << 15;
     private static final long SCAN_LEASE_MILLIS = Duration.ofMinutes(1).toMillis();
 
+    /** LDAP servers truncate times to seconds. */
+    private static final long TIMESTAMP_RESOLUTION_MILLIS = 1000;
+
     private final AccountRegistry registry;
+    private final List<String> serverUrls;
     private final AtomicReferenceArray<@Nullable CachedMailbox> cache = new AtomicReferenceArray<>(CACHE_SLOT_COUNT);
 
-    public LdapAccounts(AccountRegistry registry) {
+    public LdapAccounts(AccountRegistry registry, List<String> referralUrls) {
         this.registry = registry;
+        this.serverUrls = Stream.concat(Stream.of(""), referralUrls.stream()).toList();
     }
 
     /**
@@ -53,12 +63,13 @@ public final class LdapAccounts {
 
     public void attachMailbox(User user, String mailbox) {
         registry.recordedNames.addNames(List.of(getRegisterName(user)));
-        registry.updateHistory(user.address(), history -> history.add(createAssignment(user, mailbox)));
+        registry.updateHistory(user.addresses().getFirst(), history -> history.add(createAssignment(user, mailbox)));
         registry.getRegister(getRegisterName(user)).updateValue(_ -> ByteString.copyFromUtf8(mailbox));
     }
 
+    /** Whether a scan has read all of this node's servers. */
     public boolean isScanComplete() {
-        return readRoot().getIsLdapScanComplete();
+        return readRoot().getLdapScannedUrlsList().containsAll(serverUrls);
     }
 
     /** Returns whether this node should scan the directory now. Concurrent scans are harmless. */
@@ -75,7 +86,7 @@ public final class LdapAccounts {
     /** Binds the mail that is stored under the addresses of {@code users} to their entries, and renews the lease. */
     public void recordScannedUsers(List<User> users) {
         AccountRegistry.runConcurrently(users, user -> {
-            if (registry.countMessages(user.address()) > 0) {
+            if (findAddressWithMail(user).isPresent()) {
                 resolveMailbox(user);
             }
         });
@@ -83,29 +94,65 @@ public final class LdapAccounts {
     }
 
     public void completeScan() {
-        registry.updateRoot(root -> root.setIsLdapScanComplete(true));
+        registry.updateRoot(root -> {
+            root.setIsLdapScanComplete(true).clearLdapScanLeaseEpochMillis();
+            serverUrls.stream()
+                    .filter(url -> !root.getLdapScannedUrlsList().contains(url))
+                    .forEach(root::addLdapScannedUrls);
+        });
     }
 
     private String assignMailbox(User user) {
-        List<Assignment> newHistory = registry.updateHistory(user.address(), history -> {
+        boolean mayOwnStoredMail = mayOwnStoredMail(user);
+        String address = mayOwnStoredMail && user.addresses().size() > 1
+                ? findAddressWithMail(user).orElse(user.addresses().getFirst())
+                : user.addresses().getFirst();
+        List<Assignment> newHistory = registry.updateHistory(address, history -> {
             if (findMailbox(history, user).isEmpty()) {
-                history.add(createAssignment(user, chooseMailbox(history, user)));
+                history.add(createAssignment(
+                        user,
+                        findUnownedMailbox(address, history)
+                                .filter(mailbox ->
+                                        mayOwnStoredMail || (history.isEmpty() && registry.countMessages(mailbox) == 0))
+                                .orElseGet(() -> AccountRegistry.createMailboxKey(address, user.entryId()))));
             }
         });
         return findMailbox(newHistory, user).orElseThrow();
     }
 
-    /** Mail that no entry owns goes only to an entry that existed before the registry was used with LDAP. */
-    private String chooseMailbox(List<Assignment> history, User user) {
-        boolean predatesRegistry = user.createdEpochMillis() <= readRoot().getLdapStartEpochMillis();
-        if (history.isEmpty() && (predatesRegistry || registry.countMessages(user.address()) == 0)) {
-            return user.address();
-        }
-        return predatesRegistry
-                        && hasCurrentAssignment(history)
-                        && history.getLast().getEntryId().isEmpty()
-                ? history.getLast().getMailbox()
-                : AccountRegistry.createMailboxKey(user.address(), user.entryId());
+    /**
+     * Mail that no entry owns goes only to an entry that existed before the registry was used with LDAP. If the scan
+     * has found none for that entry, it also must not have changed since: it may have got a former user's address.
+     */
+    private boolean mayOwnStoredMail(User user) {
+        long startEpochMillis = readRoot().getLdapStartEpochMillis();
+        return user.createdEpochMillis() <= startEpochMillis
+                && (!isScanComplete()
+                        || (user.modifiedEpochMillis() != 0
+                                && user.modifiedEpochMillis() + TIMESTAMP_RESOLUTION_MILLIS <= startEpochMillis));
+    }
+
+    /** Returns the first address of {@code user} whose mailbox is the user's, or has mail and no entry. */
+    private Optional<String> findAddressWithMail(User user) {
+        return user.addresses().stream()
+                .filter(address -> {
+                    List<Assignment> history = registry.updateHistory(address, _ -> {});
+                    return findMailbox(history, user).isPresent()
+                            || findUnownedMailbox(address, history)
+                                    .filter(mailbox -> registry.countMessages(mailbox) > 0)
+                                    .isPresent();
+                })
+                .findFirst();
+    }
+
+    /** Returns the mailbox that {@code address} had with the user file, unless that user was removed. */
+    static Optional<String> findUnownedMailbox(String address, List<Assignment> history) {
+        return history.isEmpty()
+                ? Optional.of(address)
+                : Optional.of(history.getLast())
+                        .filter(last -> hasCurrentAssignment(history)
+                                && last.getEntryId().isEmpty())
+                        .map(Assignment::getMailbox);
     }
 
     /** The first call in a cluster records the start time. */
@@ -136,7 +183,11 @@ public final class LdapAccounts {
     }
 
     private static String getRegisterName(User user) {
-        return ENTRY_PREFIX + user.entryId();
+        return getRegisterName(user.entryId());
+    }
+
+    public static String getRegisterName(String entryId) {
+        return ENTRY_PREFIX + entryId;
     }
 
     private static int getSlotIndex(User user) {

@@ -4,8 +4,10 @@ import com.google.protobuf.ByteString;
 import io.stageflow.core.graph.KeyedClient;
 import java.nio.ByteBuffer;
 import java.nio.IntBuffer;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.LongSupplier;
 import org.apache.commons.codec.digest.MurmurHash2;
 
 /**
@@ -16,27 +18,34 @@ final class RecordedNames {
     private static final int BIT_COUNT = 1 << 26;
     private static final int PAGE_SIZE_BYTES = 16 * 1024;
 
+    /** Nodes read the list once a second. After this time without a read, it may lack an attach or detach. */
+    private static final long MAX_AGE_NANOS = Duration.ofSeconds(5).toNanos();
+
     private final KeyedClient client;
+    private final LongSupplier nanoClock;
     private final AtomicLongArray bits = new AtomicLongArray(BIT_COUNT / Long.SIZE);
     private int lastPageIndex = 1;
-    private volatile boolean isLoaded;
+    private volatile long lastReadNanos;
 
-    RecordedNames(KeyedClient client) {
+    RecordedNames(KeyedClient client, LongSupplier nanoClock) {
         this.client = client;
+        this.nanoClock = nanoClock;
+        this.lastReadNanos = nanoClock.getAsLong() - MAX_AGE_NANOS;
     }
 
-    /** Does not block. Until the list has been read, it may contain any name. */
+    /** Does not block. Unless the list was read recently, it may contain any name. */
     boolean mayContainName(String name) {
-        return !isLoaded || containsHash(MurmurHash2.hash32(name));
+        return nanoClock.getAsLong() - lastReadNanos >= MAX_AGE_NANOS || containsHash(MurmurHash2.hash32(name));
     }
 
     synchronized void readNewNames() {
+        long startNanos = nanoClock.getAsLong();
         int pageIndex;
         do {
             pageIndex = lastPageIndex;
             applyLastPage(getLastPage().readValue());
         } while (pageIndex != lastPageIndex);
-        isLoaded = true;
+        lastReadNanos = startNanos;
     }
 
     synchronized void addNames(Collection<String> names) {

@@ -6,6 +6,7 @@ import io.stageflow.mail.proto.Assignment;
 import io.stageflow.mail.proto.RegisterImage;
 import io.stageflow.mail.proto.RegistryRoot;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -21,25 +22,42 @@ public record RegistryTransfer(AccountRegistry registry) {
         return key.startsWith(RegistryStage.KEY_PREFIX);
     }
 
-    /** Returns the register of a registry key, unless it is a note. */
-    public Optional<RegisterImage> readRegister(String key) {
-        String name = key.substring(RegistryStage.KEY_PREFIX.length());
-        return name.startsWith(AccountRegistry.NOTE_PREFIX)
-                ? Optional.empty()
-                : Optional.of(RegisterImage.newBuilder()
-                        .setName(name)
-                        .setValue(registry.getRegister(name).readValue())
-                        .build());
+    /** Returns the name of the register at a registry key, unless it is a note. */
+    public static Optional<String> findRegisterName(String key) {
+        return Optional.of(key.substring(RegistryStage.KEY_PREFIX.length()))
+                .filter(name -> !name.startsWith(AccountRegistry.NOTE_PREFIX));
     }
 
-    /** Returns an empty register if {@code mailbox} belongs to the address of its name without a record of that. */
-    public Optional<RegisterImage> findImplicitRegister(String mailbox) {
-        boolean isImplicit = AccountRegistry.getFirstAddress(mailbox).equals(mailbox)
-                && (!registry.recordedNames.mayContainName(mailbox)
-                        || registry.getRegister(mailbox).readValue().isEmpty());
-        return isImplicit
-                ? Optional.of(RegisterImage.newBuilder().setName(mailbox).build())
-                : Optional.empty();
+    public ByteString readValue(String name) {
+        return registry.getRegister(name).readValue();
+    }
+
+    /** Returns {@code address}, and the addresses that its accounts have got by renames. */
+    public List<String> listRenamedAddresses(String address) {
+        List<String> addresses = new ArrayList<>(List.of(address));
+        for (int index = 0; index < addresses.size(); index++) {
+            if (registry.recordedNames.mayContainName(addresses.get(index))) {
+                AccountRegistry.decodeHistory(readValue(addresses.get(index))).stream()
+                        .map(Assignment::getNewAddress)
+                        .filter(newAddress -> !newAddress.isEmpty() && !addresses.contains(newAddress))
+                        .forEach(addresses::add);
+            }
+        }
+        return addresses;
+    }
+
+    /** Returns the mailbox of an LDAP entry's register, or that of an address's user in the user file. */
+    public static Optional<String> findAssignedMailbox(RegisterImage image) {
+        if (!isAddressRegister(image)) {
+            return Optional.of(image.getValue().toStringUtf8())
+                    .filter(_ -> !image.getName().isEmpty());
+        }
+        return LdapAccounts.findUnownedMailbox(image.getName(), AccountRegistry.decodeHistory(image.getValue()));
+    }
+
+    /** {@code image} is the register of an LDAP entry. */
+    public static String getEntryId(RegisterImage image) {
+        return image.getName().substring(LdapAccounts.ENTRY_PREFIX.length());
     }
 
     public static boolean isAddressRegister(RegisterImage image) {
@@ -52,6 +70,8 @@ public record RegistryTransfer(AccountRegistry registry) {
             RegistryRoot restored = RegistryRoot.parseFrom(image.getValue());
             registry.updateRoot(root -> root.setHasUnrecordedRemovals(restored.getHasUnrecordedRemovals())
                     .setLdapStartEpochMillis(restored.getLdapStartEpochMillis())
+                    .clearLdapScannedUrls()
+                    .addAllLdapScannedUrls(restored.getLdapScannedUrlsList())
                     .setIsLdapScanComplete(restored.getIsLdapScanComplete()));
         } else if (image.getName().startsWith(LdapAccounts.ENTRY_PREFIX)) {
             registry.getRegister(image.getName()).updateValue(value -> {

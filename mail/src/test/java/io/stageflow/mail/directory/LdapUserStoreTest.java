@@ -13,6 +13,7 @@ import io.stageflow.mail.TestProcess;
 import io.stageflow.mail.directory.UserDirectory.Account;
 import io.stageflow.mail.registry.AccountRegistry;
 import io.stageflow.mail.registry.LdapAccounts;
+import io.stageflow.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -148,7 +149,8 @@ class LdapUserStoreTest {
         try (TestProcess _ = child.startProcess();
                 TestProcess _ = parent.startProcess()) {
             StoredDirectory incomplete = openDirectory(parent.url);
-            assertThat(resolveMailboxes(incomplete, "ann+tag@a.test")).containsExactly("ann@a.test");
+            assertThat(resolveMailboxes(incomplete, "ann@a.test")).containsExactly("ann@a.test");
+            assertUnavailable(incomplete, "ann+tag@a.test");
             assertUnavailable(incomplete, BOB);
             StoredDirectory complete = openDirectory(List.of(parent.url), List.of(child.url), "o=test");
             assertThat(resolveMailboxes(complete, "bob+tag@a.test")).containsExactly(BOB);
@@ -198,8 +200,118 @@ class LdapUserStoreTest {
         }
     }
 
-    private void awaitScan() {
-        await().atMost(Duration.ofMinutes(1)).until(new LdapAccounts(new AccountRegistry(cluster))::isScanComplete);
+    @Test
+    void usesNoFallbackForAnAddressThatAnUnconfiguredServerMayHave() throws IOException {
+        Server server = new Server(
+                "",
+                formatUser("reception", "mailLocalAddress: @a.test", "mailLocalAddress: eve@xn--strae-oqa.test"),
+                formatReference("bob", "ldap://branch.invalid/cn=bob,o=test"));
+        try (TestProcess _ = server.startProcess()) {
+            StoredDirectory directory = openDirectory(server.url);
+            assertUnavailable(directory, BOB);
+            assertUnavailable(directory, "postmaster@a.test");
+            assertThat(resolveMailboxes(directory, "postmaster")).containsExactly("ann@a.test");
+            assertThat(resolveMailboxes(directory, "eve@straße.test")).containsExactly("reception@a.test");
+        }
+    }
+
+    @Test
+    void bindsTheMailOfEveryAddressOfAnEntry() throws Exception {
+        TestNode fileNode = new TestNode(cluster, testDirectory, "user bob@a.test *");
+        fileNode.loadFile("user robert@a.test *", "alias bob@a.test robert@a.test");
+        List.of(BOB, "carol@a.test", "eve@straße.test").forEach(cluster::deliverMessage);
+        Server server = new Server(
+                "",
+                formatUser("robert"),
+                formatUser("carol", "mail: a.smith@a.test"),
+                formatUser("eve", "mail: eve@xn--strae-oqa.test"));
+        try (TestProcess _ = server.startProcess();
+                LDAPConnection administrator = server.connectAdministrator()) {
+            StoredDirectory directory = openDirectory(server.url);
+            awaitScan();
+            replaceValue(administrator, "robert", "mail", "rob@a.test");
+            assertThat(Stream.of("rob@a.test", "carol@a.test", "eve@a.test")
+                            .flatMap(address -> resolveMailboxes(directory, address).stream()))
+                    .containsExactly(BOB, "carol@a.test", "eve@straße.test");
+        }
+    }
+
+    @Test
+    void bindsTheMailOfEntriesOnAReferredServer() throws Exception {
+        cluster.deliverMessage(BOB);
+        Server child = new Server("", formatUser("bob"));
+        Server parent = new Server("", formatReference("bob", child.url + "/cn=bob,o=test"));
+        try (TestProcess _ = child.startProcess();
+                TestProcess _ = parent.startProcess();
+                LDAPConnection administrator = child.connectAdministrator()) {
+            openDirectory(parent.url);
+            awaitScan();
+            StoredDirectory directory = openDirectory(List.of(parent.url), List.of(child.url), "o=test");
+            awaitScan(child.url);
+            replaceValue(administrator, "bob", "mail", "robert@a.test");
+            assertThat(resolveMailboxes(directory, "robert@a.test")).containsExactly(BOB);
+        }
+    }
+
+    @Test
+    void givesUnownedMailToNoEntryThatGetsItsAddressAfterTheScan() throws Exception {
+        cluster.deliverMessage(BOB);
+        Server server = new Server("", formatUser("carol"), formatUser("dave", "modifyTimestamp: 20200101000000Z"));
+        try (TestProcess _ = server.startProcess();
+                LDAPConnection administrator = server.connectAdministrator()) {
+            StoredDirectory directory = openDirectory(server.url);
+            awaitScan();
+            replaceValue(administrator, "carol", "mail", BOB);
+            assertThat(resolveMailboxes(directory, BOB)).singleElement().isNotEqualTo(BOB);
+            // A node that still had the user file accepted this message.
+            cluster.deliverMessage("dave@a.test");
+            assertThat(resolveMailboxes(directory, "dave@a.test")).containsExactly("dave@a.test");
+        }
+    }
+
+    /** The directory is the same as if carol had always had that address, and the mail were a removed user's. */
+    @Test
+    @ExpectedFailure(issue = "KB40", message = "mailbox of an entry that was renamed before the scan")
+    void bindsTheMailOfAnEntryThatIsRenamedBeforeTheScan() throws Exception {
+        cluster.deliverMessage(BOB);
+        Server server = new Server("", formatUser("bob"));
+        try (TestProcess _ = server.startProcess();
+                LDAPConnection administrator = server.connectAdministrator()) {
+            replaceValue(administrator, "bob", "mail", "carol@a.test");
+            assertThat(resolveMailboxes(openDirectory(server.url), "carol@a.test"))
+                    .as("mailbox of an entry that was renamed before the scan")
+                    .containsExactly(BOB);
+        }
+    }
+
+    @Test
+    void expandsAGroupWithAnIdentifierAfterAMemberName() throws IOException {
+        Server server = new Server(
+                "",
+                formatEntry("team", "groupOfUniqueNames", "mail: team@a.test", "uniqueMember: cn=ann,o=test#'0101'B"));
+        try (TestProcess _ = server.startProcess()) {
+            assertThat(resolveMailboxes(openDirectory(server.url), "team@a.test"))
+                    .containsExactly("ann@a.test");
+        }
+    }
+
+    @Test
+    void findsAnAccountByItsIdUntilItsEntryIsDeleted() throws Exception {
+        Server server = new Server("", formatUser("bob"));
+        try (TestProcess _ = server.startProcess();
+                LDAPConnection administrator = server.connectAdministrator()) {
+            StoredDirectory directory = openDirectory(server.url);
+            String accountId = directory.findAccountId(BOB).join().orElseThrow();
+            replaceValue(administrator, "bob", "mail", "robert@a.test");
+            assertThat(directory.containsAccount(accountId).join()).isTrue();
+            administrator.delete("cn=bob,o=test");
+            assertThat(directory.containsAccount(accountId).join()).isFalse();
+        }
+    }
+
+    private void awaitScan(String... referralUrls) {
+        await().atMost(Duration.ofMinutes(1))
+                .until(new LdapAccounts(new AccountRegistry(cluster), List.of(referralUrls))::isScanComplete);
     }
 
     private StoredDirectory openDirectory(String url) {

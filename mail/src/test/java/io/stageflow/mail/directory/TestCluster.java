@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** The replicated state that the directories of several nodes share. */
@@ -31,12 +32,12 @@ final class TestCluster implements KeyedClient, AutoCloseable {
     private final List<StoredDirectory> directories = new ArrayList<>();
 
     StoredDirectory startDirectory(UserStore store) {
-        return startDirectory(store, () -> true);
+        return startDirectory(store, () -> true, () -> 0);
     }
 
-    StoredDirectory startDirectory(UserStore store, BooleanSupplier isConnected) {
-        directories.add(
-                new StoredDirectory(store, DOMAINS, new AccountRegistry(new NodeClient(isConnected)), new Metrics()));
+    StoredDirectory startDirectory(UserStore store, BooleanSupplier isConnected, LongSupplier nanoClock) {
+        directories.add(new StoredDirectory(
+                store, DOMAINS, new AccountRegistry(new NodeClient(isConnected), nanoClock), new Metrics()));
         return directories.getLast();
     }
 

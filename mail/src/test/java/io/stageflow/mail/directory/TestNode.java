@@ -52,7 +52,7 @@ final class TestNode {
         store.synchronizeRegistry();
     }
 
-    /** Ends the wait for other nodes to record a version. */
+    /** Ends the wait for other nodes to record a version, and the validity of the last read of the registry. */
     void advanceClock() {
         nowNanos.addAndGet(Duration.ofHours(1).toNanos());
     }
@@ -70,7 +70,9 @@ final class TestNode {
     private void startNode(String... lines) throws IOException {
         store = new FileUserStore(writeFile(lines), indexFile, TestCluster.DOMAINS, nowNanos::get);
         directory = cluster.startDirectory(
-                store, () -> !isIsolated && !Thread.currentThread().getName().equals("directory-registry"));
+                store,
+                () -> !isIsolated && !Thread.currentThread().getName().equals("directory-registry"),
+                nowNanos::get);
         store.synchronizeRegistry();
     }
 

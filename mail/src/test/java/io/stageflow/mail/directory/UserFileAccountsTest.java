@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.mail.directory.MailboxAssignments.Mailbox;
+import io.stageflow.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -174,6 +175,19 @@ class UserFileAccountsTest {
         assertThat(node.resolveMailbox("dave@a.test")).isEqualTo("dave@a.test");
         assertThat(node.logIn(BOB, "second")).isNotEqualTo(BOB);
         assertThat(node.logIn(CAROL, "second")).isNotEqualTo(CAROL);
+    }
+
+    @Test
+    @ExpectedFailure(issue = "KB40", message = "mailbox of a user who was added during the upgrade")
+    void givesOlderMailToNoUserWhoIsAddedDuringTheUpgrade() throws IOException {
+        cluster.deliverMessage(CAROL);
+        TestNode node = new TestNode(cluster, testDirectory);
+        node.wipeDisk();
+        Files.write(node.indexFile, Base64.getDecoder().decode(VERSION_1_INDEX));
+        node.restartNode(formatUser(CAROL, "first"));
+        assertThat(node.logIn(CAROL, "first"))
+                .as("mailbox of a user who was added during the upgrade")
+                .isNotEqualTo(CAROL);
     }
 
     @Test

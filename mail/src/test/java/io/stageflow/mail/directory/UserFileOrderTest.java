@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.mail.directory.MailboxAssignments.Mailbox;
+import io.stageflow.mail.mailbox.Folders;
+import io.stageflow.mail.mailbox.MailboxClient;
 import io.stageflow.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -206,6 +209,50 @@ class UserFileOrderTest {
         assertThat(node.logIn(BOB, "initial")).isNotEqualTo(BOB);
     }
 
+    @Test
+    void stopsUsingADetachedMailboxOnANodeThatCannotReadTheRegistry() throws IOException {
+        TestNode current = startNode(formatUser(BOB, "first"));
+        TestNode isolated = startNode(formatUser(BOB, "first"));
+        isolated.isIsolated = true;
+        cluster.createAssignments(current.directory).detachMailbox(BOB);
+        isolated.advanceClock();
+        assertThatThrownBy(() -> isolated.resolveMailbox(BOB)).hasCauseInstanceOf(UnavailableException.class);
+        isolated.isIsolated = false;
+        assertThat(isolated.resolveMailbox(BOB)).isNotEqualTo(BOB);
+    }
+
+    @Test
+    void raisesTheUidValidityWheneverAnAddressGetsAnotherMailbox() throws IOException {
+        TestNode node = startNode(formatUser(BOB, "first"), formatUser(CAROL, "first"));
+        List.of(BOB, CAROL).forEach(cluster::deliverMessage);
+        MailboxAssignments assignments = cluster.createAssignments(node.directory);
+        List<Long> values = new ArrayList<>(List.of(readUidValidity(node)));
+        assignments.attachMailbox(BOB, CAROL);
+        values.add(readUidValidity(node));
+        assignments.detachMailbox(BOB);
+        values.add(readUidValidity(node));
+        assignments.attachMailbox(BOB, BOB);
+        values.add(readUidValidity(node));
+        assignments.attachMailbox(BOB, BOB);
+        assertThat(readUidValidity(node)).isEqualTo(values.getLast());
+        assertThat(values).isSorted().doesNotHaveDuplicates();
+    }
+
+    @Test
+    void raisesTheUidValidityOfARestoredAccountOnlyAfterAnotherUser() throws IOException {
+        TestNode node = startNode(formatUser(BOB, "first"));
+        cluster.deliverMessage(BOB);
+        long firstValue = readUidValidity(node);
+        node.loadFile();
+        node.loadFile(formatUser(BOB, "first"));
+        assertThat(readUidValidity(node)).isEqualTo(firstValue);
+        node.loadFile();
+        node.loadFile(formatUser(BOB, "other"));
+        long otherValue = readUidValidity(node);
+        node.loadFile(formatUser(BOB, "first"));
+        assertThat(readUidValidity(node)).isGreaterThan(otherValue);
+    }
+
     /** The files are those of a password change, which must keep the mail. */
     @Test
     @ExpectedFailure(issue = "KB5", message = "mailbox of a user who replaced another in one edit")
@@ -231,6 +278,12 @@ class UserFileOrderTest {
 
     private TestNode startNode(String... lines) throws IOException {
         return new TestNode(cluster, testDirectory, lines);
+    }
+
+    private long readUidValidity(TestNode node) {
+        return new MailboxClient(cluster, node.resolveMailbox(BOB))
+                .readState(Folders.INBOX.getFolderId())
+                .getUidValidity();
     }
 
     private static void loadAfterTimeout(TestNode node, String... lines) throws IOException {

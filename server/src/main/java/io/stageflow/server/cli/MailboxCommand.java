@@ -1,5 +1,6 @@
 package io.stageflow.server.cli;
 
+import io.stageflow.mail.backup.AccountMailboxes;
 import io.stageflow.mail.backup.StoredMailClient;
 import io.stageflow.mail.lifecycle.KeyShard;
 import io.stageflow.mail.maildir.ImportOptions;
@@ -68,6 +69,13 @@ final class MailboxCommand {
             StoredMailClient client = RetryingChannel.createClient(adminClient);
             MailboxImage mailbox = summarizeMailbox(client, name, isKey);
             MailUsage usage = MailUsage.sumFolders(mailbox.getMailbox(), mailbox);
+            if (!isKey && !client.findMailbox(name).equals(Optional.of(usage.name()))) {
+                new AccountMailboxes(client).findCurrentUser(usage.name()).ifPresent(user -> {
+                    throw new UserError(
+                            "%s has no user, and its last mailbox=%s belongs to %s. To erase that, name the user or pass --key."
+                                    .formatted(name, usage.name(), user));
+                });
+            }
             if (!isConfirmed) {
                 throw new UserError("mailbox=%s has %d messages. Pass --yes to erase them."
                         .formatted(usage.name(), usage.messageCount()));
@@ -89,7 +97,8 @@ final class MailboxCommand {
 
     private static MailboxImage summarizeMailbox(StoredMailClient client, String name, boolean isKey) {
         Optional<String> userMailbox = isKey ? Optional.empty() : client.findMailbox(name);
-        MailboxImage mailbox = client.summarizeMailbox(userMailbox.orElse(name.toLowerCase(Locale.ROOT)));
+        MailboxImage mailbox = client.summarizeMailbox(userMailbox.orElseGet(
+                () -> isKey ? name.toLowerCase(Locale.ROOT) : new AccountMailboxes(client).findFormerMailbox(name)));
         if (userMailbox.isEmpty() && mailbox.getFoldersCount() == 0) {
             throw new UserError("there is no user or mailbox " + name);
         }

@@ -1,5 +1,6 @@
 package io.stageflow.server.cli;
 
+import io.stageflow.mail.backup.AccountMailboxes;
 import io.stageflow.mail.backup.SnapshotRestore;
 import io.stageflow.mail.backup.SnapshotSet;
 import io.stageflow.mail.backup.StoredMailClient;
@@ -12,7 +13,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
@@ -90,8 +90,9 @@ final class RestoreCommand implements Callable<Integer> {
                 String mailbox = client.findMailbox(address)
                         .orElseThrow(() -> new UserError("the directory has no user " + address));
                 String folderName = restore.restoreBeside(
-                        Objects.requireNonNullElse(selection.sourceMailbox, mailbox)
-                                .toLowerCase(Locale.ROOT),
+                        selection.sourceMailbox == null
+                                ? new AccountMailboxes(client).findBackupMailbox(backup, address, mailbox)
+                                : selection.sourceMailbox.toLowerCase(Locale.ROOT),
                         mailbox);
                 System.err.printf("The mail is below the folder %s of %s.%n", folderName, address);
             }

@@ -1,0 +1,85 @@
+package io.stageflow.mail.lifecycle;
+
+import io.stageflow.mail.directory.UserDirectory;
+import io.stageflow.mail.proto.RegisterImage;
+import io.stageflow.mail.registry.AccountRegistry;
+import io.stageflow.mail.registry.LdapAccounts;
+import io.stageflow.mail.registry.RegistryTransfer;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/** Answers the questions of backup, restore and erasure about accounts. Methods block. */
+public record AccountLookup(AccountRegistry registry, UserDirectory directory) {
+    /**
+     * Identifies a user in a backup of any cluster.
+     *
+     * @param registerName empty if the directory's accounts are its addresses
+     * @param fingerprint see {@link UserDirectory#findUserFingerprint}
+     */
+    public record Identity(String registerName, long fingerprint) {
+        public boolean matchesRegister(RegisterImage image) {
+            return RegistryTransfer.isAddressRegister(image)
+                    ? fingerprint != 0
+                            && image.getUserFingerprint() == fingerprint
+                            && UserDirectory.normalizeUserName(image.getName()).equals(registerName)
+                    : image.getName().equals(registerName);
+        }
+    }
+
+    public Identity identifyUser(String address) {
+        OptionalLong fingerprint = directory.findUserFingerprint(address).join();
+        return fingerprint.isPresent()
+                ? new Identity(UserDirectory.normalizeUserName(address), fingerprint.getAsLong())
+                : new Identity(
+                        directory
+                                .findAccountId(address)
+                                .join()
+                                .map(LdapAccounts::getRegisterName)
+                                .orElse(""),
+                        0);
+    }
+
+    /** Returns the mailbox that was last assigned to the address {@code name}, or else {@code name} as a key. */
+    public String findFormerMailbox(String name) {
+        List<String> spellings = UserDirectory.listSpellings(name);
+        return spellings.stream()
+                .flatMap(spelling -> registry.findLastMailbox(spelling).stream())
+                .findFirst()
+                .orElse(spellings.getFirst());
+    }
+
+    /** Returns the register of a registry key, unless it is a note. */
+    Optional<RegisterImage> readRegister(String key) {
+        return RegistryTransfer.findRegisterName(key).map(this::readNamedRegister);
+    }
+
+    /**
+     * Returns the registers of the user file that say who has {@code mailbox}. Their own keys are listed at another
+     * time, when they may not have existed yet.
+     */
+    List<RegisterImage> readMailboxRegisters(String mailbox) {
+        String address = AccountRegistry.getFirstAddress(mailbox);
+        return directory.findUserFingerprint(address).join().isEmpty()
+                ? List.of()
+                : new RegistryTransfer(registry)
+                        .listRenamedAddresses(address).stream()
+                                .map(this::readNamedRegister)
+                                .toList();
+    }
+
+    /** The register is at least as new as the fingerprint, so a new user is never paired with a former mailbox. */
+    private RegisterImage readNamedRegister(String name) {
+        RegisterImage.Builder image = RegisterImage.newBuilder().setName(name);
+        if (RegistryTransfer.isAddressRegister(image.build())) {
+            directory
+                    .findUserFingerprint(name)
+                    .join()
+                    .ifPresent(fingerprint -> image.setUserFingerprint(directory
+                            .findMailbox(name)
+                            .handle((_, failure) -> failure == null ? fingerprint : 0)
+                            .join()));
+        }
+        return image.setValue(new RegistryTransfer(registry).readValue(name)).build();
+    }
+}
