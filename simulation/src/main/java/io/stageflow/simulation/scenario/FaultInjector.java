@@ -46,6 +46,7 @@ final class FaultInjector {
         FILE_DAMAGE,
         DISK_REPLACEMENT,
         STORE_LOSS,
+        STORE_LOSS_AFTER_OUTAGE,
         STORE_WRITE_ERROR,
         STORE_READ_ERRORS,
         STORE_STALL,
@@ -128,6 +129,7 @@ final class FaultInjector {
                     WIPE,
                     FILE_DAMAGE,
                     STORE_LOSS,
+                    STORE_LOSS_AFTER_OUTAGE,
                     BIT_FLIP,
                     FAILED_SYNC,
                     PERMANENT_LOSS,
@@ -226,6 +228,7 @@ final class FaultInjector {
                 applyFault(() -> new FileDamage(cluster, dataLossGuard, random).damageRandomFile(machine), restart);
             case DISK_REPLACEMENT -> new DiskReplacement(cluster, dataLossGuard, machine)::end;
             case STORE_LOSS -> storeFaults.replaceStore(machine, drawImage(machine));
+            case STORE_LOSS_AFTER_OUTAGE -> storeFaults.loseStoreAfterOutage(machine, dataLossGuard);
             case STORE_WRITE_ERROR -> storeFaults.failWrites(machine);
             case STORE_READ_ERRORS -> storeFaults.failReads(machine);
             case STORE_STALL -> storeFaults.stallWrites(machine);

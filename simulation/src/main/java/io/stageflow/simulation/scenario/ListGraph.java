@@ -173,6 +173,8 @@ final class ListGraph implements StatelessStage<Integer, ListGraph.Item>, KeyedS
         if (!((SimulatedProcess) environment).isAlive()) {
             throw new ProcessTerminatedError();
         }
+        Invariant.I8_LOSS_GENERATION_UNCHANGED.check(
+                history.getSimulation(), state.getLossGeneration() == 0, () -> "key=" + state.getKey());
         int index = decodeInteger(runQuery(state, new byte[0]));
         state.put(LENGTH_KEY, encodeInteger(index + 1));
         history.onStageVersion(state.getKey(), index, state.getStageVersion());

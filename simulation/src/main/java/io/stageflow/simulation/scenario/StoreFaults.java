@@ -26,6 +26,17 @@ record StoreFaults(ScenarioCluster cluster, SplittableRandom random) {
         return () -> machine.getKeyValueStore().setStalled(false);
     }
 
+    /** Kills the other nodes, so that {@code machine} logs entries that cannot commit before it loses its store. */
+    Runnable loseStoreAfterOutage(SimulatedMachine<Client> machine, DataLossGuard guard) {
+        cluster.listMachines().stream().filter(other -> other != machine).forEach(SimulatedMachine::kill);
+        return () -> {
+            if (guard.selectMachine(machine) == machine && !cluster.isRetired(machine)) {
+                machine.replaceKeyValueStore(null);
+            }
+            cluster.listMachines().forEach(cluster::ensureRunning);
+        };
+    }
+
     /** Empties the store or rolls it back to {@code image}, and leaves the other files. */
     Runnable replaceStore(SimulatedMachine<Client> machine, SimulatedMachine.StorageImage image) {
         boolean isRollback = random.nextBoolean();

@@ -13,6 +13,7 @@ import java.util.Arrays;
 final class SequenceStateMachine implements GroupStateMachine {
     private static final byte[] LAST_SEQUENCE_KEY = {};
     private static final byte[] LOSS_KEY = {(byte) 0xFF};
+    private static final byte[] LOST_MAJORITY_KEY = {(byte) 0xFF, 0};
 
     private final Runnable onApply;
 
@@ -34,6 +35,10 @@ final class SequenceStateMachine implements GroupStateMachine {
 
     static boolean hasPossibleLoss(KeyValueReader state) {
         return state.get(LOSS_KEY) != null;
+    }
+
+    static boolean hasLostMajority(KeyValueReader state) {
+        return state.get(LOST_MAJORITY_KEY) != null;
     }
 
     @Override
@@ -68,5 +73,8 @@ final class SequenceStateMachine implements GroupStateMachine {
     @Override
     public void applyPossibleLoss(int groupId, KeyValueTransaction state, boolean hasLostMajority) {
         state.put(LOSS_KEY, LOSS_KEY);
+        if (hasLostMajority) {
+            state.put(LOST_MAJORITY_KEY, LOST_MAJORITY_KEY);
+        }
     }
 }

@@ -15,6 +15,7 @@ import io.microraft.transport.Transport;
 import io.stageflow.cluster.raft.IncompatibleCodeException;
 import io.stageflow.cluster.raft.group.MicroRaftCodec.EntryContent;
 import io.stageflow.cluster.raft.proto.GroupMessage;
+import io.stageflow.cluster.raft.proto.LogPosition;
 import io.stageflow.cluster.raft.proto.LossSuspicion;
 import io.stageflow.cluster.raft.proto.RaftEntry;
 import io.stageflow.cluster.raft.proto.TermStart;
@@ -242,6 +243,11 @@ public final class GroupMember {
                     log.getLastIndex() + 1 < message.getAppendResult().getIndex();
             message.getAppendResultBuilder()
                     .setRetryIndex((isLogShorter ? log.getLastIndex() : node.getCommitIndex()) + 1);
+        }
+        if (message.getAppendResult().getIsSuccess()) {
+            // The leader may commit these entries without this member ever learning of it.
+            LogPosition lastPosition = log.getLastPosition();
+            log.runWhenDurable(() -> context.highWaterMarks.raiseMark(groupId, lastPosition));
         }
         log.runWhenDurable(() -> context.sendMessage(targetId, message.build()));
     }

@@ -16,13 +16,16 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BinaryOperator;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks the other members of a group for their term and log (I11). Whatever this replica promised before its start, a
@@ -39,6 +42,9 @@ public final class RecoveryProbe {
     private final RaftContext context;
     private final int groupId;
     private NavigableMap<Integer, ReplicaReport> reports = new TreeMap<>();
+    /** The committed mark in the previous round of reports, if that round suggested a loss. */
+    private @Nullable LogPosition suspectedMark;
+
     private int tickCount;
 
     public RecoveryProbe(RaftContext context, int groupId) {
@@ -86,7 +92,23 @@ public final class RecoveryProbe {
         }
         // A stale map may name none of the group's current members.
         return awaitedNodeIds.isEmpty()
-                && reports.values().stream().allMatch(report -> report.getMapEpoch() <= mapEpoch);
+                && reports.values().stream().allMatch(report -> report.getMapEpoch() <= mapEpoch)
+                && !discardUnconfirmedReports();
+    }
+
+    /**
+     * A report that is older than a mark may lack an entry that its sender holds by now. Reports that suggest a loss
+     * therefore count only if they were requested after that mark was known. Returns whether they were discarded.
+     */
+    private boolean discardUnconfirmedReports() {
+        LogPosition mark = findHighestMark(RecoveryProbe::getCommittedMark);
+        if (Objects.equals(mark, suspectedMark) || !hasSignOfLoss()) {
+            return false;
+        }
+        suspectedMark = mark;
+        reports = new TreeMap<>();
+        tickCount = 0;
+        return true;
     }
 
     public List<Integer> listAwaitedNodeIds() {
@@ -123,10 +145,15 @@ public final class RecoveryProbe {
      * candidate could offer it.
      */
     public LogPosition getBestPosition() {
+        return BinaryOperator.maxBy(GroupLog.RECENCY_ORDER).apply(getBestVoterPosition(), getBestAppliedPosition());
+    }
+
+    /** Returns the last position that is known to be committed. */
+    public LogPosition getBestAppliedPosition() {
         return reports.values().stream()
                 .map(report -> GroupLog.createPosition(
                         report.getApplied().getTerm(), report.getApplied().getIndex()))
-                .reduce(getBestVoterPosition(), BinaryOperator.maxBy(GroupLog.RECENCY_ORDER));
+                .reduce(LogPosition.getDefaultInstance(), BinaryOperator.maxBy(GroupLog.RECENCY_ORDER));
     }
 
     private LogPosition getBestVoterPosition() {
@@ -138,17 +165,21 @@ public final class RecoveryProbe {
         return voterIds.stream().map(this::getReport).toList();
     }
 
-    /** Whether an entry that was once durable is now in no log, and two voters may have acknowledged and lost it. */
-    private boolean hasMissingEntry() {
-        LogPosition bestPosition = getBestPosition();
-        List<ReplicaReport> voterReports = listVoterReports();
-        return voterReports.stream()
-                                .filter(report -> !report.getIsLogComplete())
-                                .count()
-                        > 1
-                && voterReports.stream()
-                        .anyMatch(
-                                report -> GroupLog.RECENCY_ORDER.compare(report.getHighWaterMark(), bestPosition) > 0);
+    /** Whether the entry at a voter's mark is now in no log, and two voters may have acknowledged and lost it. */
+    private boolean hasMissingEntry(Function<ReplicaReport, LogPosition> selectMark) {
+        long incompleteLogCount = listVoterReports().stream()
+                .filter(report -> !report.getIsLogComplete())
+                .count();
+        return incompleteLogCount > 1
+                && GroupLog.RECENCY_ORDER.compare(findHighestMark(selectMark), getBestPosition()) > 0;
+    }
+
+    private LogPosition findHighestMark(Function<ReplicaReport, LogPosition> selectMark) {
+        return Collections.max(listVoterReports().stream().map(selectMark).toList(), GroupLog.RECENCY_ORDER);
+    }
+
+    private static LogPosition getCommittedMark(ReplicaReport report) {
+        return report.hasCommittedMark() ? report.getCommittedMark() : report.getHighWaterMark();
     }
 
     /**
@@ -180,15 +211,39 @@ public final class RecoveryProbe {
 
     /** Returns whether an entry may have been committed by two members that can no longer report it. */
     public LossSuspicion getLossSuspicion() {
-        List<Integer> voterIds = listPossibleVoterIds();
-        long emptyVoterCount = voterIds.stream()
-                .filter(voterId -> getReport(voterId).getLast().getIndex() == 0)
-                .count();
-        if (hasMissingEntry()
-                || (emptyVoterCount > 1 && getBestReport().getApplied().getIndex() > 0)) {
+        // A voter that knows the members has completed a probe, so its marks cover all that it lost before.
+        if (hasMissingEntry(RecoveryProbe::getCommittedMark)
+                || hasTwoEmptyVoters(report -> !report.getApplied().hasMembers())) {
             return LossSuspicion.EVIDENT_LOSS;
         }
-        return voterIds.stream().anyMatch(context::isGone) ? LossSuspicion.POSSIBLE_LOSS : LossSuspicion.NO_LOSS;
+        return listPossibleVoterIds().stream().anyMatch(context::isGone) || hasSignOfLoss()
+                ? LossSuspicion.POSSIBLE_LOSS
+                : LossSuspicion.NO_LOSS;
+    }
+
+    private boolean hasSignOfLoss() {
+        return hasMissingEntry(ReplicaReport::getHighWaterMark) || hasTwoEmptyVoters(_ -> true);
+    }
+
+    private boolean hasTwoEmptyVoters(Predicate<ReplicaReport> filter) {
+        long emptyVoterCount = listPossibleVoterIds().stream()
+                .map(this::getReport)
+                .filter(report -> report.getLast().getIndex() == 0 && filter.test(report))
+                .count();
+        return emptyVoterCount > 1 && getBestReport().getApplied().getIndex() > 0;
+    }
+
+    /**
+     * Whether the group has no entry yet, and another initial member has not stored the members. If the group started
+     * without it, that node would later look like one that has lost its disk.
+     */
+    public boolean isInitialMemberMissing() {
+        return getBestPosition().getIndex() == 0
+                && getInitialMembers().getVoterIdsList().stream()
+                        .filter(context.getCopysetNodeIds(groupId)::contains)
+                        .anyMatch(nodeId -> nodeId != context.nodeId
+                                && !context.isGone(nodeId)
+                                && !getReport(nodeId).getApplied().hasMembers());
     }
 
     /**

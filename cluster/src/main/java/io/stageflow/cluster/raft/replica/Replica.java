@@ -54,7 +54,7 @@ final class Replica {
     private @Nullable String incompatibility;
     private boolean isRestarting;
     private boolean isRemoved;
-    private boolean isRaisingMark;
+    private boolean areMembersUnflushed;
     private int leaderlessTicks;
 
     Replica(RaftContext context, int groupId, WriteAheadLog wal, GroupStateMachine stateMachine) {
@@ -109,6 +109,9 @@ final class Replica {
                 && context.highWaterMarks.getMark(groupId).getIndex() == 0;
         if (isRemoved) {
             state.deleteAll();
+        } else {
+            // The previous process may have acknowledged entries after it last stored the mark.
+            context.highWaterMarks.raiseMark(groupId, log.getLastPosition());
         }
     }
 
@@ -179,12 +182,13 @@ final class Replica {
                 .setMapEpoch(context.membership.getMap().epoch())
                 .setTerm(log.getCurrentTerm())
                 .setLast(log.getLastPosition())
-                .setApplied(state.getApplied())
+                .setApplied(areMembersUnflushed ? AppliedState.getDefaultInstance() : state.getApplied())
                 .setCode(state.describeCode())
                 .addAllVoterIds(listLatestVoterIds())
                 .setHighWaterMark(context.highWaterMarks.getMark(groupId))
+                .setCommittedMark(context.highWaterMarks.getCommittedMark(groupId))
                 .setIsLogComplete(restriction.allowsVoteFor(log.getLastPosition())
-                        && restriction.getLossSuspicion() != LossSuspicion.EVIDENT_LOSS)
+                        && restriction.getLossSuspicion() == LossSuspicion.NO_LOSS)
                 .build();
     }
 
@@ -226,7 +230,7 @@ final class Replica {
                 log.onTick();
             }
             if (!isRestarting) {
-                raiseHighWaterMark();
+                context.highWaterMarks.raiseCommittedMark(groupId, state.getPosition());
                 advanceProbe();
                 advanceStateTransfer();
             }
@@ -245,17 +249,6 @@ final class Replica {
         receiver = null;
         probe = null;
         restriction = VoteRestriction.forbidAll();
-    }
-
-    private void raiseHighWaterMark() {
-        if (!isRaisingMark) {
-            isRaisingMark = true;
-            LogPosition lastPosition = log.getLastPosition();
-            log.runWhenDurable(() -> {
-                isRaisingMark = false;
-                context.highWaterMarks.raiseMark(groupId, lastPosition);
-            });
-        }
     }
 
     private void advanceProbe() {
@@ -302,15 +295,21 @@ final class Replica {
         restriction = new VoteRestriction(outcome.getBestPosition(), restriction.getLossSuspicion());
         restriction.raiseLossSuspicion(outcome.getLossSuspicion());
         context.highWaterMarks.raiseMark(groupId, outcome.getBestPosition());
+        context.highWaterMarks.raiseCommittedMark(groupId, outcome.getBestAppliedPosition());
         log.raiseTerm(outcome.getHighestTerm());
         if (!state.getApplied().hasMembers()) {
             state.replaceApplied(state.getApplied().toBuilder()
                     .setMembers(outcome.getInitialMembers())
                     .build());
+            areMembersUnflushed = true;
         } else if (outcome.isChosenSurvivor() && !context.isGone(context.nodeId)) {
             becomeOnlyVoter();
         }
-        restartMember();
+        if (log.getLastIndex() == 0 && outcome.isInitialMemberMissing()) {
+            flushStore(() -> probe = new RecoveryProbe(context, groupId));
+        } else {
+            restartMember();
+        }
     }
 
     /** Commits the whole log by the operator's decision. The group then grows back into its copyset. */
@@ -351,13 +350,20 @@ final class Replica {
 
     /** Flushes the store first: the log cannot reproduce a change that was made outside it. */
     private void restartMember() {
+        flushStore(() -> {
+            member = new GroupMember(context, groupId, log, state, restriction);
+            member.start(context.leaderPlacement.getPreferredLeaderId(groupId) == context.nodeId);
+        });
+    }
+
+    private void flushStore(Runnable onFlushed) {
         isRestarting = true;
         context.runInBackground(
                 context.environment.getKeyValueStore()::flush,
                 () -> {
                     isRestarting = false;
-                    member = new GroupMember(context, groupId, log, state, restriction);
-                    member.start(context.leaderPlacement.getPreferredLeaderId(groupId) == context.nodeId);
+                    areMembersUnflushed = false;
+                    onFlushed.run();
                 },
                 this::stopAfterStorageFailure);
     }

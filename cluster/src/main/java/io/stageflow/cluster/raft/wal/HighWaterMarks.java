@@ -13,9 +13,12 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * For each group, the most recent log position that this node knows to have been durable on a member. The marks are
- * stored apart from the write-ahead log, in which a damaged tail looks like a torn write. A log that ends before its
- * mark has provably lost entries. Owned by the event loop.
+ * Two log positions for each group. The committed mark is the most recent one that this node knows to be committed, so
+ * two members have lost data if it is beyond every log. The high-water mark also covers the entries that may be
+ * committed with this node's acknowledgment, which can have been on one member only.
+ *
+ * <p>The marks are stored apart from the write-ahead log, in which a damaged tail looks like a torn write. Owned by the
+ * event loop.
  */
 public final class HighWaterMarks {
     private static final int FORMAT_VERSION = 1;
@@ -25,6 +28,7 @@ public final class HighWaterMarks {
     private final TaskExecutor background;
     private final ChecksummedFile file;
     private final Map<Integer, LogPosition> marks = new TreeMap<>();
+    private final Map<Integer, LogPosition> committedMarks = new TreeMap<>();
     private boolean isChanged;
     private boolean isStoring;
     private int ticksUntilStore;
@@ -44,7 +48,10 @@ public final class HighWaterMarks {
                 throw new IOException("%s has formatVersion=%d, expected %d"
                         .formatted(file.name(), content.getFormatVersion(), FORMAT_VERSION));
             }
-            marks.putAll(content.getMarksMap());
+            content.getMarksMap().forEach((groupId, mark) -> {
+                marks.put(groupId, mark);
+                committedMarks.put(groupId, content.getCommittedMarksOrDefault(groupId, mark));
+            });
         }
     }
 
@@ -52,15 +59,29 @@ public final class HighWaterMarks {
         return marks.getOrDefault(groupId, LogPosition.getDefaultInstance());
     }
 
+    public LogPosition getCommittedMark(int groupId) {
+        return committedMarks.getOrDefault(groupId, LogPosition.getDefaultInstance());
+    }
+
     public void raiseMark(int groupId, LogPosition durablePosition) {
         if (GroupLog.RECENCY_ORDER.compare(durablePosition, getMark(groupId)) > 0) {
             marks.put(groupId, durablePosition);
+            committedMarks.putIfAbsent(groupId, LogPosition.getDefaultInstance());
+            isChanged = true;
+        }
+    }
+
+    public void raiseCommittedMark(int groupId, LogPosition committedPosition) {
+        if (GroupLog.RECENCY_ORDER.compare(committedPosition, getCommittedMark(groupId)) > 0) {
+            raiseMark(groupId, committedPosition);
+            committedMarks.put(groupId, committedPosition);
             isChanged = true;
         }
     }
 
     public void removeMark(int groupId) {
         isChanged |= marks.remove(groupId) != null;
+        committedMarks.remove(groupId);
     }
 
     public void onTick() {
@@ -74,6 +95,7 @@ public final class HighWaterMarks {
         HighWaterMarkFile content = HighWaterMarkFile.newBuilder()
                 .setFormatVersion(FORMAT_VERSION)
                 .putAllMarks(marks)
+                .putAllCommittedMarks(committedMarks)
                 .build();
         Futures.handleResult(
                 environment,
