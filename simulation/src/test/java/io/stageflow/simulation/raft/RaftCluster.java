@@ -59,7 +59,7 @@ final class RaftCluster {
     private final Map<Integer, Map<Long, Long>> sequencesByOperationId = new TreeMap<>();
     private final Map<Integer, Long> highestSeenSequences = new HashMap<>();
     long applyCpuNanos;
-    private long lastOperationId;
+    long lastOperationId;
     private int loadGeneration;
     private boolean isRestarting;
 

@@ -97,6 +97,7 @@ public final class MicroRaftGroups implements RaftGroups {
     public void start() {
         try {
             context.highWaterMarks.loadMarks();
+            stateSender.deleteOldSpoolFiles();
             wal.open(() -> {
                 replicas.values().forEach(Replica::endReplay);
                 replicas.values().removeIf(Replica::isRemoved);

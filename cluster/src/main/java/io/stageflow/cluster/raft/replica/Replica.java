@@ -55,6 +55,9 @@ final class Replica {
     private boolean isRestarting;
     private boolean isRemoved;
     private boolean areMembersUnflushed;
+    /** A transfer leaves a partial copy or the old state behind, also in an earlier process. */
+    private boolean isUnusedGenerationDirty = true;
+
     private int leaderlessTicks;
 
     Replica(RaftContext context, int groupId, WriteAheadLog wal, GroupStateMachine stateMachine) {
@@ -233,11 +236,17 @@ final class Replica {
                 context.highWaterMarks.raiseCommittedMark(groupId, state.getPosition());
                 advanceProbe();
                 advanceStateTransfer();
+                if (!isLogFailing) {
+                    deleteUnusedGeneration();
+                }
             }
         } catch (UncheckedIOException failure) {
             stopAfterStorageFailure(failure);
         } catch (IncompatibleCodeException failure) {
             suspendReplica(failure);
+        }
+        if (receiver != null) {
+            receiver.onTick();
         }
     }
 
@@ -246,7 +255,7 @@ final class Replica {
         incompatibility = cause.getMessage();
         LOGGER.error("The replica of groupId={} is suspended: {}", groupId, incompatibility);
         stopMember();
-        receiver = null;
+        endStateTransfer();
         probe = null;
         restriction = VoteRestriction.forbidAll();
     }
@@ -276,6 +285,7 @@ final class Replica {
         stopMember();
         if (outcome.isRemoved()) {
             LOGGER.info("Deleting the replica of groupId={}, which has moved to other nodes", groupId);
+            endStateTransfer();
             isRestarting = true;
             restriction = VoteRestriction.forbidAll();
             context.highWaterMarks.removeMark(groupId);
@@ -318,6 +328,7 @@ final class Replica {
                 "The majority of groupId={} is lost; it resumes from this replica at index={}",
                 groupId,
                 log.getLastIndex());
+        endStateTransfer();
         log.raiseTerm(log.getCurrentTerm() + 1);
         RaftEntry.Builder entry = RaftEntry.newBuilder().setTerm(log.getCurrentTerm());
         log.appendEntry(entry.setIndex(log.getLastIndex() + 1)
@@ -334,17 +345,41 @@ final class Replica {
     private void advanceStateTransfer() {
         AppliedState copy = receiver == null ? null : receiver.getCopiedState();
         if (receiver != null && receiver.isCancelled()) {
-            receiver = null;
-        } else if (copy != null) {
-            receiver = null;
-            if (includes(GroupLog.createPosition(copy.getTerm(), copy.getIndex()))) {
-                state.deleteGeneration(copy.getGeneration());
-            } else {
-                stopMember();
-                state.replaceApplied(copy);
-                log.alignWithState();
-                restartMember();
+            endStateTransfer();
+        } else if (copy != null && !isRestarting) {
+            if (!includes(GroupLog.createPosition(copy.getTerm(), copy.getIndex()))) {
+                installCopy(copy);
             }
+            endStateTransfer();
+        }
+    }
+
+    /** Without a running member, the next probe flushes the store and starts one. */
+    private void installCopy(AppliedState copy) {
+        boolean hasMember = member != null;
+        stopMember();
+        state.replaceApplied(copy);
+        log.alignWithState();
+        if (hasMember) {
+            restartMember();
+        }
+    }
+
+    private void endStateTransfer() {
+        if (receiver != null) {
+            receiver.cancel();
+            receiver = null;
+            isUnusedGenerationDirty = true;
+        }
+    }
+
+    /** The writes of a later transfer follow the deletion, because they run on the same thread. */
+    private void deleteUnusedGeneration() {
+        if (isUnusedGenerationDirty && receiver == null) {
+            isUnusedGenerationDirty = false;
+            int generation = 1 - state.getApplied().getGeneration();
+            context.runInBackground(
+                    () -> state.deleteGeneration(generation), () -> {}, _ -> isUnusedGenerationDirty = true);
         }
     }
 
@@ -374,12 +409,9 @@ final class Replica {
             member = null;
             runningMember.stop();
         }
-        if (receiver != null) {
-            receiver.cancel();
-        }
     }
 
-    /** The next probe starts the member again from the last entry that it applied. */
+    /** A state transfer continues. The next probe starts the member again from the last entry that it applied. */
     private void stopAfterStorageFailure(Throwable failure) {
         LOGGER.error("The replica of groupId={} pauses because its store failed: {}", groupId, failure.toString());
         stopMember();

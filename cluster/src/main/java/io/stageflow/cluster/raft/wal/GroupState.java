@@ -230,14 +230,13 @@ public final class GroupState {
         transaction.runEffects();
     }
 
-    /** Replaces the descriptor, and deletes the old generation if {@code next} names the other one. */
+    /** Replaces the descriptor. If {@code next} names the other generation, the caller deletes the old one. */
     public void replaceApplied(AppliedState next) {
         int oldGeneration = applied.getGeneration();
         stateMachine.checkState(groupId, createReader(store, next.getGeneration()));
         writeBatch(List.of(encodeDescriptor(next)), next);
         if (next.getGeneration() != oldGeneration) {
             reader = createReader(store, next.getGeneration());
-            deleteGeneration(oldGeneration);
         }
     }
 
