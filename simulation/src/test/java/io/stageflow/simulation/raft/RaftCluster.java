@@ -58,12 +58,18 @@ final class RaftCluster {
 
     private final Map<Integer, Map<Long, Long>> sequencesByOperationId = new TreeMap<>();
     private final Map<Integer, Long> highestSeenSequences = new HashMap<>();
+    private final boolean hasChecksums;
     long applyCpuNanos;
     long lastOperationId;
     private int loadGeneration;
     private boolean isRestarting;
 
     RaftCluster(long seed, int nodeCount, Consumer<SimulatedMachine<Node>> configuration) {
+        this(seed, nodeCount, configuration, /* hasChecksums= */ false);
+    }
+
+    RaftCluster(long seed, int nodeCount, Consumer<SimulatedMachine<Node>> configuration, boolean hasChecksums) {
+        this.hasChecksums = hasChecksums;
         initialMap = SimulatedCluster.createMap(nodeCount);
         nodes = new SimulatedCluster<>(seed, nodeCount, this::startNode);
         simulation = nodes.getSimulation();
@@ -80,7 +86,7 @@ final class RaftCluster {
                 environment,
                 rpc,
                 membership,
-                new SequenceStateMachine(() -> SimulatedProcess.consumeCpu(environment, applyCpuNanos)),
+                new SequenceStateMachine(() -> SimulatedProcess.consumeCpu(environment, applyCpuNanos), hasChecksums),
                 new MapStateMachine());
         groups.start();
         membership.startHeartbeats();

@@ -1,11 +1,13 @@
 package io.stageflow.simulation.raft;
 
+import com.google.protobuf.ByteString;
 import io.stageflow.cluster.raft.GroupStateMachine;
 import io.stageflow.cluster.raft.GroupTransaction;
 import io.stageflow.core.graph.KeyValueReader;
 import io.stageflow.core.graph.KeyValueTransaction;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * Gives each distinct operation id the next sequence number, and stores the operation. A query returns the last number.
@@ -14,10 +16,13 @@ final class SequenceStateMachine implements GroupStateMachine {
     private static final byte[] LAST_SEQUENCE_KEY = {};
     private static final byte[] LOSS_KEY = {(byte) 0xFF};
     private static final byte[] LOST_MAJORITY_KEY = {(byte) 0xFF, 0};
+    private static final byte[] TERM_OPERATION = {0};
 
     private final Runnable onApply;
+    private final boolean hasChecksum;
 
-    SequenceStateMachine(Runnable onApply) {
+    SequenceStateMachine(Runnable onApply, boolean hasChecksum) {
+        this.hasChecksum = hasChecksum;
         this.onApply = onApply;
     }
 
@@ -41,6 +46,12 @@ final class SequenceStateMachine implements GroupStateMachine {
         return state.get(LOST_MAJORITY_KEY) != null;
     }
 
+    /** A term operation starts the state checksum. */
+    @Override
+    public byte[] createTermOperation(List<ByteString> memberCodes) {
+        return hasChecksum ? TERM_OPERATION : new byte[0];
+    }
+
     @Override
     public boolean isThreadSafe() {
         return true;
@@ -48,6 +59,9 @@ final class SequenceStateMachine implements GroupStateMachine {
 
     @Override
     public byte[] applyOperation(int groupId, GroupTransaction state, byte[] operation) {
+        if (Arrays.equals(operation, TERM_OPERATION)) {
+            return new byte[0];
+        }
         onApply.run();
         long sequence = findSequence(state, decodeNumber(operation));
         if (sequence == 0) {

@@ -65,17 +65,17 @@ final class Elections {
     }
 
     /** Advances the timeout of a member that does not lead. */
-    void onTick(boolean isLogFailing) {
+    void onTick(boolean mustNotLead) {
         preVoteHoldTicks = Math.max(0, preVoteHoldTicks - 1);
         if (--ticksLeft > 0) {
             return;
         }
         int minTicks = 1 << Math.min(timeoutCount++ / 2, MAX_PRE_VOTE_BACKOFF_EXPONENT);
         ticksLeft = 1 + minTicks + context.environment.getRandom().nextInt(minTicks + 1);
-        if (isLogFailing || !node.isCandidate()) {
+        if (mustNotLead || !node.isCandidate()) {
             node.becomeFollower(log.getCurrentTerm());
         }
-        if (!isLogFailing) {
+        if (!mustNotLead) {
             scheduleCampaign();
         }
     }

@@ -175,18 +175,18 @@ public final class GroupMember {
         releaseMemory();
     }
 
-    /** Advances the timeouts. A member that cannot write its log neither leads nor campaigns. */
-    public void onTick(boolean isLogFailing) {
+    /** Advances the timeouts. With {@code mustNotLead}, the member neither leads nor campaigns. */
+    public void onTick(boolean mustNotLead) {
         Leadership leader = getLeadership();
         if (leader != null) {
             elections.resetTimeout();
-            if (isLogFailing || !leader.hasQuorum()) {
+            if (mustNotLead || !leader.hasQuorum()) {
                 node.becomeFollower(log.getCurrentTerm());
             } else {
                 leader.onTick();
             }
         } else {
-            elections.onTick(isLogFailing);
+            elections.onTick(mustNotLead);
         }
         if (getLeaderId() != null && state.getApplied().getTerm() == log.getCurrentTerm()) {
             restriction.clearLossSuspicion();

@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,7 @@ public final class Leadership {
     private final MicroRaftNode.LeaderTerm term;
     private final FollowerProgress followers;
     private final LeadershipTransfer transfer;
+    private IntPredicate isDivergent = _ -> false;
     private long uncommittedBytes;
 
     Leadership(RaftContext context, int groupId, GroupLog log, MicroRaftNode node) {
@@ -240,9 +242,18 @@ public final class Leadership {
         }
     }
 
+    /** A follower for which {@code isDivergent} holds has another state, and is no target of a transfer. */
+    public void setDivergenceTest(IntPredicate isDivergent) {
+        this.isDivergent = isDivergent;
+    }
+
     /** Whether {@code followerId} is a live voter that could take over without a long catch-up. */
     boolean canTransferTo(int followerId) {
-        return transfer.canStart() && isSettled() && node.isVoter(followerId) && isCaughtUp(followerId);
+        return transfer.canStart()
+                && isSettled()
+                && node.isVoter(followerId)
+                && isCaughtUp(followerId)
+                && !isDivergent.test(followerId);
     }
 
     /** Refuses operations for a short time, and tells {@code followerId} to campaign once it has the whole log. */

@@ -3,22 +3,32 @@ package io.stageflow.cluster.raft.recovery;
 import io.stageflow.cluster.raft.proto.StateChecksum;
 import io.stageflow.cluster.raft.wal.GroupState;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Compares the state checksums in the heartbeats of other members with this replica's at the same index (I14). Of two
- * members, the one that is not behind makes the comparison. Owned by the event loop.
+ * members, the one that is not behind makes the comparison.
+ *
+ * <p>Only the leader sees both other members, so it tells a follower that it is in the minority. A leader that differs
+ * from both followers steps down once, for the verdict of its successor. Owned by the event loop.
  */
 public final class ChecksumComparison {
     private static final int HISTORY_LENGTH = 512;
+    private static final int STEP_DOWN_TICKS = 30;
     private static final Logger LOGGER = LoggerFactory.getLogger(ChecksumComparison.class);
 
     private final int groupId;
     private final GroupState state;
-    private final Set<Integer> divergentNodeIds = new TreeSet<>();
+    private final NavigableMap<Integer, Long> firstMismatchIndexes = new TreeMap<>();
+    private final Map<Integer, Long> lastMatchIndexes = new TreeMap<>();
+    private boolean isInMinority;
+    private boolean hasSteppedDown;
+    private int stepDownTicksLeft;
 
     // A ring buffer of the recently applied entries.
     private final long[] indexes = new long[HISTORY_LENGTH];
@@ -38,16 +48,59 @@ public final class ChecksumComparison {
             return;
         }
         if (checksums[slot] == checksum.getValue()) {
-            divergentNodeIds.remove(nodeId);
-        } else if (divergentNodeIds.add(nodeId)) {
+            firstMismatchIndexes.remove(nodeId);
+            lastMatchIndexes.put(nodeId, index);
+        } else if (firstMismatchIndexes.putIfAbsent(nodeId, index) == null) {
+            lastMatchIndexes.remove(nodeId);
             LOGGER.error("The state of groupId={} differs from that on nodeId={} at index={}", groupId, nodeId, index);
         }
     }
 
     /** Returns those of {@code peerIds} whose last comparable checksum differed, and forgets all other nodes. */
     public List<Integer> retainDivergentPeers(List<Integer> peerIds) {
-        divergentNodeIds.retainAll(peerIds);
-        return List.copyOf(divergentNodeIds);
+        firstMismatchIndexes.keySet().retainAll(peerIds);
+        return List.copyOf(firstMismatchIndexes.keySet());
+    }
+
+    /** Returns a leader's verdict on {@code followerId}, if the checksums allow one. */
+    public Optional<Boolean> findMinorityVerdict(int followerId) {
+        Long mismatchIndex = firstMismatchIndexes.get(followerId);
+        if (mismatchIndex == null) {
+            return lastMatchIndexes.containsKey(followerId) ? Optional.of(false) : Optional.empty();
+        }
+        return lastMatchIndexes.values().stream().anyMatch(index -> index >= mismatchIndex)
+                ? Optional.of(true)
+                : Optional.empty();
+    }
+
+    public void acceptMinorityVerdict(boolean isInMinority) {
+        if (isInMinority && !this.isInMinority) {
+            LOGGER.error("The replica of groupId={} differs from both other members, and answers no client", groupId);
+        }
+        this.isInMinority = isInMinority;
+    }
+
+    /** Whether this replica may lead and answer clients. */
+    public boolean isStateTrusted() {
+        return !isInMinority && stepDownTicksLeft == 0;
+    }
+
+    public boolean isDivergent(int nodeId) {
+        return firstMismatchIndexes.containsKey(nodeId);
+    }
+
+    /** {@code followerIds} is empty unless this replica leads. */
+    public void onTick(List<Integer> followerIds) {
+        stepDownTicksLeft = Math.max(0, stepDownTicksLeft - 1);
+        if (followerIds.isEmpty()) {
+            // A match with an earlier leader says nothing about that node's state in a later term.
+            lastMatchIndexes.clear();
+        } else if (!hasSteppedDown
+                && followerIds.size() > 1
+                && firstMismatchIndexes.keySet().containsAll(followerIds)) {
+            hasSteppedDown = true;
+            stepDownTicksLeft = STEP_DOWN_TICKS;
+        }
     }
 
     private void recordChecksum() {

@@ -174,7 +174,7 @@ public final class MicroRaftGroups implements RaftGroups {
     @Override
     public @Nullable KeyValueReader getLocalState(int groupId) {
         Replica replica = replicas.get(groupId);
-        return replica != null && replica.isCaughtUp() ? replica.state.getReader() : null;
+        return replica != null && replica.canAnswerClients() ? replica.state.getReader() : null;
     }
 
     /** Reads the part of the write-ahead log that a start needs, and returns whether it is intact. */

@@ -99,6 +99,11 @@ final class Replica {
         return restriction.allowsVoteFor(state.getPosition());
     }
 
+    /** Whether the state is caught up, and not known to differ from those of both other members. */
+    boolean canAnswerClients() {
+        return isCaughtUp() && checksums.isStateTrusted();
+    }
+
     void replayRecord(WalRecord record, long walPosition) {
         log.replayRecord(record, walPosition);
         isRemoved = record.getIsDeletion();
@@ -124,6 +129,12 @@ final class Replica {
         }
         if (message.hasChecksum() && message.getTerm() == log.getCurrentTerm()) {
             checksums.compareChecksum(senderId, message.getChecksum());
+        }
+        if (message.hasIsInMinority() && message.getTerm() >= log.getCurrentTerm()) {
+            checksums.acceptMinorityVerdict(message.getIsInMinority());
+        }
+        if (message.hasElectionTrigger() && !checksums.isStateTrusted()) {
+            return;
         }
         AppendEntries append = message.getAppend();
         if (!append.getIsLogStart() || message.getTerm() < log.getCurrentTerm() || includes(append.getPrevious())) {
@@ -153,9 +164,14 @@ final class Replica {
     GroupMessage createHeartbeat(int partnerId) {
         GroupMessage heartbeat = createRoleHeartbeat(partnerId);
         StateChecksum checksum = heartbeat == null ? null : state.getChecksum();
-        return heartbeat == null || checksum == null
-                ? heartbeat
-                : heartbeat.toBuilder().setChecksum(checksum).build();
+        if (heartbeat == null || checksum == null) {
+            return heartbeat;
+        }
+        GroupMessage.Builder builder = heartbeat.toBuilder().setChecksum(checksum);
+        if (heartbeat.hasAppend()) {
+            checksums.findMinorityVerdict(partnerId).ifPresent(builder::setIsInMinority);
+        }
+        return builder.build();
     }
 
     /** Returns the members with which this replica exchanges heartbeats: its followers, or its leader. */
@@ -223,13 +239,18 @@ final class Replica {
     }
 
     void onTick(boolean isLogFailing) {
+        Leadership leadership = getLeadership();
+        checksums.onTick(leadership == null ? List.of() : leadership.listFollowerIds());
+        if (leadership != null) {
+            leadership.setDivergenceTest(checksums::isDivergent);
+        }
         try {
             if (member != null) {
                 RuntimeException failure = member.getStopCause();
                 if (failure != null) {
                     throw failure;
                 }
-                member.onTick(isLogFailing);
+                member.onTick(isLogFailing || !checksums.isStateTrusted());
                 log.onTick();
             }
             if (!isRestarting) {
