@@ -30,6 +30,9 @@ public final class StreamWriter {
     /** Before compression. */
     private static final int MAX_BATCH_SIZE_BYTES = 4 * Body.CHUNK_SIZE_BYTES;
 
+    /** A batch's index value lists the keys that have released its records, and each release rewrites it. */
+    private static final int MAX_BATCH_KEY_COUNT = 256;
+
     /**
      * An upload stops reading while this many of its chunks are not durable, so a batch with as many does not linger.
      */
@@ -48,6 +51,7 @@ public final class StreamWriter {
     private EventLoop.Timer flushTimer = () -> {};
     private CompletableFuture<Void> flushedBatches = CompletableFuture.completedFuture(null);
     private int batchSizeBytes;
+    private int keyCount;
     private int chunkCount;
     private long lastSequence;
     private long previousBatchStartSequence;
@@ -90,13 +94,14 @@ public final class StreamWriter {
         appends.add(append);
         contents.add(content);
         batchSizeBytes += content.tail().length;
+        keyCount += content.keys().size();
         chunkCount += content.tail().length / Body.CHUNK_SIZE_BYTES;
         long predecessorIndex = content.predecessorSequence() - previousBatchStartSequence;
         // A session waits for each acknowledgment, so once all have returned, linger would only limit their rate.
         boolean haveAllSessionsReturned = predecessorIndex >= 0
                 && predecessorIndex < previousBatchRecordCount
                 && ++succeededRecordCount == previousBatchRecordCount;
-        if (batchSizeBytes >= MAX_BATCH_SIZE_BYTES) {
+        if (batchSizeBytes >= MAX_BATCH_SIZE_BYTES || keyCount >= MAX_BATCH_KEY_COUNT) {
             flushTimer.cancel();
             flushBatch();
         } else if (haveAllSessionsReturned || chunkCount >= MAX_PENDING_CHUNK_COUNT) {
@@ -147,6 +152,7 @@ public final class StreamWriter {
         contents.clear();
         predecessorDistances.clear();
         batchSizeBytes = 0;
+        keyCount = 0;
         chunkCount = 0;
         stream.lastAppendEpochMillis = context.environment().getEventLoop().getEpochMillis();
         linger.recordFlush(context.getNanoTime());

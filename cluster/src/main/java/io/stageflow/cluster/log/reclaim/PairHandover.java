@@ -33,6 +33,7 @@ record PairHandover(LogContext context, RecordLocation pair) {
         ListRequest request = ListRequest.newBuilder()
                 .setStartKey(ByteString.copyFrom(toIndexKey(batches.getFirst())))
                 .setEndKey(ByteString.copyFrom(endKey))
+                .setMaxSizeBytes(LogReplica.MAX_LISTING_SIZE_BYTES)
                 .build();
         Set<BatchHeader> droppableBatches = new LinkedHashSet<>(batches);
         return Futures.runSequentially(
@@ -48,14 +49,15 @@ record PairHandover(LogContext context, RecordLocation pair) {
             int nodeId, List<BatchHeader> listing, Set<BatchHeader> droppableBatches) {
         Set<RecordLocation> listed =
                 listing.stream().map(RecordLocation::getLast).collect(Collectors.toSet());
+        boolean isFullPage = LogReplica.isFullPage(listing);
         boolean isMoving = context.getMap().copysets().get(pair.copysetId()).move() != null;
         List<BatchHeader> missingBatches = new ArrayList<>();
         for (BatchHeader batch : List.copyOf(droppableBatches)) {
             if (listed.contains(RecordLocation.getLast(batch))) {
                 continue;
             }
-            boolean isBeyondListing = listing.size() == LogReplica.LIST_PAGE_SIZE
-                    && Arrays.compareUnsigned(toIndexKey(batch), toIndexKey(listing.getLast())) > 0;
+            boolean isBeyondListing =
+                    isFullPage && Arrays.compareUnsigned(toIndexKey(batch), toIndexKey(listing.getLast())) > 0;
             if (isMoving || isBeyondListing) {
                 droppableBatches.remove(batch);
             } else {

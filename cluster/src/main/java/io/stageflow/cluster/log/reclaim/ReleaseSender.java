@@ -28,13 +28,18 @@ public final class ReleaseSender {
     /** Longer than a heartbeat interval, so that the holders normally have the checkpoint at the first attempt. */
     private static final Duration DISCARD_INTERVAL = Duration.ofSeconds(1);
 
+    /** The interval between the attempts of a discard doubles this many times, unless a member returns. */
+    private static final int MAX_DISCARD_BACKOFF_COUNT = 12;
+
+    private record Discard(RecordLocation location, int attemptCount, long dueNanos, int suspectedCount) {}
+
     private record PendingRelease(ReleaseEntry entry, long mapEpoch, CompletableFuture<Confirmation> confirmation) {}
 
     private record Confirmation(boolean isStored, long incarnation, long peerIncarnation) {}
 
     private final LogContext context;
     private Map<Integer, List<PendingRelease>> pendingByNode = new TreeMap<>();
-    private List<RecordLocation> waitingDiscards = new ArrayList<>();
+    private List<Discard> waitingDiscards = new ArrayList<>();
     private final LinkedHashMap<MessageId, List<RecordLocation>> undecidedCopies = new LinkedHashMap<>();
     private int pendingDiscardCount;
     private long droppedDiscardCount;
@@ -87,11 +92,15 @@ public final class ReleaseSender {
             droppedDiscardCount++;
             return;
         }
+        pendingDiscardCount++;
+        queueDiscard(new Discard(location, 0, context.getNanoTime(), 0));
+    }
+
+    private void queueDiscard(Discard discard) {
         if (waitingDiscards.isEmpty()) {
             context.schedule(DISCARD_INTERVAL.toNanos(), this::sendDiscards);
         }
-        pendingDiscardCount++;
-        waitingDiscards.add(location);
+        waitingDiscards.add(discard);
     }
 
     /** Takes the locations of a batch that was sent to several pairs, of which the writer uses {@code winner}. */
@@ -130,26 +139,49 @@ public final class ReleaseSender {
     }
 
     private void sendDiscards() {
-        List<RecordLocation> locations = waitingDiscards;
+        List<Discard> discards = waitingDiscards;
         waitingDiscards = new ArrayList<>();
-        for (RecordLocation location : locations) {
+        for (Discard discard : discards) {
+            RecordLocation location = discard.location();
             StreamTable.KnownStream stream =
                     context.streams().findStream(location.messageId().streamId());
             if (stream != null && stream.hasLostPair) {
                 pendingDiscardCount--; // This may now be the record's only copy.
                 continue;
             }
+            int suspectedCount = countSuspectedMembers(location);
+            boolean hasMemberReturned = suspectedCount < discard.suspectedCount();
+            if (!hasMemberReturned && context.getNanoTime() - discard.dueNanos() < 0) {
+                queueDiscard(new Discard(location, discard.attemptCount(), discard.dueNanos(), suspectedCount));
+                continue;
+            }
+            int attemptCount = hasMemberReturned ? 0 : discard.attemptCount();
+            Discard retry = new Discard(
+                    location,
+                    Math.min(attemptCount + 1, MAX_DISCARD_BACKOFF_COUNT),
+                    context.getNanoTime() + (DISCARD_INTERVAL.toNanos() << attemptCount),
+                    suspectedCount);
             Futures.handleResult(
                     context.environment(),
                     sendRelease(location, Releases.DISCARDED),
                     isStored -> {
-                        pendingDiscardCount--;
-                        if (!isStored) {
-                            discardCopy(location);
+                        if (isStored) {
+                            pendingDiscardCount--;
+                        } else {
+                            queueDiscard(retry);
                         }
                     },
                     context.environment()::halt);
         }
+    }
+
+    private int countSuspectedMembers(RecordLocation location) {
+        return location.isKnownTo(context.getMap())
+                ? (int) location.listNodeIds(context.getMap()).stream()
+                        .filter(nodeId ->
+                                !context.isLost(nodeId) && context.membership().isSuspected(nodeId))
+                        .count()
+                : 0;
     }
 
     private void sendBatches() {

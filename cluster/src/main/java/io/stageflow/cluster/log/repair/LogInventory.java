@@ -14,6 +14,7 @@ import io.stageflow.cluster.log.proto.WindowRequest;
 import io.stageflow.cluster.log.proto.WindowResponse;
 import io.stageflow.cluster.log.read.CopyFinder;
 import io.stageflow.cluster.log.store.LogContext;
+import io.stageflow.cluster.log.store.LogReplica;
 import io.stageflow.cluster.membership.Copyset;
 import io.stageflow.cluster.rpc.RpcMethod;
 import io.stageflow.core.graph.UnavailableException;
@@ -159,6 +160,7 @@ public final class LogInventory {
                 .setEndSequence(endSequence);
         return requestWindow(stream, request, listCopysetsOf(stream.silentNodeIds))
                 .thenCompose(responses -> {
+                    long listedEnd = findListedEnd(endSequence, responses);
                     TreeMap<Long, StoredRecord> records = new TreeMap<>();
                     SequenceSet storedOrCovered = covered.copy();
                     for (BatchHeader batch : listReadableBatches(responses)) {
@@ -173,7 +175,7 @@ public final class LogInventory {
                             .forEach(response ->
                                     response.getUnrelatedSequencesList().forEach(unrelated::add));
                     Map<Long, StoredRecord> windowRecords =
-                            records.subMap(startSequence, Math.max(startSequence, endSequence));
+                            records.subMap(startSequence, Math.max(startSequence, listedEnd));
                     SequenceSet unneeded = covered.copy();
                     unneeded.addAll(unrelated);
 
@@ -182,8 +184,8 @@ public final class LogInventory {
                             .thenApply(_ -> new Window(
                                     listDeliverableRecords(stream, windowRecords, unneeded),
                                     unrelated,
-                                    stream.findMissingSequences(startSequence, endSequence, isLast, storedOrCovered),
-                                    endSequence,
+                                    stream.findMissingSequences(startSequence, listedEnd, isLast, storedOrCovered),
+                                    listedEnd,
                                     isLast));
                 });
     }
@@ -200,6 +202,7 @@ public final class LogInventory {
                 .setEndSequence(endSequence);
         return requestWindow(stream, request, listCopysetsOf(stream.holderNodeIds))
                 .thenApply(responses -> {
+                    long listedEnd = findListedEnd(endSequence, responses);
                     TreeMap<Long, CopyGroup> records = new TreeMap<>();
                     for (BatchHeader batch : listReadableBatches(responses)) {
                         RecordLocation first = RecordLocation.getFirst(batch);
@@ -213,9 +216,8 @@ public final class LogInventory {
                         }
                     }
                     return new CopyWindow(
-                            List.copyOf(
-                                    records.subMap(startSequence, endSequence).values()),
-                            endSequence,
+                            List.copyOf(records.subMap(startSequence, listedEnd).values()),
+                            listedEnd,
                             isLastWindow(stream, endSequence, responses));
                 });
     }
@@ -224,6 +226,7 @@ public final class LogInventory {
     private CompletableFuture<Map<Integer, WindowResponse>> requestWindow(
             StoredStream stream, WindowRequest.Builder request, List<Copyset> repairedCopysets) {
         request.getStreamBuilder().setNodeId(stream.streamId.nodeId()).setEpoch(stream.streamId.epoch());
+        request.setMaxSizeBytes(LogReplica.MAX_LISTING_SIZE_BYTES);
         repairedCopysets.forEach(copyset -> request.addRepairedCopysetIds(copyset.copysetId()));
         return callEveryNode(stream.holderNodeIds, LogMethods.WINDOW, request.build())
                 .thenApply(responses -> {
@@ -241,8 +244,17 @@ public final class LogInventory {
     }
 
     private static boolean isLastWindow(StoredStream stream, long endSequence, Map<Integer, WindowResponse> responses) {
-        return endSequence == stream.endSequence
-                || responses.values().stream().noneMatch(WindowResponse::getHasLaterRecords);
+        return findListedEnd(endSequence, responses) == endSequence
+                && (endSequence == stream.endSequence
+                        || responses.values().stream().noneMatch(WindowResponse::getHasLaterRecords));
+    }
+
+    /** Returns the sequence up to which every holder has listed a window. */
+    private static long findListedEnd(long requestedEnd, Map<Integer, WindowResponse> responses) {
+        return responses.values().stream()
+                .filter(WindowResponse::hasEndSequence)
+                .mapToLong(WindowResponse::getEndSequence)
+                .reduce(requestedEnd, Math::min);
     }
 
     /**

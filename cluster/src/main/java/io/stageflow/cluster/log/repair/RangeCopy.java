@@ -45,7 +45,7 @@ final class RangeCopy {
         private boolean isAtEnd;
 
         Cursor(ListRequest range) {
-            request = range.toBuilder();
+            request = range.toBuilder().setMaxSizeBytes(LogReplica.MAX_LISTING_SIZE_BYTES);
         }
 
         /** Returns the batches of the next page that this node lacks, and stores the releases that it lacks. */
@@ -74,7 +74,7 @@ final class RangeCopy {
             }
             return context.call(nodeId, LogMethods.LIST, page.build()).thenApply(response -> {
                 List<BatchHeader> batches = response.getBatchesList();
-                boolean isFull = batches.size() == LogReplica.LIST_PAGE_SIZE;
+                boolean isFull = LogReplica.isFullPage(batches);
                 isAtEnd = !isFull && !hasLaterBlocks;
                 request.setStartKey(
                         isFull

@@ -4,12 +4,14 @@ import io.stageflow.cluster.io.KeyValueStore.Mutation;
 import io.stageflow.cluster.log.RecordLocation;
 import io.stageflow.cluster.log.proto.BatchHeader;
 import io.stageflow.cluster.log.proto.IndexedBatch;
+import io.stageflow.cluster.log.proto.RecordReleases;
 import io.stageflow.cluster.log.proto.ReleaseEntry;
 import io.stageflow.cluster.log.proto.SegmentEntry;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +45,7 @@ final class IndexUpdate {
                     LogIndex.createStreamKey(entry.getStream()),
                     entry.getStream().toByteArray()));
         } else {
-            entry.getReleases().getEntriesList().forEach(this::addRelease);
+            addReleases(entry.getReleases().getEntriesList());
         }
     }
 
@@ -70,17 +72,24 @@ final class IndexUpdate {
         return mutations;
     }
 
-    private void addRelease(ReleaseEntry release) {
-        RecordLocation location = RecordLocation.decode(release.getLocation().toByteArray());
-        IndexedBatch stored = index.findBatch(location);
-        IndexedBatch batch = stored == null ? null : getBatch(stored.getHeader());
-        if (batch != null) {
-            replaceBatch(
-                    batch,
-                    Releases.addReleases(
-                            batch.getHeader(), Map.of(location.getIndexIn(batch.getHeader()), release.getReleases())),
-                    batch.getPosition());
+    /** Reads, hashes and replaces each batch once, however many of {@code releases} it gets. */
+    private void addReleases(List<ReleaseEntry> releases) {
+        BatchFinder finder = new BatchFinder(index);
+        Map<RecordLocation, Map<Integer, RecordReleases>> releasesByBatch = new LinkedHashMap<>();
+        for (ReleaseEntry release : releases) {
+            RecordLocation location =
+                    RecordLocation.decode(release.getLocation().toByteArray());
+            IndexedBatch stored = finder.findBatch(location);
+            if (stored != null) {
+                releasesByBatch
+                        .computeIfAbsent(RecordLocation.getLast(stored.getHeader()), _ -> new LinkedHashMap<>())
+                        .merge(location.getIndexIn(stored.getHeader()), release.getReleases(), Releases::mergeReleases);
+            }
         }
+        releasesByBatch.forEach((last, releasesByIndex) -> {
+            IndexedBatch batch = changedBatches.getOrDefault(last, Objects.requireNonNull(finder.findBatch(last)));
+            replaceBatch(batch, Releases.addReleases(batch.getHeader(), releasesByIndex), batch.getPosition());
+        });
     }
 
     private @Nullable IndexedBatch getBatch(BatchHeader header) {

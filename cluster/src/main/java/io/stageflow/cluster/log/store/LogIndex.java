@@ -165,25 +165,25 @@ public final class LogIndex {
         return BlockDigests.listBlocks(store, startKey, endKey, maxCount);
     }
 
-    /** Returns the first {@code maxCount} batches of the range, except those of blocks that the requester has too. */
+    /**
+     * Returns the first {@code maxCount} batches of the range, except those of blocks that the requester has too. Ends
+     * earlier at the request's size limit.
+     */
     List<IndexedBatch> listUnknownBatches(ListRequest request, int maxCount) {
         byte[] startKey = request.getStartKey().toByteArray();
         byte[] endKey = request.getEndKey().toByteArray();
         Set<BlockDigest> knownBlocks = new HashSet<>(request.getKnownBlocksList());
-        List<IndexedBatch> batches = new ArrayList<>();
+        Page page = new Page(maxCount, request.getMaxSizeBytes() > 0 ? request.getMaxSizeBytes() : Long.MAX_VALUE);
         for (BlockDigest block : knownBlocks.isEmpty()
                 ? List.<BlockDigest>of()
                 : listBlocks(startKey, endKey, knownBlocks.size() + maxCount)) {
             if (knownBlocks.contains(block)) {
-                batches.addAll(listBatches(startKey, block.getStartKey().toByteArray(), maxCount - batches.size()));
-                if (batches.size() == maxCount) {
-                    return batches;
-                }
+                page.addRange(startKey, block.getStartKey().toByteArray());
                 startKey = BlockDigests.getEndKey(block);
             }
         }
-        batches.addAll(listBatches(startKey, endKey, maxCount - batches.size()));
-        return batches;
+        page.addRange(startKey, endKey);
+        return page.batches;
     }
 
     /** Returns the batches of one stream on one pair that end at or after {@code start}. */
@@ -273,5 +273,30 @@ public final class LogIndex {
         List<M> values = new ArrayList<>();
         store.scan(startKey, endKey, (_, value) -> values.add(parseValue(parser, value)) && values.size() < maxCount);
         return values;
+    }
+
+    private final class Page {
+        final List<IndexedBatch> batches = new ArrayList<>();
+        private final int maxCount;
+        private long remainingBytes;
+
+        Page(int maxCount, long maxSizeBytes) {
+            this.maxCount = maxCount;
+            this.remainingBytes = maxSizeBytes;
+        }
+
+        void addRange(byte[] startKey, byte[] endKey) {
+            if (hasSpace()) {
+                store.scan(startKey, endKey, (_, value) -> {
+                    batches.add(parseValue(IndexedBatch.parser(), value));
+                    remainingBytes -= batches.getLast().getHeader().getSerializedSize();
+                    return hasSpace();
+                });
+            }
+        }
+
+        private boolean hasSpace() {
+            return batches.size() < maxCount && remainingBytes > 0;
+        }
     }
 }

@@ -35,6 +35,9 @@ import java.util.concurrent.CompletableFuture;
 public final class LogReplica {
     public static final int LIST_PAGE_SIZE = 512;
 
+    /** The size limit of a listing or a window. Batch headers grow with the keys that have released their records. */
+    public static final int MAX_LISTING_SIZE_BYTES = 2 << 20;
+
     private static final int MAX_FILTERED_BYTES = 32 << 20;
     private static final int FILTER_STEP_SIZE_BYTES = 2 << 20;
 
@@ -44,6 +47,12 @@ public final class LogReplica {
     public LogReplica(LogContext context) {
         this.context = context;
         this.self = context.peers().getPeer(context.getNodeId());
+    }
+
+    /** Whether further batches may follow the response to a request with {@link #MAX_LISTING_SIZE_BYTES}. */
+    public static boolean isFullPage(List<BatchHeader> batches) {
+        return batches.size() == LIST_PAGE_SIZE
+                || batches.stream().mapToLong(BatchHeader::getSerializedSize).sum() >= MAX_LISTING_SIZE_BYTES;
     }
 
     public void registerHandlers() {
@@ -228,8 +237,11 @@ public final class LogReplica {
                 .thenApply(_ -> response.build());
     }
 
+    /** Halves the window until the response is within the request's size limit. */
     private WindowResponse listWindow(LogIndex index, WindowRequest request) {
-        WindowResponse.Builder response = WindowResponse.newBuilder();
+        WindowResponse.Builder response = WindowResponse.newBuilder().setEndSequence(request.getEndSequence());
+        long sequenceCount = request.getEndSequence() - request.getStartSequence();
+        long sizeBytes = 0;
         MessageId start = new MessageId(
                 new StreamId(
                         request.getStream().getNodeId(), request.getStream().getEpoch()),
@@ -244,6 +256,14 @@ public final class LogReplica {
                                         .sequence()
                                 < request.getEndSequence()) {
                     response.addBatches(next.getFirst().getHeader());
+                    sizeBytes += next.getFirst().getSerializedSize();
+                    if (request.getMaxSizeBytes() > 0 && sizeBytes > request.getMaxSizeBytes() && sequenceCount > 1) {
+                        return listWindow(
+                                index,
+                                request.toBuilder()
+                                        .setEndSequence(request.getStartSequence() + sequenceCount / 2)
+                                        .build());
+                    }
                     next = index.listBatchesFrom(
                             RecordLocation.getLast(next.getFirst().getHeader()).addToSequence(1), 1);
                 }

@@ -80,7 +80,7 @@ public final class LogStore {
     private CompletableFuture<Void> lastEntryDurable = CompletableFuture.completedFuture(null);
     private long pendingBytes;
     private long writtenBytes;
-    private long writtenBytesAtFlush;
+    private long unflushedBytes;
     private long syncCount;
     private boolean isCommitting;
     private long freeBytes = Long.MAX_VALUE;
@@ -296,7 +296,8 @@ public final class LogStore {
     private CompletableFuture<Void> appendEntry(SegmentFiles.Entry entry) {
         PendingEntry pending = new PendingEntry(
                 entry,
-                entry.records().stream().mapToInt(record -> record.length).sum(),
+                entry.records().stream().mapToInt(record -> record.length).sum()
+                        + entry.header().getReleases().getSerializedSize(),
                 environment.getEventLoop().getNanoTime(),
                 new CompletableFuture<>());
         pendingEntries.add(pending);
@@ -327,7 +328,8 @@ public final class LogStore {
                                 ? 0
                                 : environment.getEventLoop().getNanoTime()
                                         - pendingEntries.element().arrivalNanos());
-        writtenBytes += startBytes - pendingBytes;
+        unflushedBytes += startBytes - pendingBytes;
+        group.forEach(pending -> pending.entry().records().forEach(record -> writtenBytes += record.length));
         syncCount++;
         Futures.handleResult(
                 environment,
@@ -374,8 +376,8 @@ public final class LogStore {
     }
 
     private void flushIndexIfDue() {
-        if (writtenBytes - writtenBytesAtFlush >= INDEX_FLUSH_INTERVAL_BYTES) {
-            writtenBytesAtFlush = writtenBytes;
+        if (unflushedBytes >= INDEX_FLUSH_INTERVAL_BYTES) {
+            unflushedBytes = 0;
             Futures.handleResult(
                     environment,
                     readExecutor.submit(Priority.REPAIR, () -> {

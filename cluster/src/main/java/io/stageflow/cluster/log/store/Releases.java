@@ -1,5 +1,6 @@
 package io.stageflow.cluster.log.store;
 
+import com.google.protobuf.ByteString;
 import io.stageflow.cluster.log.BodyShares;
 import io.stageflow.cluster.log.RecordLocation;
 import io.stageflow.cluster.log.proto.BatchHeader;
@@ -26,7 +27,10 @@ public final class Releases {
     }
 
     public static boolean isDead(BatchHeader batch, int recordIndex) {
-        RecordReleases releases = getReleases(batch, recordIndex);
+        return isDead(getReleases(batch, recordIndex));
+    }
+
+    public static boolean isDead(RecordReleases releases) {
         return releases.getIsDiscarded() || releases.getIsReleased();
     }
 
@@ -37,7 +41,16 @@ public final class Releases {
     }
 
     public static RecordReleases mergeReleases(RecordReleases first, RecordReleases second) {
-        RecordReleases.Builder merged = first.toBuilder().mergeFrom(second);
+        return mergeReleases(List.of(first, second));
+    }
+
+    public static RecordReleases mergeReleases(List<RecordReleases> values) {
+        RecordReleases.Builder merged = RecordReleases.newBuilder();
+        values.forEach(merged::mergeFrom);
+        List<ByteString> pendingChunks =
+                values.stream().anyMatch(value -> value.getIsReleased() && value.getPendingChunksCount() == 0)
+                        ? List.of()
+                        : merged.getPendingChunksList().stream().distinct().toList();
         Set<String> keys = new TreeSet<>(merged.getIsReleased() ? List.of() : merged.getKeysList());
         List<BodyShare> shares = merged.getIsReleased() || merged.getSharesCount() == 0
                 ? List.of()
@@ -46,6 +59,8 @@ public final class Releases {
                 .addAllKeys(keys)
                 .clearShares()
                 .addAllShares(shares)
+                .clearPendingChunks()
+                .addAllPendingChunks(pendingChunks)
                 .build();
     }
 
