@@ -19,7 +19,8 @@ public interface Upload<I> {
     /**
      * Stores the request on two machines and runs it through the graph, once for each distinct key. The future returns
      * the request id, and the caller then acknowledges. If it fails, the request may still be applied: the caller must
-     * not report a refusal, and closes the connection instead (I3).
+     * not report a refusal, and closes the connection instead (I3). Only after {@link RequestNotStoredException} may it
+     * refuse the request first.
      */
     default CompletableFuture<String> commit(List<String> keys, I input) {
         return commit(keys, input, NOT_AWAITED);

@@ -113,8 +113,11 @@ public final class InMemorySource<I> implements Source<I> {
 
     /** Fails the held commits, and stops holding. */
     public void failCommits() {
-        endHold(commit ->
-                commit.future().completeExceptionally(new UnavailableException("the test failed this commit")));
+        failCommits(new UnavailableException("the test failed this commit"));
+    }
+
+    public void failCommits(UnavailableException failure) {
+        endHold(commit -> commit.future().completeExceptionally(failure));
     }
 
     private void endHold(Consumer<HeldCommit<I>> action) {

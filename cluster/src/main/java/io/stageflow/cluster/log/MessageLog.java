@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 public interface MessageLog extends BodyReader {
     /**
      * An append in progress. {@code durable} completes after fsync on both members of a pair (I2). Late appends are
-     * hedged and retried without limit; {@code durable} fails only when the stream has been fenced.
+     * hedged and retried without limit; {@code durable} fails only when the stream has been fenced: with
+     * {@link io.stageflow.core.graph.RequestNotStoredException} if the record was sent to no node.
      */
     record Append(MessageId messageId, CompletableFuture<BodyReference> durable) {}
 

@@ -15,8 +15,10 @@ public interface StreamRecovery {
      *
      * @param holderNodeIds the current members of the stream's copysets, in ascending order
      * @param isSuperseded whether it must be sealed: its writer no longer appends to it or was removed, or it is fenced
+     * @param isUnconfirmed whether the writer's last heartbeat named no stream or an earlier one. Either the writer has
+     *     restarted, or that heartbeat is stale, so the stream needs a takeover but must not be fenced
      */
-    record OpenStream(StreamId streamId, List<Integer> holderNodeIds, boolean isSuperseded) {}
+    record OpenStream(StreamId streamId, List<Integer> holderNodeIds, boolean isSuperseded, boolean isUnconfirmed) {}
 
     /** An unfinished record with an input, without its body. */
     interface FoundRecord {

@@ -13,6 +13,7 @@ import io.stageflow.cluster.queue.ExecutionContext;
 import io.stageflow.cluster.queue.GraphRequest;
 import io.stageflow.cluster.source.BodyBuffer.CompleteBody;
 import io.stageflow.core.graph.BodyReference;
+import io.stageflow.core.graph.RequestNotStoredException;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.graph.Upload;
 import io.stageflow.core.metrics.LatencyHistogram;
@@ -23,7 +24,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Takes admitted requests from the end of their body to the keyed stage. Owned by the event loop. */
 final class RequestWriter {
@@ -98,10 +102,6 @@ final class RequestWriter {
         return undeliveredRequests.stream().map(OwnRequest::describeRequest);
     }
 
-    private static UnavailableException createNoStreamException() {
-        return new UnavailableException("this node has no open stream that can continue the session");
-    }
-
     /** One ordering key. */
     final class Session {
         private final Resequencer resequencer = context.createResequencer();
@@ -121,10 +121,18 @@ final class RequestWriter {
             commit.body().whenComplete((_, _) -> appendWaitingCommits(0));
         }
 
+        /** Returns the request that the next record must name. One that a takeover has finished needs no mention. */
+        private Resequencer.@Nullable Request findPredecessor() {
+            Resequencer.Request last = resequencer.getLastUnfinished();
+            return last != null && lastAcknowledgment.state() == Future.State.SUCCESS && log.isFinished(last.messageId)
+                    ? null
+                    : last;
+        }
+
         /** A record cannot name a predecessor in another stream. */
         private boolean canAppend() {
             StreamId streamId = log.getCurrentStream();
-            Resequencer.Request predecessor = resequencer.getLastUnfinished();
+            Resequencer.Request predecessor = findPredecessor();
             return streamId != null
                     && (predecessor == null || predecessor.messageId.streamId().equals(streamId));
         }
@@ -142,21 +150,21 @@ final class RequestWriter {
                         environment,
                         next.body(),
                         body -> appendRecord(next, body),
-                        failure -> failCommit(next, failure));
+                        failure -> refuseCommit(next, "the body was not stored: " + failure.getMessage()));
             }
         }
 
-        private void failCommit(Commit commit, Throwable failure) {
+        private void refuseCommit(Commit commit, String reason) {
             lastAcknowledgment = commit.acknowledgment();
-            commit.acknowledgment().completeExceptionally(failure);
+            commit.acknowledgment().completeExceptionally(new RequestNotStoredException(reason));
         }
 
         private void appendRecord(Commit commit, CompleteBody body) {
-            Resequencer.Request predecessor = resequencer.getLastUnfinished();
+            Resequencer.Request predecessor = findPredecessor();
             if (!canAppend() || lastAcknowledgment.isCompletedExceptionally()) {
                 memory.addBytes(-body.tail().length);
                 log.discardChunks(body.chunks());
-                failCommit(commit, createNoStreamException());
+                refuseCommit(commit, "this node has no open stream that can continue the session");
                 return;
             }
             long predecessorSequence = predecessor == null ? 0 : predecessor.messageId.sequence();
@@ -175,7 +183,13 @@ final class RequestWriter {
             OwnRequest request =
                     new OwnRequest(append.messageId(), commit.keys(), body.tail().length, commit.onApplied());
             resequencer.addRequest(request);
-            CompletableFuture<BodyReference> durable = lastAcknowledgment.thenCompose(_ -> append.durable());
+            // The predecessor's own exception could state that this request is on no disk.
+            CompletableFuture<BodyReference> durable = lastAcknowledgment
+                    .handle((_, failure) -> failure == null
+                            ? append.durable()
+                            : CompletableFuture.<BodyReference>failedFuture(
+                                    new UnavailableException("an earlier request of the session has failed")))
+                    .thenCompose(Function.identity());
             lastAcknowledgment = commit.acknowledgment();
             Futures.handleResult(
                     environment,
@@ -198,6 +212,9 @@ final class RequestWriter {
                     },
                     failure -> {
                         request.abandon();
+                        if (failure instanceof RequestNotStoredException) {
+                            log.discardChunks(content.chunks());
+                        }
                         commit.acknowledgment().completeExceptionally(failure);
                     });
         }

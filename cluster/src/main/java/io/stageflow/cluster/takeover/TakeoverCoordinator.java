@@ -126,7 +126,7 @@ public final class TakeoverCoordinator {
         int writerNodeId = stream.streamId().nodeId();
         Watch watch = watches.computeIfAbsent(stream.streamId(), Watch::new);
         List<Integer> stalledPartitionIds = stalledPartitionIdsByWriter.getOrDefault(writerNodeId, List.of());
-        boolean isAbandoned = stream.isSuperseded() || membership.isSuspected(writerNodeId);
+        boolean isAbandoned = stream.isSuperseded() || stream.isUnconfirmed() || membership.isSuspected(writerNodeId);
         long nowNanos = environment.getEventLoop().getNanoTime();
         if (!watch.isSuperseded) {
             watch.fenceNanos = nowNanos + FENCE_DELAY_NANOS;

@@ -3,6 +3,7 @@ package io.stageflow.mail.smtp;
 import com.google.protobuf.UnsafeByteOperations;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.stageflow.core.graph.RequestNotStoredException;
 import io.stageflow.core.graph.Upload;
 import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.events.MailEvent;
@@ -130,13 +131,17 @@ final class MailTransaction {
                         .setHeloName(client.heloName())
                         .setBodySizeBytes(bodySizeBytes)
                         .build());
-        queueId.whenComplete((id, _) -> context.events()
-                .recordEvent(
-                        MailEvent.Kind.ACCEPTED,
-                        client.address(),
-                        mail.reversePath(),
-                        recipients,
-                        id != null ? "Queued as " + id : "No reply; the message may be delivered"));
+        queueId.whenComplete((id, failure) -> {
+            boolean isRefused = failure != null && queueId.exceptionNow() instanceof RequestNotStoredException;
+            String failureText = isRefused ? Reply.NOT_READY.getLine() : "No reply; the message may be delivered";
+            context.events()
+                    .recordEvent(
+                            isRefused ? MailEvent.Kind.REFUSED : MailEvent.Kind.ACCEPTED,
+                            client.address(),
+                            mail.reversePath(),
+                            recipients,
+                            id != null ? "Queued as " + id : failureText);
+        });
         return queueId;
     }
 

@@ -10,6 +10,7 @@ import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
+import io.stageflow.core.graph.RequestNotStoredException;
 import io.stageflow.core.graph.SourceSession;
 import io.stageflow.mail.proto.Envelope;
 import io.stageflow.mail.sender.SenderAdmission;
@@ -162,7 +163,10 @@ final class SmtpConnection extends ChannelInboundHandlerAdapter {
         awaitFuture(State.AWAITING_CAPACITY, future, _ -> onSuccess.run(), onFailure);
     }
 
-    /** Replies 250 when {@code commit} succeeds, and closes the connection without a reply if it fails (I3). */
+    /**
+     * Replies 250 when {@code commit} succeeds. A failure ends the connection, without a reply if the message may be on
+     * a disk (I3).
+     */
     void awaitCommit(CompletableFuture<String> commit) {
         stalledSeconds = 0;
         mayPause = true;
@@ -174,8 +178,13 @@ final class SmtpConnection extends ChannelInboundHandlerAdapter {
                     sendText("250 2.0.0 Queued as " + queueId + "\r\n");
                 },
                 () -> {
-                    context.metrics().unansweredMessages.increment();
-                    closeChannel();
+                    if (commit.exceptionNow() instanceof RequestNotStoredException) {
+                        sendReply(Reply.NOT_READY);
+                        closeWithReply(Reply.CONNECTION_SHED);
+                    } else {
+                        context.metrics().unansweredMessages.increment();
+                        closeChannel();
+                    }
                 });
     }
 

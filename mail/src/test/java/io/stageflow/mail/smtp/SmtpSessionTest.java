@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.core.graph.OverloadReason;
+import io.stageflow.core.graph.RequestNotStoredException;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.testing.InMemoryRuntime;
 import io.stageflow.core.testing.InMemorySource;
@@ -248,6 +249,15 @@ class SmtpSessionTest {
             advanceSeconds(SmtpConnection.IDLE_TIMEOUT_SECONDS + 1);
         }
         assertThat(session.readCodes()).isEmpty();
+        assertThat(session.channel.isOpen()).isFalse();
+    }
+
+    @Test
+    void refusesABodyThatReachedNoDisk() {
+        source.holdCommits();
+        expectCodes(ENVELOPE + ".\r\n" + MAIL, 250, 250, 354);
+        source.failCommits(new RequestNotStoredException("no stream is open"));
+        assertThat(session.readCodes()).containsExactly(451, 421);
         assertThat(session.channel.isOpen()).isFalse();
     }
 

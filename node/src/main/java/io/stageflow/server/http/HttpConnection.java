@@ -20,6 +20,8 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.timeout.IdleStateEvent;
+import io.stageflow.core.graph.OverloadReason;
+import io.stageflow.core.graph.RequestNotStoredException;
 import io.stageflow.server.http.HttpFrontEnd.Response;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
@@ -171,10 +173,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
         while (!pendingResponses.isEmpty()
                 && pendingResponses.element().future().isDone()) {
             PendingResponse pending = pendingResponses.remove();
-            // A request whose commit failed may still be applied, so it gets no response at all.
+            // A request whose commit failed may still be applied if it is on a disk, so it gets no response at all.
             boolean hasFailed = pending.future().isCompletedExceptionally();
             if (!hasFailed) {
                 context.writeAndFlush(encodeResponse(pending.future().resultNow(), pending.keepsAlive()));
+            } else if (pending.future().exceptionNow() instanceof RequestNotStoredException) {
+                context.writeAndFlush(
+                        encodeResponse(Response.createObject(429, "error", OverloadReason.NOT_READY.name()), false));
             }
             if (hasFailed || !pending.keepsAlive()) {
                 isClosing = true;

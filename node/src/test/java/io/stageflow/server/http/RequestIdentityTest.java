@@ -11,6 +11,7 @@ import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.Graph;
 import io.stageflow.core.graph.KeyedStage;
 import io.stageflow.core.graph.KeyedState;
+import io.stageflow.core.graph.RequestNotStoredException;
 import io.stageflow.core.testing.InMemoryRuntime;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -99,6 +100,15 @@ class RequestIdentityTest {
         exchangeText(formatHead("/deposits", "", 2) + "50" + formatHead("/deposits", "Expect: other\r\n", 2) + "60");
         runtime.getSource().releaseCommits();
         assertThat(appliedItems).containsExactly("50");
+    }
+
+    @Test
+    void requestThatReachedNoDiskIsRefused() {
+        runtime.getSource().holdCommits();
+        assertThat(postWithKey("/deposits", "", "50")).isEmpty();
+        runtime.getSource().failCommits(new RequestNotStoredException("no stream is open"));
+        assertThat(exchangeText("")).containsExactly(429);
+        assertThat(channel.isOpen()).isFalse();
     }
 
     @Test

@@ -17,6 +17,7 @@ import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.control.ControlSettings;
 import io.stageflow.control.peer.Resource;
 import io.stageflow.core.graph.OverloadReason;
+import io.stageflow.core.graph.RequestNotStoredException;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.EventLoop;
 import java.util.ArrayList;
@@ -126,8 +127,11 @@ public final class PairAppender {
             }
             if (stream == null ? attemptCount >= MAX_COPY_ATTEMPT_COUNT : stream.isFenced) {
                 pendingBatch = null;
+                String message = "no pair stored messageId=" + batch.firstMessageId();
                 durable.completeExceptionally(
-                        new UnavailableException("no pair stored messageId=" + batch.firstMessageId()));
+                        attemptedLocations.isEmpty()
+                                ? new RequestNotStoredException(message)
+                                : new UnavailableException(message));
                 return;
             }
             int attempt = ++attemptCount;

@@ -64,7 +64,7 @@ public final class StreamOpener {
         CompletableFuture<KnownStream> opened = askFormerPartners()
                 .thenCompose(_ -> exchangeWithMajority(List.of()))
                 .thenCompose(_ -> {
-                    KnownStream candidate = createStream(copysetIds);
+                    KnownStream candidate = selectCandidate(copysetIds);
                     return exchangeWithMajority(List.of(candidate.encodeState()))
                             .thenApply(_ -> candidate);
                 });
@@ -86,11 +86,22 @@ public final class StreamOpener {
         return copysetIds.containsAll(stream.copysetIds) && context.getNanoTime() - growthDeadlineNanos < 0;
     }
 
-    private KnownStream createStream(List<Integer> copysetIds) {
+    /** Every node remembers a stream for ever, so a failed registration is repeated with the same one. */
+    private KnownStream selectCandidate(List<Integer> copysetIds) {
         List<KnownStream> earlierStreams =
                 context.streams().listStreams(stream -> stream.streamId.nodeId() == context.getNodeId());
-        long lastEpoch =
-                earlierStreams.isEmpty() ? 0 : earlierStreams.getLast().streamId.epoch();
+        if (earlierStreams.isEmpty()) {
+            return createStream(copysetIds, 0);
+        }
+        KnownStream last = earlierStreams.getLast();
+        boolean isReusable = last.streamId.epoch() == self.currentEpoch
+                && !last.equals(currentStream)
+                && !last.isFenced
+                && last.copysetIds.equals(copysetIds);
+        return isReusable ? last : createStream(copysetIds, last.streamId.epoch());
+    }
+
+    private KnownStream createStream(List<Integer> copysetIds, long lastEpoch) {
         long counter = Math.max(
                 (lastEpoch >> RANDOM_BIT_COUNT) + 1,
                 context.environment().getEventLoop().getEpochMillis() / 1000);

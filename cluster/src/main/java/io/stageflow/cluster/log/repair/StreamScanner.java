@@ -24,6 +24,7 @@ import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.Priority;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -31,16 +32,23 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Finds, fences and closes streams on their holders. Owned by the event loop. */
 public final class StreamScanner implements StreamRecovery {
     private static final Duration PROMPT_TIMEOUT = Duration.ofSeconds(1);
+    private static final Logger LOGGER = LoggerFactory.getLogger(StreamScanner.class);
+
+    /** A read error can be temporary, so both copies of a record must stay unreadable this long to count as lost. */
+    private static final Duration MIN_LOSS_DURATION = Duration.ofMinutes(1);
 
     private final LogContext context;
     private final ReplicaSelector selector;
     private final PairAppender appender;
     private final StreamOpener opener;
     private final ReleaseSender releases;
+    private final Map<RecordLocation, Long> lossNanosByLocation = new HashMap<>();
     private List<Integer> partnerIds;
 
     public StreamScanner(
@@ -65,7 +73,8 @@ public final class StreamScanner implements StreamRecovery {
         int copysetCount = context.getMap().copysets().size();
         return context.streams().listOpenStreams().stream()
                 .filter(stream -> stream.copysetIds.stream().allMatch(copysetId -> copysetId < copysetCount))
-                .map(stream -> new OpenStream(stream.streamId, listHolders(stream), isSuperseded(stream)))
+                .map(stream -> new OpenStream(
+                        stream.streamId, listHolders(stream), isSuperseded(stream), isUnconfirmed(stream)))
                 .toList();
     }
 
@@ -121,7 +130,8 @@ public final class StreamScanner implements StreamRecovery {
         for (KnownStream stream : context.streams().listStreams(known -> known.hasLostPair)) {
             if (stream.isClosed) {
                 response.addStreams(stream.encodeState());
-            } else if (isSuperseded(stream)) {
+            } else if (isSuperseded(stream)
+                    || (isUnconfirmed(stream) && !context.membership().isSuspected(stream.streamId.nodeId()))) {
                 throw new UnavailableException("streamId=" + stream.streamId + " is not sealed yet");
             }
         }
@@ -140,12 +150,20 @@ public final class StreamScanner implements StreamRecovery {
                 .orElse(0);
     }
 
+    /** The scan of a takeover tells the writer of the stream, and the writer seals it unless it is the current one. */
+    private boolean isUnconfirmed(KnownStream stream) {
+        long currentEpoch = context.peers().getPeer(stream.streamId.nodeId()).currentEpoch;
+        return currentEpoch != PeerTable.UNKNOWN_EPOCH && currentEpoch < stream.streamId.epoch();
+    }
+
+    /** A partner's epoch comes from a heartbeat, which may be older than the stream. This node's own is exact. */
     private boolean isSuperseded(KnownStream stream) {
         int writerNodeId = stream.streamId.nodeId();
         long currentEpoch = context.peers().getPeer(writerNodeId).currentEpoch;
         return stream.isFenced
                 || context.isLost(writerNodeId)
-                || (currentEpoch != PeerTable.UNKNOWN_EPOCH && currentEpoch != stream.streamId.epoch())
+                || currentEpoch > stream.streamId.epoch()
+                || (writerNodeId == context.getNodeId() && currentEpoch != stream.streamId.epoch())
                 || (writerNodeId != context.getNodeId()
                         && !partnerIds.contains(writerNodeId)
                         && listHolders(stream).contains(context.getNodeId()));
@@ -219,7 +237,8 @@ public final class StreamScanner implements StreamRecovery {
                             && !stream.checkpoint.contains(sequence)) {
                         records.computeIfAbsent(
                                         sequence,
-                                        _ -> new ScannedRecord(location, distance == 0 ? 0 : sequence - distance))
+                                        _ -> new ScannedRecord(
+                                                location, distance == 0 ? 0 : sequence - distance, isSealed))
                                 .addCopy(location, response.getMapEpoch());
                     }
                 }
@@ -239,12 +258,14 @@ public final class StreamScanner implements StreamRecovery {
     }
 
     private final class ScannedRecord implements FoundRecord {
+        private final boolean isStreamSealed;
         private long predecessorSequence;
         private final Set<RecordLocation> foundLocations = new LinkedHashSet<>();
         private RecordLocation bestLocation;
         private boolean hasTwoCopies;
 
-        ScannedRecord(RecordLocation location, long predecessorSequence) {
+        ScannedRecord(RecordLocation location, long predecessorSequence, boolean isStreamSealed) {
+            this.isStreamSealed = isStreamSealed;
             this.bestLocation = location;
             this.predecessorSequence = predecessorSequence;
         }
@@ -267,18 +288,31 @@ public final class StreamScanner implements StreamRecovery {
             return predecessorSequence;
         }
 
+        /** A record with two copies may have been acknowledged, so its successors must not depend on it for ever. */
+        private void recordLoss() {
+            KnownStream stream = context.streams().getStream(getMessageId().streamId());
+            if (!hasTwoCopies) {
+                stream.corruptLocations.add(bestLocation);
+            } else if (isStreamSealed
+                    && context.getNanoTime()
+                                    - lossNanosByLocation.computeIfAbsent(bestLocation, _ -> context.getNanoTime())
+                            >= MIN_LOSS_DURATION.toNanos()) {
+                LOGGER.error("Both copies of the undelivered messageId={} are damaged", getMessageId());
+                lossNanosByLocation.remove(bestLocation);
+                stream.corruptLocations.add(bestLocation);
+                stream.hasLostPair = true;
+            }
+        }
+
         @Override
         public CompletableFuture<RecoveredRecord> recover() {
             releases.registerCopies(getMessageId(), List.copyOf(foundLocations));
             return selector.readRecord(bestLocation, Priority.ACCEPTED)
                     .whenComplete((_, failure) -> {
-                        if (failure != null
-                                && !hasTwoCopies
-                                && Futures.unwrapFailure(failure) instanceof RecordLostException) {
-                            context.streams()
-                                    .getStream(getMessageId().streamId())
-                                    .corruptLocations
-                                    .add(bestLocation);
+                        if (failure != null && Futures.unwrapFailure(failure) instanceof RecordLostException) {
+                            recordLoss();
+                        } else {
+                            lossNanosByLocation.remove(bestLocation);
                         }
                     })
                     .thenCompose(record -> {
