@@ -1,0 +1,16 @@
+# Comments in dates, parameters without a semicolon, and UTF-16 (RE4, RE5)
+
+**Found by** an independent tester, public bug reports.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| `SEARCH SENTON` missed `22 (day) Aug 2002` | `SentDays` matched its patterns against the raw value | Comments are removed first |
+| `charset=utf-8 format=flowed` was one parameter | A value ran to the next semicolon | It also ends before white space, a token and `=` |
+| A configuration or user file in UTF-16 without a byte order mark got an error about its syntax | NUL is valid UTF-8 | The error names the encoding |
+
+Ending every unquoted value at white space, as RFC 2045 does, would cut the common `name=my file.pdf`.
+
+**Tests.** `HeaderSyntaxTest`; `namesUtf16WithoutAByteOrderMark` in `SettingsTest` and `FileUserStoreTest`.
+
+**Cost.** Both parsers decide what is indexed, so the index has version 8, and each node rebuilds its own after the upgrade. Searches are complete
+but slower until then. Keeping the old index would have kept the wrong answers for stored mail.
