@@ -188,7 +188,7 @@ class StreamChangeTest {
     }
 
     /** Returns whether the machine has a copy. Random bytes are stored uncompressed. */
-    private static boolean damageBody(SimulatedMachine<?> machine, byte[] body) {
+    static boolean damageBody(SimulatedMachine<?> machine, byte[] body) {
         String marker = new String(body, 500, 100, StandardCharsets.ISO_8859_1);
         for (String name : machine.getDisk().listFiles("log")) {
             ByteBuffer content = ByteBuffer.allocate((int) machine.getDisk().getFileSizeBytes("log/" + name));
@@ -206,7 +206,7 @@ class StreamChangeTest {
         return false;
     }
 
-    private static void holdRequests(StageCluster cluster) {
+    static void holdRequests(StageCluster cluster) {
         cluster.work = (_, _) -> {
             throw new UnavailableException("the service does not answer");
         };

@@ -1,0 +1,61 @@
+package io.stageflow.simulation.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stageflow.testsupport.ExpectedFailure;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A partition answers while two of its members run and reach each other. */
+class MajorityAvailabilityTest {
+    private final LogCluster cluster = new LogCluster(1, 3);
+
+    @Test
+    void partitionsAnswerWhileOneMemberIsDown() {
+        cluster.machines.getMachine(0).kill();
+        cluster.simulation.advanceTime(Duration.ofSeconds(16));
+
+        assertThat(listUnavailablePartitionIds(2)).isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure(issue = "HI3", message = "unavailable partitions through an end of the link")
+    void partitionsAnswerThroughEveryNodeWhileOneLinkIsDown() {
+        cluster.machines.getNetwork().setLinkBlocked(0, 1, true);
+        cluster.machines.getNetwork().setLinkBlocked(1, 0, true);
+        cluster.simulation.advanceTime(Duration.ofSeconds(16));
+
+        assertThat(listUnavailablePartitionIds(2)).isEmpty();
+        for (int nodeId : List.of(0, 1)) {
+            assertThat(listUnavailablePartitionIds(nodeId))
+                    .as("unavailable partitions through an end of the link")
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    @ExpectedFailure(issue = "KB19", message = "unavailable partitions after the restart")
+    void partitionsAnswerAfterARestartWhileAnotherMemberIsDown() {
+        cluster.machines.getMachine(0).kill();
+        cluster.simulation.advanceTime(Duration.ofSeconds(16));
+        cluster.machines.getMachine(1).kill();
+        cluster.machines.getMachine(1).start();
+        cluster.simulation.advanceTime(LogCluster.TIMEOUT);
+
+        assertThat(listUnavailablePartitionIds(2))
+                .as("unavailable partitions after the restart")
+                .isEmpty();
+    }
+
+    private List<Integer> listUnavailablePartitionIds(int clientNodeId) {
+        cluster.clientNodeId = clientNodeId;
+        return IntStream.range(0, cluster.initialMap.getPartitionCount())
+                .filter(partitionId -> cluster.findFailure(
+                                node -> node.getKeyedClient().runQuery(cluster.findKey(partitionId), new byte[0]))
+                        .isPresent())
+                .boxed()
+                .toList();
+    }
+}
