@@ -26,9 +26,7 @@ final class TestCluster implements KeyedClient, AutoCloseable {
     final Set<String> accessedKeys = ConcurrentHashMap.newKeySet();
     volatile boolean isUnavailable;
 
-    private final InMemoryRuntime<Delivery> runtime =
-            new InMemoryRuntime<>(Graph.fromSource("receive", Codec.of(Delivery::toByteArray, Delivery::parseFrom))
-                    .addKeyedStage("mailbox-write", new RegistryStage<>(new MailboxStage())));
+    private volatile InMemoryRuntime<Delivery> runtime = createRuntime();
     private final List<StoredDirectory> directories = new ArrayList<>();
 
     StoredDirectory startDirectory(UserStore store) {
@@ -48,6 +46,15 @@ final class TestCluster implements KeyedClient, AutoCloseable {
     void deliverMessage(String mailbox) {
         runtime.submitRequest(
                 List.of(mailbox), Delivery.newBuilder().setBodySizeBytes(1).build(), new byte[1]);
+    }
+
+    /** Discards the replicated state, as a double loss can, and replays the message log. */
+    void loseStateAndReplayLog() {
+        InMemoryRuntime<Delivery> replacement = createRuntime();
+        replacement.getKeyedClient().setLossGeneration(1);
+        runtime.listRequests()
+                .forEach(request -> replacement.submitRequest(request.keys(), request.input(), request.body()));
+        runtime = replacement;
     }
 
     @Override
@@ -73,6 +80,11 @@ final class TestCluster implements KeyedClient, AutoCloseable {
     private CompletableFuture<byte[]> accessKey(String key, Supplier<CompletableFuture<byte[]>> operation) {
         accessedKeys.add(key);
         return isUnavailable ? createFailure() : operation.get();
+    }
+
+    private static InMemoryRuntime<Delivery> createRuntime() {
+        return new InMemoryRuntime<>(Graph.fromSource("receive", Codec.of(Delivery::toByteArray, Delivery::parseFrom))
+                .addKeyedStage("mailbox-write", new RegistryStage<>(new MailboxStage())));
     }
 
     private static CompletableFuture<byte[]> createFailure() {

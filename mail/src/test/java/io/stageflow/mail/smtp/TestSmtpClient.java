@@ -33,13 +33,19 @@ final class TestSmtpClient implements AutoCloseable {
 
     TestSmtpClient expectCodes(int... codes) throws IOException {
         for (int code : codes) {
-            String line = reader.readLine();
-            while (line != null && line.charAt(3) == '-') {
-                line = reader.readLine();
-            }
-            assertThat(line).startsWith(code + " ");
+            assertThat(readReply()).startsWith(code + " ");
         }
         return this;
+    }
+
+    /** Returns the last line of the next reply. */
+    String readReply() throws IOException {
+        String line = reader.readLine();
+        while (line != null && line.charAt(3) == '-') {
+            line = reader.readLine();
+        }
+        assertThat(line).as("reply line").isNotNull();
+        return line;
     }
 
     void expectEndOfStream() throws IOException {

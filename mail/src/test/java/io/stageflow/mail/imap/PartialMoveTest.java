@@ -1,0 +1,36 @@
+package io.stageflow.mail.imap;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stageflow.mail.imap.ImapFixture.Client;
+import io.stageflow.mail.mailbox.MailboxStage;
+import io.stageflow.testsupport.ExpectedFailure;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A command that fails moves all of its messages or none. */
+class PartialMoveTest {
+    private static final int MESSAGE_COUNT = 2 * MailboxStage.BATCH_SIZE;
+
+    @ParameterizedTest
+    @ValueSource(strings = {"MOVE 1:* Junk", "RENAME INBOX Archive"})
+    @ExpectedFailure(issue = "KB46", message = "messages in INBOX after a failed batch")
+    void movesAllMessagesOrNone(String command, @TempDir Path directory) throws IOException {
+        try (ImapFixture fixture = new ImapFixture(directory)) {
+            fixture.deliverMessage("\ncontent");
+            Client client = fixture.selectInbox();
+            for (int messageCount = 1; messageCount < MESSAGE_COUNT; messageCount *= 2) {
+                client.runCommand("COPY 1:* INBOX");
+            }
+            fixture.requests.interceptBatch(1, _ -> ImapFixture.createUnavailableReply());
+            int expectedCount = client.tryCommand(command).contains("tag OK") ? 0 : MESSAGE_COUNT;
+
+            assertThat(fixture.selectInbox().runCommand("STATUS INBOX (MESSAGES)"))
+                    .as("messages in INBOX after a failed batch")
+                    .contains("(MESSAGES " + expectedCount + ")");
+        }
+    }
+}
