@@ -1,0 +1,64 @@
+package io.stageflow.simulation.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stageflow.cluster.membership.Copyset;
+import io.stageflow.testsupport.ExpectedFailure;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A stopped writer has left {@link #REQUEST_COUNT} requests, and a round trip takes 40 ms. */
+class InterruptedTakeoverTest {
+    private static final int NODE_COUNT = 6;
+    private static final int REQUEST_COUNT = 100;
+    private static final Duration MAX_TAKEOVER_DURATION = Duration.ofSeconds(3);
+
+    private final StageCluster cluster = new StageCluster(NODE_COUNT);
+
+    /** The node of each call of the stage since the writer stopped. */
+    private final List<Integer> callerIds = new ArrayList<>();
+
+    @BeforeEach
+    void stopWriter() {
+        Copyset copyset = cluster.map.getGroupCopyset(cluster.map.findPartitionId("key"));
+        int writerId = IntStream.range(0, NODE_COUNT)
+                .filter(nodeId -> !copyset.holdsData(nodeId))
+                .findFirst()
+                .orElseThrow();
+        StreamChangeTest.holdRequests(cluster);
+        IntStream.rangeClosed(1, REQUEST_COUNT)
+                .forEach(requestId -> cluster.sendRequest(cluster.openSession(writerId), requestId));
+        cluster.machines.getMachine(writerId).kill();
+        IntStream.range(0, NODE_COUNT)
+                .forEach(nodeId -> cluster.machines.getNetwork().setNodeDelay(nodeId, Duration.ofMillis(10)));
+        cluster.work = (environment, _) -> callerIds.add(environment.getNodeId());
+    }
+
+    @Test
+    void uninterruptedTakeoverEndsInTime() {
+        assertThat(measureTakeover()).isLessThan(MAX_TAKEOVER_DURATION);
+    }
+
+    @Test
+    @ExpectedFailure(issue = "KB29", message = "duration of the second takeover")
+    void takeoverAfterAnInterruptedOneEndsInTime() {
+        cluster.simulation.runUntil(() -> !callerIds.isEmpty(), StageCluster.TIMEOUT);
+        cluster.machines.getMachine(callerIds.getFirst()).kill();
+        cluster.machines.getMachine(callerIds.getFirst()).start();
+        callerIds.clear();
+
+        assertThat(measureTakeover()).as("duration of the second takeover").isLessThan(MAX_TAKEOVER_DURATION);
+    }
+
+    /** Returns the time from the first call of the stage to the last delivery. */
+    private Duration measureTakeover() {
+        cluster.simulation.runUntil(() -> !callerIds.isEmpty(), StageCluster.TIMEOUT);
+        long startNanos = cluster.simulation.getNanoTime();
+        cluster.awaitItemCount(REQUEST_COUNT);
+        return Duration.ofNanos(cluster.simulation.getNanoTime() - startNanos);
+    }
+}
