@@ -1,6 +1,7 @@
 package io.stageflow.cluster.queue;
 
 import com.google.protobuf.ByteString;
+import io.stageflow.cluster.execution.proto.ItemResult;
 import io.stageflow.cluster.execution.proto.StageItem;
 import io.stageflow.cluster.execution.proto.StageRequest;
 import io.stageflow.cluster.execution.proto.StageResponse;
@@ -17,6 +18,7 @@ import io.stageflow.control.peer.PeerHealth;
 import io.stageflow.control.peer.Resource;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.Graph;
+import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.metrics.Metrics;
 import io.stageflow.core.scheduler.EventLoop;
 import io.stageflow.core.stage.StageResult;
@@ -26,6 +28,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -263,34 +266,51 @@ public final class DistributedQueue<I, O> {
         }
 
         private void sendRequest() {
-            StageRequest.Builder request = StageRequest.newBuilder().setStageName(vertex.name());
-            for (Task task : tasks) {
-                StageItem.Builder item = request.addItemsBuilder()
-                        .setInput(ByteString.copyFrom(vertex.inputCodec().encode(task.input)));
-                task.content.chunks().forEach(chunk -> item.addChunkReferences(ByteString.copyFrom(chunk.encoded())));
-                task.unansweredCount++;
-            }
+            tasks.forEach(task -> task.unansweredCount++);
             remoteCount += tasks.size();
             long startNanos = eventLoop.getNanoTime();
-            List<byte[]> tails = tasks.stream().map(task -> task.content.tail()).toList();
             Futures.handleResult(
                     environment,
-                    rpc.call(consumer.nodeId, PROCESS, new Packet<>(request.build(), tails), REQUEST_TIMEOUT)
-                            .whenComplete((_, _) -> consumer.outstandingCount -= tasks.size()),
+                    callConsumer().whenComplete((_, _) -> consumer.outstandingCount -= tasks.size()),
                     response -> {
                         health.recordLatency(consumer.nodeId, Resource.STAGE, (double)
                                 (eventLoop.getNanoTime() - startNanos - consumer.report.getCompletionNanos()));
                         consumer.report = response.message().getReport();
                         for (int index = 0; index < tasks.size(); index++) {
-                            tasks.get(index).unansweredCount--;
                             handleResult(
                                     index,
-                                    localConsumer.decodeResult(
-                                            response.message().getResults(index)));
+                                    decodeResult(
+                                            tasks.get(index), response.message().getResults(index)));
                         }
                     },
                     _ -> IntStream.range(0, tasks.size())
                             .forEach(index -> handleResult(index, new StageResult.Unavailable<>())));
+        }
+
+        private CompletableFuture<Packet<StageResponse>> callConsumer() {
+            StageRequest.Builder request = StageRequest.newBuilder().setStageName(vertex.name());
+            for (Task task : tasks) {
+                StageItem.Builder item = request.addItemsBuilder();
+                try {
+                    item.setInput(localConsumer.encodeInput(task.input));
+                } catch (UnavailableException failure) {
+                    return CompletableFuture.failedFuture(failure);
+                }
+                task.content.chunks().forEach(chunk -> item.addChunkReferences(ByteString.copyFrom(chunk.encoded())));
+            }
+            List<byte[]> tails = tasks.stream().map(task -> task.content.tail()).toList();
+            return rpc.call(consumer.nodeId, PROCESS, new Packet<>(request.build(), tails), REQUEST_TIMEOUT);
+        }
+
+        /** A result that the codec rejects leaves {@code task} unanswered, so its next attempt is local. */
+        private StageResult<O> decodeResult(Task task, ItemResult encoded) {
+            try {
+                StageResult<O> result = localConsumer.decodeResult(encoded);
+                task.unansweredCount--;
+                return result;
+            } catch (UnavailableException _) {
+                return new StageResult.Unavailable<>();
+            }
         }
 
         private void scheduleHedge(long delayNanos) {

@@ -11,20 +11,25 @@ import io.stageflow.cluster.log.MessageLog;
 import io.stageflow.cluster.log.RecordContent;
 import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.core.graph.BodyReference;
-import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.Graph;
+import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.Priority;
 import io.stageflow.core.stage.StageResult;
 import io.stageflow.core.stage.StageRunner;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The consumer side of a distributed queue: runs the items of any producer on this node. Owned by the event loop. */
 final class StageConsumer<I, O> {
+    private static final Logger LOGGER = LoggerFactory.getLogger(StageConsumer.class);
+
     /** The work that one producer's credits represent. A paused consumer delays that much until it is hedged. */
     private static final double CREDIT_WINDOW_NANOS = 20e6;
 
@@ -35,6 +40,7 @@ final class StageConsumer<I, O> {
     private final MessageLog log;
     private final Graph.StatelessVertex<I, O> vertex;
     private final StageRunner<I, O> runner;
+    private long codecFailureCount;
 
     StageConsumer(
             NodeEnvironment environment, MessageLog log, Graph.StatelessVertex<I, O> vertex, StageRunner<I, O> runner) {
@@ -69,6 +75,10 @@ final class StageConsumer<I, O> {
 
     CompletableFuture<Packet<StageResponse>> handleRequest(Packet<StageRequest> request) {
         List<StageItem> items = request.message().getItemsList();
+        List<I> inputs = items.stream()
+                .map(item -> callCodec(
+                        () -> vertex.inputCodec().decode(item.getInput().toByteArray())))
+                .toList();
         StageResponse.Builder response = StageResponse.newBuilder()
                 .addAllResults(Collections.nCopies(items.size(), ItemResult.getDefaultInstance()));
         CompletableFuture<Packet<StageResponse>> future = new CompletableFuture<>();
@@ -82,17 +92,16 @@ final class StageConsumer<I, O> {
                     .toList();
             RecordContent content = new RecordContent(
                     0, List.of(), null, chunks, request.attachments().get(index));
-            processItem(
-                    Codec.decodeTrusted(
-                            vertex.inputCodec()::decode,
-                            items.get(index).getInput().toByteArray()),
-                    content,
-                    result -> {
-                        response.setResults(itemIndex, encodeResult(result));
-                        if (pendingCount.decrementAndGet() == 0) {
-                            respond.run();
-                        }
-                    });
+            processItem(inputs.get(index), content, result -> {
+                try {
+                    response.setResults(itemIndex, encodeResult(result));
+                } catch (UnavailableException failure) {
+                    future.completeExceptionally(failure);
+                }
+                if (pendingCount.decrementAndGet() == 0) {
+                    respond.run();
+                }
+            });
         }
         if (items.size() > 1) {
             future.thenRun(environment
@@ -102,11 +111,17 @@ final class StageConsumer<I, O> {
         return future;
     }
 
+    /** Throws {@link UnavailableException} if the codec throws. */
+    ByteString encodeInput(I input) {
+        return callCodec(() -> ByteString.copyFrom(vertex.inputCodec().encode(input)));
+    }
+
+    /** Throws {@link UnavailableException} if the codec throws. */
     StageResult<O> decodeResult(ItemResult result) {
         return switch (result.getKindCase()) {
             case OUTPUT ->
-                new StageResult.Completed<>(Codec.decodeTrusted(
-                        vertex.outputCodec()::decode, result.getOutput().toByteArray()));
+                new StageResult.Completed<>(callCodec(
+                        () -> vertex.outputCodec().decode(result.getOutput().toByteArray())));
             case FAILURE -> new StageResult.Failed<>(result.getFailure());
             case KIND_NOT_SET ->
                 result.getIsInterrupted() ? new StageResult.Interrupted<>() : new StageResult.Unavailable<>();
@@ -117,10 +132,29 @@ final class StageConsumer<I, O> {
         return switch (result) {
             case StageResult.Completed<O>(O output) ->
                 ItemResult.newBuilder()
-                        .setOutput(ByteString.copyFrom(vertex.outputCodec().encode(output)));
+                        .setOutput(callCodec(
+                                () -> ByteString.copyFrom(vertex.outputCodec().encode(output))));
             case StageResult.Failed<O>(String cause) -> ItemResult.newBuilder().setFailure(cause);
             case StageResult.Interrupted<O> _ -> ItemResult.newBuilder().setIsInterrupted(true);
             case StageResult.Unavailable<O> _ -> ItemResult.newBuilder();
         };
+    }
+
+    /**
+     * A failure of the application's codec leaves the remote attempt unanswered. The producer then runs the item
+     * itself, which needs no codec.
+     */
+    private <T> T callCodec(Callable<T> call) {
+        try {
+            return call.call();
+        } catch (Exception | StackOverflowError | AssertionError | LinkageError failure) {
+            // The exception's message may quote the item, which must stay out of logs.
+            String message = "A codec of stage=" + vertex.name() + " threw "
+                    + failure.getClass().getName();
+            if (Long.bitCount(++codecFailureCount) == 1) {
+                LOGGER.warn("{} in a remote attempt: codecFailureCount={}", message, codecFailureCount);
+            }
+            throw new UnavailableException(message);
+        }
     }
 }
