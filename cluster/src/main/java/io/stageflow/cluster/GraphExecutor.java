@@ -57,7 +57,7 @@ public final class GraphExecutor {
         this.forwarder = forwarder;
         StatelessPipeline pipeline = new StatelessPipeline(environment, rpc, membership, log, graph);
         DeliveryRouter router = new DeliveryRouter(environment, membership, forwarder);
-        OutputRouter outputs = new OutputRouter(graph, pipeline, log, attempts);
+        OutputRouter outputs = new OutputRouter(environment.getEventLoop(), graph, pipeline, log, attempts);
         context = new ExecutionContext(environment, log, pipeline, outputs, router);
         source = new DurableSource(context, graph, new OutcomeReader(environment, membership, groups));
         membership.getPeerHealth().setOverloadSignal(source::isOverloaded);

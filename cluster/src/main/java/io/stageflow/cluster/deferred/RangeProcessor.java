@@ -240,7 +240,7 @@ final class RangeProcessor {
             CompletableFuture<?> prefetch = !outputs.isEmpty() && attempts.isSuspect(scope, startSequence)
                     ? readItem(outputs.getFirst())
                     : CompletableFuture.allOf();
-            return prefetch.thenCompose(_ -> attempts.runAttempt(scope, startSequence, endSequence, this::runBatch));
+            return prefetch.thenCompose(_ -> attempts.runAttempt(scope, startSequence, endSequence, _ -> runBatch()));
         }
 
         private CompletableFuture<List<DeferredStore.Result>> runBatch() {
@@ -370,7 +370,7 @@ final class RangeProcessor {
                 if (context.vertex().stage().needsReleasedBodies()) {
                     failures.add(new BodyReclaimedException("the output's body no longer exists"));
                 }
-            } catch (RuntimeException | StackOverflowError failure) {
+            } catch (RuntimeException | StackOverflowError | AssertionError | LinkageError failure) {
                 if (Futures.isOperatingError(failure) && !UnavailableException.isPermanentLoss(failure)) {
                     throw failure;
                 }

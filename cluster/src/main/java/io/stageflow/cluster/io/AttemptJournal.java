@@ -14,7 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -37,10 +37,28 @@ public final class AttemptJournal {
     /** An attempt that runs longer delays no other one. */
     private static final Duration MAX_EXCLUSION_DURATION = Duration.ofSeconds(5);
 
+    /** An attempt that has started. */
+    public final class Attempt {
+        private final StageAttempt entry;
+        private boolean isSuspended;
+
+        private Attempt(StageAttempt entry) {
+            this.entry = entry;
+        }
+
+        /** The end of the process does not count against a suspended attempt. */
+        public void setSuspended(boolean isSuspended) {
+            if (this.isSuspended != isSuspended) {
+                this.isSuspended = isSuspended;
+                Futures.handleResult(environment, writeRunningAttempts(entry.getIsIsolated()), _ -> {}, _ -> {});
+            }
+        }
+    }
+
     private final NodeEnvironment environment;
     private final TaskExecutor writer;
     private final Map<String, List<StageAttempt>> interruptedByScope;
-    private final List<StageAttempt> runningAttempts = new ArrayList<>();
+    private final List<Attempt> runningAttempts = new ArrayList<>();
 
     /** These complete when the earlier attempts, and the earlier isolated ones, exclude no later one. */
     private CompletableFuture<Void> allEnded = CompletableFuture.allOf();
@@ -74,7 +92,7 @@ public final class AttemptJournal {
 
     /** Runs {@code task} once the attempt is in the file, or the write has failed. */
     public <T> CompletableFuture<T> runAttempt(
-            String scope, long startSequence, long endSequence, Supplier<CompletableFuture<T>> task) {
+            String scope, long startSequence, long endSequence, Function<Attempt, CompletableFuture<T>> task) {
         StageAttempt attempt = StageAttempt.newBuilder()
                 .setScope(scope)
                 .setStartSequence(startSequence)
@@ -88,14 +106,21 @@ public final class AttemptJournal {
         return admitted.thenCompose(_ -> {
             EventLoop.Timer timer =
                     environment.getEventLoop().schedule(MAX_EXCLUSION_DURATION.toNanos(), () -> ended.complete(null));
-            runningAttempts.add(attempt);
-            return writeRunningAttempts(false).thenCompose(_ -> task.get()).whenComplete((_, _) -> {
-                timer.cancel();
-                runningAttempts.remove(attempt);
-                // Without an fsync, a later power loss could make a completed sequence fatal.
-                Futures.handleResult(environment, writeRunningAttempts(attempt.getIsIsolated()), _ -> {}, _ -> {});
-                ended.complete(null);
-            });
+            Attempt running = new Attempt(attempt);
+            runningAttempts.add(running);
+            return writeRunningAttempts(false)
+                    .thenCompose(_ -> task.apply(running))
+                    .whenComplete((_, failure) -> {
+                        if (failure != null && Futures.unwrapFailure(failure) instanceof Error) {
+                            return; // The caller halts the node, so the next start must find the attempt in the file.
+                        }
+                        timer.cancel();
+                        runningAttempts.remove(running);
+                        // Without an fsync, a later power loss could make a completed sequence fatal.
+                        Futures.handleResult(
+                                environment, writeRunningAttempts(attempt.getIsIsolated()), _ -> {}, _ -> {});
+                        ended.complete(null);
+                    });
         });
     }
 
@@ -106,8 +131,12 @@ public final class AttemptJournal {
 
     /** The page cache outlives the process, so the start of an attempt needs no fsync. */
     private CompletableFuture<Void> writeRunningAttempts(boolean isDurable) {
-        StageAttempts attempts =
-                StageAttempts.newBuilder().addAllAttempts(runningAttempts).build();
+        StageAttempts attempts = StageAttempts.newBuilder()
+                .addAllAttempts(runningAttempts.stream()
+                        .filter(attempt -> !attempt.isSuspended)
+                        .map(attempt -> attempt.entry)
+                        .toList())
+                .build();
         CompletableFuture<Boolean> written = writer.submit(Priority.ACCEPTED, () -> {
             ByteArrayOutputStream bytes = new ByteArrayOutputStream();
             attempts.writeDelimitedTo(bytes);

@@ -18,13 +18,16 @@ import io.stageflow.core.graph.BodyReference;
 import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.Graph;
 import io.stageflow.core.graph.UnavailableException;
+import io.stageflow.core.scheduler.EventLoop;
 import io.stageflow.core.scheduler.Priority;
 import io.stageflow.core.stage.GraphTraversal;
+import io.stageflow.core.stage.GraphTraversal.StageCaller;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,12 +43,15 @@ public final class OutputRouter implements OutboxSender.ItemRouter {
     /** Room for the stage name and the key of an item of the largest size. */
     private static final int MAX_ROUTING_BYTES = 4096;
 
+    private final EventLoop eventLoop;
     private final Graph<?> graph;
     private final StatelessPipeline pipeline;
     private final MessageLog log;
     private final AttemptJournal attempts;
 
-    public OutputRouter(Graph<?> graph, StatelessPipeline pipeline, MessageLog log, AttemptJournal attempts) {
+    public OutputRouter(
+            EventLoop eventLoop, Graph<?> graph, StatelessPipeline pipeline, MessageLog log, AttemptJournal attempts) {
+        this.eventLoop = eventLoop;
         this.graph = graph;
         this.pipeline = pipeline;
         this.log = log;
@@ -60,9 +66,7 @@ public final class OutputRouter implements OutboxSender.ItemRouter {
                         stored.getSourceName(),
                         request.input(),
                         stored.getInput(),
-                        content,
-                        false,
-                        () -> log.isFinished(messageId))
+                        createCaller(content, false, () -> log.isFinished(messageId)))
                 .thenApply(items -> addTracking(items, stored));
     }
 
@@ -70,7 +74,13 @@ public final class OutputRouter implements OutboxSender.ItemRouter {
     public CompletableFuture<RoutedItems> routeStoredRecord(
             RecordContent content, boolean usesFallback, BooleanSupplier isFinished) {
         StoredRequest stored = Codec.decodeTrusted(StoredRequest::parseFrom, content.input());
-        return routeEncodedOutput(findSourceName(stored), stored.getInput(), content, usesFallback, isFinished)
+        return routeEncodedOutput(
+                        findSourceName(stored),
+                        stored.getInput(),
+                        content,
+                        usesFallback,
+                        isFinished,
+                        UnaryOperator.identity())
                 .thenApply(items -> addTracking(items, stored));
     }
 
@@ -86,26 +96,37 @@ public final class OutputRouter implements OutboxSender.ItemRouter {
         }
         long endSequence = attempts.selectEndSequence(channelName, startSequence, startSequence + items.size());
         boolean usesFallback = attempts.isFatal(channelName, startSequence);
-        Supplier<CompletableFuture<List<RoutedItems>>> task = () -> Futures.collectResults(items.stream()
-                .limit(endSequence - startSequence)
-                .map(pending -> log.readContent(
-                                new BodyReference(pending.getBodyReference().toByteArray()), Priority.ACCEPTED)
-                        .thenCompose(content -> routeEncodedOutput(
-                                position.getVertexName(),
-                                pending.getItem().getValue(),
-                                content,
-                                usesFallback,
-                                () -> false))
-                        .exceptionallyCompose(failure -> UnavailableException.isPermanentLoss(failure)
-                                ? CompletableFuture.completedFuture(createFailedItem(
+        Function<UnaryOperator<StageCaller>, CompletableFuture<List<RoutedItems>>> task =
+                callerDecorator -> Futures.collectResults(items.stream()
+                        .limit(endSequence - startSequence)
+                        .map(pending -> log.readContent(
+                                        new BodyReference(
+                                                pending.getBodyReference().toByteArray()),
+                                        Priority.ACCEPTED)
+                                .thenCompose(content -> routeEncodedOutput(
                                         position.getVertexName(),
                                         pending.getItem().getValue(),
-                                        failure))
-                                : CompletableFuture.failedFuture(failure)))
-                .toList());
+                                        content,
+                                        usesFallback,
+                                        () -> false,
+                                        callerDecorator))
+                                .exceptionallyCompose(failure -> UnavailableException.isPermanentLoss(failure)
+                                        ? CompletableFuture.completedFuture(createFailedItem(
+                                                position.getVertexName(),
+                                                pending.getItem().getValue(),
+                                                failure))
+                                        : CompletableFuture.failedFuture(failure)))
+                        .toList());
         boolean callsStages = graph.listEdgesFrom(position.getVertexName()).stream()
                 .anyMatch(edge -> edge.to() instanceof Graph.StatelessVertex);
-        return callsStages ? attempts.runAttempt(channelName, startSequence, endSequence, task) : task.get();
+        if (!callsStages) {
+            return task.apply(UnaryOperator.identity());
+        }
+        return attempts.runAttempt(channelName, startSequence, endSequence, attempt -> {
+            OutageDetector detector = new OutageDetector(eventLoop, attempt);
+            detector.startPolling();
+            return task.apply(detector::trackCalls).whenComplete((_, _) -> detector.stopPolling());
+        });
     }
 
     private String findSourceName(StoredRequest stored) {
@@ -123,7 +144,8 @@ public final class OutputRouter implements OutboxSender.ItemRouter {
             ByteString encodedOutput,
             RecordContent content,
             boolean usesFallback,
-            BooleanSupplier isFinished) {
+            BooleanSupplier isFinished,
+            UnaryOperator<StageCaller> callerDecorator) {
         Object output;
         try {
             output = graph.findOutputCodec(vertexName).orElseThrow().decode(encodedOutput.toByteArray());
@@ -132,31 +154,26 @@ public final class OutputRouter implements OutboxSender.ItemRouter {
         }
         return log.hasUnreadableChunk(content)
                 .thenCompose(isUnreadable -> routeOutput(
-                        vertexName, output, encodedOutput, content, usesFallback || isUnreadable, isFinished));
-    }
-
-    /** Items that are too large for one operation are computed again from the stages' fallbacks. */
-    private CompletableFuture<RoutedItems> routeOutput(
-            String vertexName,
-            Object output,
-            ByteString encodedOutput,
-            RecordContent content,
-            boolean usesFallback,
-            BooleanSupplier isFinished) {
-        return GraphTraversal.computeKeyedInputs(
-                        graph,
                         vertexName,
                         output,
-                        (vertex, input) -> pipeline.callStage(vertex.name(), input, content, usesFallback, isFinished))
-                .thenCompose(inputs -> {
+                        encodedOutput,
+                        callerDecorator.apply(createCaller(content, usesFallback || isUnreadable, isFinished))));
+    }
+
+    private StageCaller createCaller(RecordContent content, boolean usesFallback, BooleanSupplier isFinished) {
+        return (vertex, input) -> pipeline.callStage(vertex.name(), input, content, usesFallback, isFinished);
+    }
+
+    /** An output whose items are too large for one operation becomes a failed item. */
+    private CompletableFuture<RoutedItems> routeOutput(
+            String vertexName, Object output, ByteString encodedOutput, StageCaller caller) {
+        return GraphTraversal.computeKeyedInputs(graph, vertexName, output, caller)
+                .thenApply(inputs -> {
                     RoutedItems items = encodeInputs(inputs);
-                    if (items.getSerializedSize() <= Graph.MAX_ITEM_SIZE_BYTES + MAX_ROUTING_BYTES) {
-                        return CompletableFuture.completedFuture(items);
-                    }
-                    if (usesFallback) {
+                    if (items.getSerializedSize() > Graph.MAX_ITEM_SIZE_BYTES + MAX_ROUTING_BYTES) {
                         throw new IllegalArgumentException("the items have sizeBytes=" + items.getSerializedSize());
                     }
-                    return routeOutput(vertexName, output, encodedOutput, content, true, isFinished);
+                    return items;
                 })
                 .exceptionally(failure -> createFailedItem(vertexName, encodedOutput, failure));
     }
