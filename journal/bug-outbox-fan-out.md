@@ -1,0 +1,28 @@
+# Fan-out after a keyed stage exhausts the heap (TG2, open)
+
+Found by an independent tester, graph runtime, on 09183ccf, in 2 of 2 runs.
+
+## Steps
+
+Three nodes with a heap of 384 MiB get 16 small requests. A keyed stage emits 250 small items for each, and a `flatMap` turns each of those into
+100 items of 4 kB, which is within the documented limits. All nodes end with `OutOfMemoryError`, and again after each restart: 4 and 6 exits in 45 s.
+With items of 4 bytes no node exits.
+
+## Cause
+
+From reading. `ChannelSender.loadItems` routes up to 256 items at once, and bounds only their stored size, to 32 KiB. `OutputRouter.routeItems` expands all of
+them, to at most 256 x 448 KiB = 112 MiB, before `MAX_LOADED_BYTES_PER_QUEUE` sees the result. That limit is per queue and led partition, and outside the
+memory budget. The outbox is replicated, so the next leader loads the same items. `AttemptJournal` is used only if a stateless stage follows, so nothing ends the loop.
+
+## Other places
+
+With a stateless stage on the edge, routing is asynchronous, so all channels of a queue would load at once (not run). `RequestWriter.markProcessed` stops counting a
+request's bytes once it is routed, and `PartitionQueue` is bounded only by count; one run of that case passed, because admission refused 1,327 of 1,500 requests.
+
+## Proposed fix
+
+`ItemRouter.routeItems` may return fewer items than it got. Charge each encoded result to one budget per node, a `MemoryShare`, as it is produced. Once the budget is used up,
+discard further results except that of a channel's first item, and return the prefix. Start no load while it is used up, and shrink the next load to the length of the prefix,
+so that few stage calls are repeated. A smaller fixed load is no fix: it limits a channel's throughput behind a slow stage. No fix was attempted.
+
+Test: `GraphFailureTest.boundsTheMemoryOfEmittedItemsThatAnEdgeExpands`, an expected failure.
