@@ -56,3 +56,26 @@ release has an epoch without a version, and is ordered by number. Until the last
   decide that its file, which no other node had, was newer than a removal. That guess is CO3, so they now give the file to the other node too.
 - Each load and each start reads the index once more for its digest. Not measured.
 - The root grows to 1,000 versions of about 30 bytes. A lookup of a reassigned address on an outdated node reads it.
+
+## Two regressions of this fix (VA3, VA4)
+
+Found by an independent tester, accounts, on node processes. `UserFileRollbackTest` has one test for each,
+which failed before the fix, and three for the cases that the fixes must not change.
+
+**VA3.** ann was removed, bob was renamed to ann, and the first file was put back. bob got an empty mailbox, because his account
+seemed to have a user at ann. There were two causes. Additions were recorded before the hash change that ended it there, and
+`findRestoredMailbox` read the newest account of the new address, which is the restored ann, instead of the renamed one. Now a
+version records renames, then hash changes, then other additions, and the check reads the account that the rename started.
+Recording reads the new index twice instead of once. Not measured.
+
+**VA4.** One node alone loaded a removal of bob and its reversal, and stopped. The others recorded a real removal. The first node
+started with the next bob, whose line it took for a password change. `isRemovalObsolete` then discarded the removal, and the new user
+got the former user's mail. Such a hash change now stores its epoch in the removed account (`Assignment.hash_change_epoch`, a new
+optional field), and the removal is valid for every version that includes it.
+
+The suggested conditions (an addition, or equal credentials) were rejected on paper: they also hold for an old removal on a late node,
+which must not empty the mailbox. The two version graphs are the same, and only the order of recording differs. This has two consequences:
+
+- If a late node records an old removal, the password then changes, and that node skips to the new file, the user gets an empty
+  mailbox. `directory attach` returns the mail.
+- If the new hash is recorded before the removal, that is within the 30 s wait, it still counts as a password change, as in KB5.

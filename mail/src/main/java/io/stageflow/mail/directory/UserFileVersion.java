@@ -8,7 +8,6 @@ import io.stageflow.mail.registry.VersionPosition;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -156,27 +155,29 @@ final class UserFileVersion {
                                     formerUsers.merge(address, Optional.of(user), (_, _) -> Optional.empty())));
                     accounts.recordRemovals(users, newPosition);
                 });
-        streamBatches(index, user -> !hasSameHash(previous.findUser(user.getAddress()), user))
-                .forEach(batch -> {
-                    List<FileAccounts.Addition> additions = new ArrayList<>();
-                    List<FileAccounts.HashChange> changes = new ArrayList<>();
-                    for (DirectoryEntry entry : batch) {
-                        FileAccounts.User user = createUser(entry, newPosition);
-                        DirectoryEntry previousEntry = previous.findUser(user.address());
-                        if (previousEntry == null) {
-                            additions.add(new FileAccounts.Addition(
-                                    user,
-                                    formerUsers
-                                            .getOrDefault(user.address(), Optional.empty())
-                                            .orElse(null)));
-                        } else {
-                            changes.add(new FileAccounts.HashChange(user, createUser(previousEntry, previousPosition)));
-                        }
-                    }
-                    // The users of the first version that the registry sees own the mail at their addresses.
-                    accounts.recordAdditions(additions, previous.hasEpoch() && previous.predatesRegistry());
-                    accounts.recordHashChanges(changes);
-                });
+        // The users of the first version that the registry sees own the mail at their addresses.
+        boolean predatesRegistry = previous.hasEpoch() && previous.predatesRegistry();
+        // Renames and hash changes determine whether a renamed account has a user, which prevents its restoration.
+        formerUsers.values().removeIf(Optional::isEmpty);
+        formerUsers.entrySet().stream()
+                .map(rename -> new FileAccounts.Addition(
+                        createUser(Objects.requireNonNull(index.findUser(rename.getKey())), newPosition),
+                        rename.getValue().orElseThrow()))
+                .gather(Gatherers.windowFixed(BATCH_SIZE))
+                .forEach(batch -> accounts.recordAdditions(batch, predatesRegistry));
+        index.streamUsers()
+                .flatMap(user -> Stream.ofNullable(previous.findUser(user.getAddress()))
+                        .filter(previousUser -> !hasSameHash(previousUser, user))
+                        .map(previousUser -> new FileAccounts.HashChange(
+                                createUser(user, newPosition), createUser(previousUser, previousPosition))))
+                .gather(Gatherers.windowFixed(BATCH_SIZE))
+                .forEach(accounts::recordHashChanges);
+        index.streamUsers()
+                .filter(user ->
+                        previous.findUser(user.getAddress()) == null && !formerUsers.containsKey(user.getAddress()))
+                .map(user -> new FileAccounts.Addition(createUser(user, newPosition), null))
+                .gather(Gatherers.windowFixed(BATCH_SIZE))
+                .forEach(batch -> accounts.recordAdditions(batch, predatesRegistry));
     }
 
     /** A user was renamed if its address became an alias of one new user with the same password hash. */

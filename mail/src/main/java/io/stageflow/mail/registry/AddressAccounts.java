@@ -58,6 +58,18 @@ record AddressAccounts(String address, List<Assignment> history) {
         return listAccounts().reversed().stream().filter(condition).findFirst();
     }
 
+    /**
+     * Returns the account that {@code renamedAccount} became at this address if it was removed and has not continued,
+     * and otherwise the newest account.
+     */
+    Assignment findSuccessor(Assignment renamedAccount) {
+        Assignment last = getLastAccount();
+        return findLastAccount(account -> account.getStartEpoch() == renamedAccount.getRemovalEpoch())
+                .filter(account ->
+                        !account.getIsSuperseded() && !account.getMailbox().equals(last.getMailbox()))
+                .orElse(last);
+    }
+
     /** Whether the current account got its mailbox by an attach or detach. */
     boolean isReassigned() {
         return hasCurrentAssignment(history)

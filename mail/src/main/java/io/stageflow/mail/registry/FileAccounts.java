@@ -179,6 +179,14 @@ public record FileAccounts(AccountRegistry registry) {
         admitUser(accounts, previousUser, null);
         admitUser(accounts, user, previousUser);
         Assignment account = accounts.getLastAccount();
+        if (accounts.isRemoved()
+                && user.position().getEpoch() > account.getRemovalEpoch()
+                && isRemovalObsolete(account, user.position())) {
+            // This node has missed the removal, so the new hash may be that of the address's next user.
+            accounts.updateRemovedAccounts(
+                    removed -> removed.getRemovalEpoch() == account.getRemovalEpoch(),
+                    removed -> removed.setHashChangeEpoch(user.position().getEpoch()));
+        }
         if (accounts.isReassigned()
                 && previousUser.position().includesChange(account.getStartEpoch())
                 && !user.passwordHash().isEmpty()
@@ -225,10 +233,12 @@ public record FileAccounts(AccountRegistry registry) {
 
     /**
      * Whether the removal came from a version that no other node recorded, and that may precede the account's start.
+     * False for a {@code position} that includes a hash change that was recorded after the removal.
      */
     private static boolean isRemovalObsolete(Assignment account, VersionPosition position) {
         VersionGraph graph = position.graph;
-        return graph.findVersion(account.getStartEpoch()).isPresent()
+        return (account.getHashChangeEpoch() == 0 || !position.includesChange(account.getHashChangeEpoch()))
+                && graph.findVersion(account.getStartEpoch()).isPresent()
                 && graph.findVersion(account.getRemovalEpoch()).isPresent()
                 && position.includesChange(account.getStartEpoch())
                 && !graph.isOrdered(account.getStartEpoch(), account.getRemovalEpoch());
@@ -239,7 +249,7 @@ public record FileAccounts(AccountRegistry registry) {
         Assignment successor = account;
         Set<String> visitedAddresses = new HashSet<>(Set.of(user.address()));
         while (!successor.getNewAddress().isEmpty() && visitedAddresses.add(successor.getNewAddress())) {
-            successor = readAccounts(successor.getNewAddress()).getLastAccount();
+            successor = readAccounts(successor.getNewAddress()).findSuccessor(successor);
         }
         return successor.getRemovalEpoch() == 0
                 ? Optional.empty()
