@@ -25,7 +25,9 @@ have stopped before it received the first entry of a new group.
 
 A probe whose reports suggest a loss asks all members again, so every report is newer than the mark.
 
-Two empty voters are two losses only if neither knows the group's members. One that knows them has completed a probe, and its marks cover what it lost before.
+Two empty voters are two losses unless one has known the group's members since its creation. The first form exempted every voter that knew them. An
+independent tester then wiped two disks, and UIDVALIDITY stayed although a COPY was lost (VS2): one wiped voter had completed its probe before the others asked it.
+A voter now reports that it learned the members from a group with entries.
 A new group starts only after all its members have stored them.
 
 Marks of committed positions alone were rejected: a follower's acknowledgment can commit an entry without the follower ever learning of it.

@@ -10,6 +10,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A group reports a lost majority after two losses, and never after one. */
 class SingleLossTest {
@@ -116,6 +118,29 @@ class SingleLossTest {
     @Test
     void lostStoreOfAFollowerAndRollbackOfItsLeaderAreALostMajority() {
         loseCommittedEntry(follower, leader);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {100, 300, 600, 1000, 1500, 2000, 3000})
+    void twoEmptyDisksAreALostMajorityAfterOneHasCompletedItsProbe(int delayMillis) {
+        otherFollower.kill();
+        submitOperation();
+        advanceSeconds(2);
+        leader.wipeStorage();
+        follower.wipeStorage();
+        // Only the former leader reaches both others, so it completes its probe first.
+        cluster.nodes.getNetwork().setLinkBlocked(follower.getNodeId(), otherFollower.getNodeId(), true);
+        cluster.nodes.startNodes();
+        advanceSeconds(8);
+        cluster.nodes.getNetwork().clearFaults();
+        cluster.simulation.advanceTime(Duration.ofMillis(delayMillis));
+        leader.pause();
+        advanceSeconds(10);
+        leader.resume();
+        cluster.waitUntilHealthy();
+        advanceSeconds(1);
+
+        assertThat(cluster.listStates(GROUP_ID)).allMatch(SequenceStateMachine::hasLostMajority);
     }
 
     private void loseCommittedEntry(

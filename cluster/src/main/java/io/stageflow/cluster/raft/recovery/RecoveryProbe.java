@@ -211,9 +211,9 @@ public final class RecoveryProbe {
 
     /** Returns whether an entry may have been committed by two members that can no longer report it. */
     public LossSuspicion getLossSuspicion() {
-        // A voter that knows the members has completed a probe, so its marks cover all that it lost before.
+        // An empty voter that has known the members since the group's creation may only have missed its entries.
         if (hasMissingEntry(RecoveryProbe::getCommittedMark)
-                || hasTwoEmptyVoters(report -> !report.getApplied().hasMembers())) {
+                || hasTwoEmptyVoters(report -> !report.getApplied().hasMembers() || report.getHasRecoveredMembers())) {
             return LossSuspicion.EVIDENT_LOSS;
         }
         return listPossibleVoterIds().stream().anyMatch(context::isGone) || hasSignOfLoss()

@@ -55,6 +55,7 @@ final class Replica {
     private boolean isRestarting;
     private boolean isRemoved;
     private boolean areMembersUnflushed;
+    private boolean hasRecoveredMembers;
     /** A transfer leaves a partial copy or the old state behind, also in an earlier process. */
     private boolean isUnusedGenerationDirty = true;
 
@@ -206,6 +207,7 @@ final class Replica {
                 .addAllVoterIds(listLatestVoterIds())
                 .setHighWaterMark(context.highWaterMarks.getMark(groupId))
                 .setCommittedMark(context.highWaterMarks.getCommittedMark(groupId))
+                .setHasRecoveredMembers(hasRecoveredMembers)
                 .setIsLogComplete(restriction.allowsVoteFor(log.getLastPosition())
                         && restriction.getLossSuspicion() == LossSuspicion.NO_LOSS)
                 .build();
@@ -333,6 +335,7 @@ final class Replica {
                     .setMembers(outcome.getInitialMembers())
                     .build());
             areMembersUnflushed = true;
+            hasRecoveredMembers = outcome.getBestPosition().getIndex() > 0;
         } else if (outcome.isChosenSurvivor() && !context.isGone(context.nodeId)) {
             becomeOnlyVoter();
         }
