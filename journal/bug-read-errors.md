@@ -18,3 +18,7 @@ unreadable pages, since writing the filler would make a transient error permanen
 
 Cost: none without errors. If both copies of a record fail to read at the same moment, the read reports a lost record instead of
 an unavailable one. The fix does not cover RocksDB's own files, where a read error is still a temporary failure.
+
+**Regression (VS1).** At first, a record with a read error counted as absent. An independent tester had the error occur for 18 s while the other copy
+was lost: clients were told that the message was lost, and compaction replaced its intact bytes with filler. Reading a record now reports the batch and
+fails, so the client gets a temporary error and the segment stays (`ReadErrorTest.recordWithTwoUnreadableCopiesIsNotReportedAsLost`).

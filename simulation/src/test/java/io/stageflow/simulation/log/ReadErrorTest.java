@@ -2,6 +2,7 @@ package io.stageflow.simulation.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.simulation.SimulatedDisk;
 import io.stageflow.simulation.SimulatedMachine;
 import io.stageflow.simulation.log.ReferenceStage.Element;
@@ -51,6 +52,21 @@ class ReadErrorTest {
         cluster.releaseElements("a", elements.subList(5, BODY_COUNT));
         cluster.waitUntil(() -> !disk.listPaths().contains(SEGMENT_PATH));
         assertReadableWithoutNode2(elements.subList(0, 5));
+    }
+
+    @Test
+    void recordWithTwoUnreadableCopiesIsNotReportedAsLost() {
+        List<Element> elements = storeBodies();
+        for (int nodeId : List.of(1, 2)) {
+            for (int offset = 0; offset < 16_384; offset += 512) {
+                cluster.machines.getMachine(nodeId).getDisk().makeSectorUnreadable(SEGMENT_PATH, offset);
+            }
+        }
+        String outcome = cluster.runCall(node -> LogCluster.readBody(node, elements.getFirst())
+                .handle((_, failure) -> failure == null
+                        ? "read"
+                        : UnavailableException.isPermanentLoss(failure) ? "lost" : "unavailable"));
+        assertThat(outcome).isEqualTo("unavailable");
     }
 
     private List<Element> storeBodies() {

@@ -7,6 +7,7 @@ import io.stageflow.cluster.log.proto.BatchHeader;
 import io.stageflow.cluster.log.proto.IndexedBatch;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -201,7 +202,14 @@ final class SegmentReader {
                 segmentId = position >>> 32;
                 file = acquireFile(segmentId);
             }
-            byte[] record = SegmentFiles.readBytes(file, position, header.getRecordSizes(recordIndex));
+            byte[] record = new byte[header.getRecordSizes(recordIndex)];
+            try {
+                file.read(position & 0xFFFFFFFFL, ByteBuffer.wrap(record));
+            } catch (IOException failure) {
+                // The batch needs a repair, but the error may be transient, so the record does not count as lost.
+                reportCorruptBatch(batch);
+                throw failure;
+            }
             if (isRaw || RecordCodec.isIntact(location.messageId(), record)) {
                 return record;
             }
