@@ -12,8 +12,9 @@ the UIDs of a batch without a reply, and a killed node removed nothing.
 - `abort_copy` expunges the record's UIDs, and later batches of that COPY are rejected.
 - The session retries the abort for 30 s, and answers NO only after it. If it cannot, or if the last batch has an unknown outcome, it closes
   the connection instead.
-- Whoever reads a folder aborts the records that have had no batch for 30 s. That abort spares the last copy of a message, because the user
-  may have seen the copies and expunged the originals.
+- Whoever reads a folder drops the records that have had no batch for 30 s. The copies stay, and the session, if it lives, closes its connection.
+  At first they were expunged, except for a message's last copy. An independent tester showed by reading that this loses mail (VU1): a client sees
+  the copies, moves the originals to Trash, and later empties it.
 - A failed MOVE reports `COPYUID` for its confirmed batches.
 
 **Options that lost.** A retry in the background lets the client repeat the COPY while the old copies are there, and dies with its node.
@@ -22,7 +23,6 @@ Hiding the copies until the commit would need a visibility rule in every query, 
 **Tests.** `FailedCommandTest` (`copy*`, `reader*`, `move*`).
 
 **Cost.** One more query per COPY. A failed COPY answers up to 40 s later, or not at all. A node whose clock is over 30 s ahead aborts other
-nodes' running COPY commands of several batches when it reads their target; they get NO. Abandoned copies count toward the quota until
-their folder is read.
+nodes' running COPY commands of several batches when it reads their target; their connections close.
 
 **Unchanged.** MOVE and RENAME of INBOX can still apply in part. Each message is then in exactly one folder.

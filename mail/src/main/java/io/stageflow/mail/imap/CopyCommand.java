@@ -36,6 +36,9 @@ final class CopyCommand {
     private long targetUidBase;
     private boolean isTargetRenumbered;
 
+    /** Whether the target has confirmed a PendingCopy of this command. */
+    private boolean hasRecord;
+
     /** Whether the batch that completes the COPY was sent, and has no reply. */
     private boolean mayBeComplete;
 
@@ -63,7 +66,7 @@ final class CopyCommand {
 
     void copyMessages(SequenceSet uids, UserDirectory.Account account, boolean requiresAllMessages) throws IOException {
         try {
-            // This removes the copies of abandoned commands, and finds most outages while NO is still a certain answer.
+            // This ends abandoned commands, and finds most outages while NO is still a certain answer.
             client.readState(targetId);
         } catch (MailboxException rejection) {
             throw rejection.describeAsTarget();
@@ -78,6 +81,12 @@ final class CopyCommand {
                             this::removeCopies, "The COPY failed, and its copies cannot be removed yet");
             if (mayBeComplete && !wasAborted && !(failure instanceof MailboxException)) {
                 throw new IOException("[UNAVAILABLE] The COPY has either copied all messages or none", failure);
+            }
+            boolean isRecordLost = failure instanceof MailboxException rejection
+                    ? rejection.getStatus() == MailboxReply.Status.COPY_ABORTED
+                    : hasRecord && !wasAborted;
+            if (isRecordLost) {
+                throw new IOException("[UNAVAILABLE] The COPY stalled, and has copied some messages", failure);
             }
             throw failure;
         }
@@ -101,7 +110,8 @@ final class CopyCommand {
                     .setQuotaBytes(quotaBytes)
                     .setCopyBatch(conditions.setIsLast(mayBeComplete)));
             mayBeComplete = false;
-            conditions.setContinuesRecord(reply.getIsIncomplete());
+            hasRecord = reply.getIsIncomplete();
+            conditions.setContinuesRecord(hasRecord);
             if (!reply.getIsIncomplete()) {
                 reply.getNewUidsList().forEach(unrecordedUids::add);
             }
@@ -129,7 +139,7 @@ final class CopyCommand {
         try {
             new MailboxClient(client.keyedClient(), client.mailbox(), targetValidity)
                     .expungeMessages(targetId, unrecordedUids, /* requiresDeletedFlag= */ false);
-            return client.abortCopy(targetId, copyId, /* keepsLastCopies= */ false);
+            return client.abortCopy(targetId, copyId, /* keepsCopies= */ false);
         } catch (MailboxException _) {
             // The target was deleted, its UIDs are no longer valid, or its stage version keeps no records.
             return false;

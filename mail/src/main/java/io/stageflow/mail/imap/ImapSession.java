@@ -360,7 +360,7 @@ final class ImapSession implements Runnable {
             case UID_VALIDITY_CHANGED -> "The UIDVALIDITY has changed; select the folder again";
             case OVER_QUOTA -> "[OVERQUOTA] The mailbox would exceed its quota";
             case MESSAGE_EXPUNGED -> "[EXPUNGEISSUED] Another session expunged some of the messages";
-            case COPY_ABORTED -> "[UNAVAILABLE] The COPY stalled and was undone; try again";
+            case COPY_ABORTED -> "[UNAVAILABLE] The COPY stalled";
             case OK, NO_SUCH_COPY, UNSUPPORTED, PREVIOUS_MESSAGE_MISSING, DELETION_IN_PROGRESS, UNRECOGNIZED ->
                 "[SERVERBUG] The mailbox answered with status=" + status;
         };

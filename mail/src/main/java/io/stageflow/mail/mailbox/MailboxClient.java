@@ -79,7 +79,7 @@ public record MailboxClient(KeyedClient keyedClient, String mailbox, long uidVal
             Optional<PendingCopy> abandonedCopy = PendingCopies.findAbandonedCopy(
                     reply.getState(), Instant.now().getEpochSecond());
             if (abandonedCopy.isPresent()) {
-                abortCopy(query.getFolderId(), abandonedCopy.get().getCopyId(), /* keepsLastCopies= */ true);
+                abortCopy(query.getFolderId(), abandonedCopy.get().getCopyId(), /* keepsCopies= */ true);
             } else if (reply.getLacksUidValidity()) {
                 // This command changes nothing else.
                 executeCommand(MailboxCommand.newBuilder()
@@ -92,10 +92,10 @@ public record MailboxClient(KeyedClient keyedClient, String mailbox, long uidVal
         }
     }
 
-    /** Expunges the copies of an unfinished COPY into the folder. Returns false if the folder has no record of it. */
-    public boolean abortCopy(int folderId, long copyId, boolean keepsLastCopies) {
+    /** Ends an unfinished COPY into the folder. Returns false if the folder has no record of it. */
+    public boolean abortCopy(int folderId, long copyId, boolean keepsCopies) {
         MailboxCommand.Builder command = MailboxCommand.newBuilder().setFolderId(folderId);
-        command.getAbortCopyBuilder().setCopyId(copyId).setKeepsLastCopies(keepsLastCopies);
+        command.getAbortCopyBuilder().setCopyId(copyId).setKeepsCopies(keepsCopies);
         try {
             MailboxReply reply;
             do {

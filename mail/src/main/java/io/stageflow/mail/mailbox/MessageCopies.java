@@ -63,10 +63,8 @@ record MessageCopies(KeyedState state) {
             throw new MailboxException(MailboxReply.Status.UNSUPPORTED);
         }
         List<Long> batch = new PendingCopies(target.folder).takeAbortedBatch(abort.getCopyId(), reply);
-        for (StoredMessage message : target.messageTable.readBatch(batch)) {
-            if (!abort.getKeepsLastCopies() || state.get(createCountKey(message)) != null) {
-                expungeMessage(target, message);
-            }
+        if (!abort.getKeepsCopies()) {
+            target.messageTable.readBatch(batch).forEach(message -> expungeMessage(target, message));
         }
     }
 

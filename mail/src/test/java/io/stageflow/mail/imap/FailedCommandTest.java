@@ -89,12 +89,12 @@ class FailedCommandTest {
     }
 
     @Test
-    void readerRemovesTheCopiesOfASessionThatStopped() throws IOException {
+    void readerKeepsTheCopiesOfASessionThatStopped() throws IOException {
         CompletableFuture<Void> resumption = pauseCopyOfAnEarlierMinute();
-        assertJunkCount(0);
+        assertJunkCount(256);
         resumption.complete(null);
-        assertThat(client.readUntil("tag ")).contains("tag NO [UNAVAILABLE]");
-        assertJunkCount(0);
+        assertThat(client.readUntil("* BYE")).doesNotContain("tag ");
+        assertJunkCount(256);
     }
 
     @Test
@@ -102,7 +102,7 @@ class FailedCommandTest {
         CompletableFuture<Void> resumption = pauseCopyOfAnEarlierMinute();
         otherClient.runCommand("STORE 1:* +FLAGS.SILENT (\\Deleted)");
         otherClient.runCommand("EXPUNGE");
-        assertJunkCount(4);
+        assertJunkCount(256);
         assertThat(fixture.runtime.getKeyedClient().listReleases()).isEmpty();
         resumption.complete(null);
     }
