@@ -23,3 +23,6 @@ The older cases of that class and the simulation's disk replacement use the chec
 Cost: `check-stop` reads as many bytes as the node stores, spread over its partners. A restart does not need that, so it has
 `--keep-disk`. The reads go through the page cache, so a sector that fails under a cached page is not seen. A partner with the previous
 build ignores the new request fields and checks sizes only.
+
+**Regression (VU3).** `--keep-disk` first had a route of its own, which the previous release lacks, so the check before an upgrade's first restart failed.
+An independent tester found that in a rolling upgrade. It is now a parameter, which that release ignores.

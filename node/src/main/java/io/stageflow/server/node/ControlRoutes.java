@@ -61,23 +61,12 @@ public final class ControlRoutes {
                 ClusterSize.CREATION_PATH,
                 _ -> ClusterSize.createResponse(clusterNode.getMembership().getMap()));
         server.addRoute("POST", "/nodes/join", this::joinNode);
-        server.addRoute(
-                "GET",
-                "/nodes/check-stop",
-                exchange -> AdminServer.Response.createJson(
-                        200,
-                        clusterNode
-                                .checkStop(getNodeParameter(exchange, services.operations())
-                                        .nodeId())
-                                .join()));
-        server.addRoute(
-                "GET",
-                "/nodes/check-restart",
-                exchange -> AdminServer.Response.createJson(
-                        200,
-                        clusterNode
-                                .checkRestart(getNodeIdParameter(exchange, services.operations()))
-                                .join()));
+        server.addRoute("GET", "/nodes/check-stop", exchange -> {
+            int nodeId = getNodeParameter(exchange, services.operations()).nodeId();
+            boolean keepsDisk = ("&" + exchange.getRequestURI().getRawQuery() + "&").contains("&keep_disk=true&");
+            return AdminServer.Response.createJson(
+                    200, (keepsDisk ? clusterNode.checkRestart(nodeId) : clusterNode.checkStop(nodeId)).join());
+        });
         server.addRoute("GET", "/nodes/copyset-count", exchange -> {
             int nodeId = getNodeParameter(exchange, services.operations()).nodeId();
             ClusterMap map = clusterNode.getMembership().getMap();

@@ -67,7 +67,7 @@ final class NodeCommand implements Callable<Integer> {
             @Option(names = "--keep-disk", description = "For a restart: the partners do not read their copies.")
                     boolean keepsDisk)
             throws IOException, InterruptedException {
-        String[] reasons = awaitStopCheck(admin, keepsDisk ? "/nodes/check-restart" : "/nodes/check-stop", node.nodeId);
+        String[] reasons = awaitStopCheck(admin, keepsDisk, node.nodeId);
         boolean isSafe = reasons.length == 0;
         admin.printResult(
                 Map.of("safe", isSafe, "reasons", reasons),
@@ -157,11 +157,11 @@ final class NodeCommand implements Callable<Integer> {
     }
 
     /** Returns the obstacles, once they are not only partners that are still reading. */
-    private static String[] awaitStopCheck(AdminOptions admin, String path, int nodeId)
+    private static String[] awaitStopCheck(AdminOptions admin, boolean keepsDisk, int nodeId)
             throws IOException, InterruptedException {
         Instant start = Instant.now();
         while (true) {
-            String[] reasons = admin.sendRequest("GET", path, Map.of("id", nodeId), String[].class);
+            String[] reasons = admin.sendRequest("GET", "/nodes/check-stop", Map.of("id", nodeId, "keep_disk", keepsDisk), String[].class);
             if (reasons.length == 0
                     || !Stream.of(reasons).allMatch(reason -> reason.endsWith(StopCheck.VERIFYING_DESCRIPTION))) {
                 return reasons;
