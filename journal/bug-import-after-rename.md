@@ -14,6 +14,9 @@ created in one second have one UIDVALIDITY. A wrong match would skip one folder'
 earlier release imported, and that has no GUID, is still found only by name. A rename in a source without GUIDs still imports the folder again,
 with a warning about the old one.
 
+**Regression (VA2).** An independent tester found that a folder imported without a GUID matched any new one with its UIDVALIDITY, which was then
+left out. A rename now needs equal GUIDs (`importTakesNoFolderWithoutAGuidForARenamedOne`).
+
 **Tests.** `RepeatedTransferTest` (`importContinues*`, `importFinds*`, `importFollows*`, `deletedFolder*`).
 `MaildirTransferTest.importedUidValidityNeitherFallsNorRepeats` relied on the return of a deleted folder, and now adds a message to the source first.
 

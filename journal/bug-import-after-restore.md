@@ -12,5 +12,8 @@ expunged delivered messages as having left the Maildir. For that reason a restor
 
 **Test.** `RepeatedRestoreTest.importContinuesWhereTheSnapshotWas`.
 
-**Cost.** New optional fields in manifests. The first backup after the upgrade lists imported folders again, and reads no body again.
-A snapshot of an earlier release has no progress, so an import into its restored folders starts at the first message.
+**Cost.** New optional fields in manifests. The first backup after the upgrade lists all folders again, and reads no body again.
+
+**Regression (VA1).** A snapshot of an earlier release has no progress. The first form of the fix took that for "nothing imported", and an independent
+tester's next import added every message again. Such a folder now keeps the snapshot as its source, so the import still fails with its cause
+(`RepeatedTransferTest.importRefusesAFolderFromASnapshotWithoutImportProgress`).

@@ -10,6 +10,7 @@ import io.stageflow.mail.mailbox.MailboxClient;
 import io.stageflow.mail.proto.DetachedMailboxes;
 import io.stageflow.mail.proto.FolderImage;
 import io.stageflow.mail.proto.FolderSummary;
+import io.stageflow.mail.proto.ImportProgress;
 import io.stageflow.mail.proto.MailboxImage;
 import io.stageflow.mail.proto.MessageImage;
 import io.stageflow.mail.proto.RegisterImage;
@@ -161,7 +162,11 @@ public record SnapshotRestore(
                 jobs.reportWarning("%s is in folder=%s".formatted(description, target.getName()));
             }
             // A repeated import continues in the live folder, not in its copy.
-            batch.getFolderBuilder().setSummary(namePrefix.isEmpty() ? target : target.clearImportProgress());
+            batch.getFolderBuilder()
+                    .setSummary(
+                            namePrefix.isEmpty()
+                                    ? target
+                                    : target.setImportProgress(ImportProgress.getDefaultInstance()));
             try {
                 long resumedUid = restoreFolder(
                         files, batch, new ArrayDeque<>(messages), summary.getLastUid() + (hasRoomForGap ? uidGap : 1));

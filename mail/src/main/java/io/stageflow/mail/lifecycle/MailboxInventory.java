@@ -23,7 +23,6 @@ import io.stageflow.mail.proto.FolderCatalog;
 import io.stageflow.mail.proto.FolderEntry;
 import io.stageflow.mail.proto.FolderImage;
 import io.stageflow.mail.proto.FolderState;
-import io.stageflow.mail.proto.FolderSummary;
 import io.stageflow.mail.proto.KeyCursor;
 import io.stageflow.mail.proto.KeyPage;
 import io.stageflow.mail.proto.MailboxImage;
@@ -97,7 +96,7 @@ public record MailboxInventory(
             try {
                 MailboxReply reply = client.peekState(folder.getFolderId());
                 if (!reply.getLacksUidValidity()) {
-                    FolderSummary.Builder summary = image.addFoldersBuilder()
+                    image.addFoldersBuilder()
                             .getSummaryBuilder()
                             .setName(folder.getName())
                             .setFolderId(folder.getFolderId())
@@ -107,10 +106,8 @@ public record MailboxInventory(
                             .setMessageCount(reply.getState().getMessageCount())
                             .setSizeBytes(reply.getState().getSizeBytes())
                             .setReplayCount(reply.getReplayCount())
-                            .setRestoredSourceName(reply.getState().getRestoredSourceName());
-                    if (reply.getState().getSourceUidValidity() != 0) {
-                        summary.setImportProgress(ImportRecords.getProgress(reply.getState()));
-                    }
+                            .setRestoredSourceName(reply.getState().getRestoredSourceName())
+                            .setImportProgress(ImportRecords.getProgress(reply.getState()));
                 }
             } catch (MailboxException rejection) {
                 requireDeletedFolder(rejection);

@@ -165,9 +165,12 @@ public record RestoreTarget(MailboxInventory inventory, Source<Envelope> source,
             if (lastUid > summary.getLastUid()
                     && !isComplete(state, batch)
                     && !state.getSourceName().isEmpty()) {
-                // An import of the backed-up folder's Maildir can then continue.
-                MailboxCommand.Builder replacement =
-                        ImportRecords.createReplacement(folderId, state, summary.getImportProgress());
+                // An import of the backed-up folder's Maildir can then continue. Without a known progress, the
+                // snapshot stays the folder's source, so that an import fails instead of adding its messages again.
+                MailboxCommand.Builder replacement = ImportRecords.createReplacement(
+                        folderId,
+                        state,
+                        summary.hasImportProgress() ? summary.getImportProgress() : ImportRecords.getProgress(state));
                 replacement.getReplaceProgressBuilder().setRestoredSourceName(state.getSourceName());
                 client.executeCommand(replacement);
             }

@@ -55,7 +55,10 @@ final class ImportTargets {
     Optional<FolderEntry> followSourceRename(ImportProgress source, String guid) throws IOException {
         for (Map.Entry<FolderEntry, ImportProgress> entry : progressByFolder.entrySet()) {
             FolderEntry folder = entry.getKey();
-            if (guid.isEmpty() || !hasSameOrigin(entry.getValue(), source) || hasGuid(getSourceName(entry), guid)) {
+            if (guid.isEmpty()
+                    || !entry.getValue().getSourceId().equals(guid)
+                    || !hasSameOrigin(entry.getValue(), source)
+                    || hasGuid(getSourceName(entry), guid)) {
                 continue;
             }
             if (!folder.getName().equals(entry.getValue().getSourceName())

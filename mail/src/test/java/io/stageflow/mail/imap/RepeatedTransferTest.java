@@ -3,14 +3,19 @@ package io.stageflow.mail.imap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stageflow.mail.MailGraph;
 import io.stageflow.mail.lifecycle.MailboxEraser;
 import io.stageflow.mail.lifecycle.MailboxInventory;
+import io.stageflow.mail.lifecycle.RestoreTarget;
 import io.stageflow.mail.mailbox.Folders;
 import io.stageflow.mail.mailbox.InterceptingClient;
 import io.stageflow.mail.maildir.ImportOptions;
 import io.stageflow.mail.maildir.MaildirExporter;
 import io.stageflow.mail.maildir.MaildirImporter;
 import io.stageflow.mail.maildir.TransferProgress;
+import io.stageflow.mail.proto.RestoreBatch;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -135,6 +140,39 @@ class RepeatedTransferTest {
         assertThat(importMaildir().messageCount()).isEqualTo(2);
         assertMessageCount("Work", 2);
         assertMessageCount("Copy", 2);
+    }
+
+    @Test
+    void importTakesNoFolderWithoutAGuidForARenamedOne() throws Exception {
+        importMaildir();
+        writeFolder(".Sent", "V7 Gaa", 1);
+
+        assertThat(importMaildir().messageCount()).isEqualTo(1);
+        assertMessageCount("Sent", 1);
+        assertMessageCount("INBOX", 2);
+    }
+
+    @Test
+    void importRefusesAFolderFromASnapshotWithoutImportProgress() throws Exception {
+        RestoreBatch.Builder batch = RestoreBatch.newBuilder()
+                .setSnapshotId("snapshot")
+                .setSourceName("snapshot/INBOX")
+                .setMailbox(ImapFixture.USER)
+                .setLastUsedUid(10);
+        batch.getFolderBuilder()
+                .getSummaryBuilder()
+                .setName("INBOX")
+                .setUidValidity(7)
+                .setLastUid(2);
+        ByteArrayOutputStream request = new ByteArrayOutputStream();
+        batch.build().writeDelimitedTo(request);
+        new RestoreTarget(
+                        new MailboxInventory(null, fixture.requests, null, null, null),
+                        fixture.runtime.getSource(MailGraph.IMPORT_STAGE, MailGraph.ENVELOPE),
+                        null)
+                .restoreBatch(new ByteArrayInputStream(request.toByteArray()));
+
+        assertThatThrownBy(this::importMaildir).hasMessageContaining("cannot resume");
     }
 
     @Test
