@@ -54,7 +54,11 @@ final class TestNode {
 
     /** Ends the wait for other nodes to record a version, and the validity of the last read of the registry. */
     void advanceClock() {
-        nowNanos.addAndGet(Duration.ofHours(1).toNanos());
+        advanceClock(Duration.ofHours(1));
+    }
+
+    void advanceClock(Duration duration) {
+        nowNanos.addAndGet(duration.toNanos());
     }
 
     String resolveMailbox(String address) {

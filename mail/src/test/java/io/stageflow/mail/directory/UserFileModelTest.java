@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stageflow.mail.registry.UnknownAccountException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -28,6 +29,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 class UserFileModelTest {
     private static final List<String> ADDRESSES = List.of("bob@a.test", "carol@a.test", "dave@a.test");
     private static final String NO_PASSWORD = "*";
+    /** In this seed, the punctual node waits for a version that only late nodes have recorded. */
+    private static final int MISSED_VERSION_SEED = 187;
+
     private static final int SEED_COUNT = 30;
     private static final int STEP_COUNT = 120;
     private static final int NODE_COUNT = 4;
@@ -59,10 +63,11 @@ class UserFileModelTest {
     private Random random;
     private TestNode punctualNode;
     private boolean hasTimeoutPassed;
+    private int waitCount;
     private int nextId;
 
     static IntStream listSeeds() {
-        return IntStream.range(0, SEED_COUNT);
+        return IntStream.concat(IntStream.range(0, SEED_COUNT), IntStream.of(MISSED_VERSION_SEED));
     }
 
     @ParameterizedTest
@@ -90,6 +95,7 @@ class UserFileModelTest {
             assertThat(isCurrent(node)).as("%s", trace).isTrue();
             checkNodes();
         }
+        assertThat(waitCount > 0).as("waitCount=%d after %s", waitCount, trace).isEqualTo(seed == MISSED_VERSION_SEED);
     }
 
     private void runStep() throws IOException {
@@ -105,9 +111,10 @@ class UserFileModelTest {
                     loadVersion(node, versions.size() - 1);
                 }
                 loadVersion(punctualNode, versions.size() - 1);
-                if (hasTimeoutPassed) {
-                    // A late node may have recorded a version that this one has missed.
-                    punctualNode.advanceClock();
+                if (hasTimeoutPassed && !isCurrent(punctualNode)) {
+                    // A late node has recorded a version that this one has missed.
+                    waitCount++;
+                    punctualNode.advanceClock(Duration.ofSeconds(30));
                     punctualNode.store.synchronizeRegistry();
                 }
                 assertThat(isCurrent(punctualNode)).as("%s", trace).isTrue();

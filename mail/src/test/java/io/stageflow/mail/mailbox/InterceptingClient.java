@@ -6,6 +6,7 @@ import io.stageflow.mail.proto.MailboxCommand;
 import io.stageflow.mail.proto.StateQuery;
 import io.stageflow.mail.registry.RegistryTransfer;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -74,17 +75,22 @@ public final class InterceptingClient implements KeyedClient {
 
     private CompletableFuture<byte[]> applyRules(
             String key, Supplier<Object> decodeRequest, Supplier<CompletableFuture<byte[]>> sendRequest) {
-        for (Rule rule : List.copyOf(rules)) {
-            if (!RegistryTransfer.isRegistryKey(key)
-                    && rule.matchesRequest().test(decodeRequest.get())
-                    && rules.remove(rule)) {
-                try {
-                    return rule.interceptor().interceptRequest(sendRequest);
-                } catch (Exception failure) {
-                    throw new IllegalStateException("the interceptor failed", failure);
-                }
-            }
+        Optional<Rule> rule = RegistryTransfer.isRegistryKey(key) ? Optional.empty() : takeRule(decodeRequest);
+        try {
+            return rule.isPresent() ? rule.get().interceptor().interceptRequest(sendRequest) : sendRequest.get();
+        } catch (RuntimeException failure) {
+            throw failure;
+        } catch (Exception failure) {
+            throw new IllegalStateException("the interceptor failed", failure);
         }
-        return sendRequest.get();
+    }
+
+    /** Atomic, so that a request whose rule another one takes still finds the rules that were added meanwhile. */
+    private synchronized Optional<Rule> takeRule(Supplier<Object> decodeRequest) {
+        Optional<Rule> rule = rules.stream()
+                .filter(candidate -> candidate.matchesRequest().test(decodeRequest.get()))
+                .findFirst();
+        rule.ifPresent(rules::remove);
+        return rule;
     }
 }

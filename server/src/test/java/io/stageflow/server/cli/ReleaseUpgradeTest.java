@@ -3,6 +3,7 @@ package io.stageflow.server.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.server.config.Json;
+import io.stageflow.testsupport.ExpectedFailure;
 import jakarta.mail.Flags;
 import jakarta.mail.Folder;
 import jakarta.mail.Message;
@@ -35,6 +36,7 @@ import org.eclipse.angus.mail.imap.IMAPFolder;
 import org.eclipse.angus.mail.imap.IMAPMessage;
 import org.eclipse.angus.mail.imap.protocol.BASE64MailboxEncoder;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -102,6 +104,32 @@ class ReleaseUpgradeTest {
             assertExtends(readMailbox(expected, mailbox.getKey()), mailbox.getValue());
         }
         assertThat(readLog()).doesNotContain("differs from that on nodeId", "threw an exception");
+    }
+
+    /** The extracted data directories are copies, so their originals may have assigned the next UIDs. */
+    @Test
+    @ExpectedFailure(issue = "TO11", message = "UIDs skipped after a start on copies")
+    void skipsUidsOnCopiesFromBeforeTheUpgrade() throws Exception {
+        extractArchive("/upgrade/0.1.0.zip");
+        Expected expected =
+                Json.MAPPER.readValue(Files.readAllBytes(directory.resolve("expected.json")), Expected.class);
+        startNodes(expected);
+        String user = expected.mailboxes().keySet().stream()
+                .filter(address -> !address.equals(LOAD_USER))
+                .findFirst()
+                .orElseThrow();
+        sendMessage(expected, user, "After the restore");
+        waitUntil(() -> readBodies(expected, user).contains("After the restore"));
+
+        Map<String, FolderContent> folders = readMailbox(expected, user).folders();
+        expected.mailboxes().get(user).folders().forEach((name, copiedFolder) -> {
+            FolderContent folder = folders.get(name);
+            if (folder.uidValidity() == copiedFolder.uidValidity() && folder.uidNext() > copiedFolder.uidNext()) {
+                assertThat(folder.messages().getLast().uid() - copiedFolder.uidNext())
+                        .as("UIDs skipped after a start on copies")
+                        .isGreaterThanOrEqualTo(1 << 20);
+            }
+        });
     }
 
     private static void assertExtends(MailboxContent actual, MailboxContent earlier) {

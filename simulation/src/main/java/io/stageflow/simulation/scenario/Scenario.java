@@ -260,7 +260,8 @@ public final class Scenario {
         List<List<String>> answers = new ArrayList<>(List.of(List.of("check-stop has not answered")));
         awaitLiveness(Invariant.I11_EVERY_MEMBER_CATCHES_UP, () -> {
             cluster.runClient(machine, client -> {
-                var _ = client.node.checkStop(machine.getNodeId()).thenAccept(answers::add);
+                // checkStop would repair the copies that the caller is about to test.
+                var _ = client.node.checkRestart(machine.getNodeId()).thenAccept(answers::add);
             });
             return answers.getLast();
         });
