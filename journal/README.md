@@ -107,3 +107,8 @@ time; [the manual](../README.md#documentation) describes the present product.
 
 - [The fault simulation](simulation.md)
 - [Independent fault check](fault-check.md)
+- [Tests that were relaxed](relaxed-tests.md)
+
+## Bugs
+
+Each `bug-*.md` file records one bug: who found it, how it showed, its cause, the fix with its cost, and the test.
