@@ -12,5 +12,7 @@ Ending every unquoted value at white space, as RFC 2045 does, would cut the comm
 
 **Tests.** `HeaderSyntaxTest`; `namesUtf16WithoutAByteOrderMark` in `SettingsTest` and `FileUserStoreTest`.
 
-**Cost.** Both parsers decide what is indexed, so the index has version 8, and each node rebuilds its own after the upgrade. Searches are complete
-but slower until then. Keeping the old index would have kept the wrong answers for stored mail.
+**Cost.** Both parsers decide what is indexed, so messages that are already in an index keep the former reading until `mailbox reindex`.
+Raising the index version rebuilt every index by itself, but an independent tester found that old and new nodes then kept closing each other's
+index during a rolling upgrade (VU4): a range of another version fails the whole store. That was worse than the bug, and is undone. A future change of
+the version must first make `StoreUpdater` skip such ranges.

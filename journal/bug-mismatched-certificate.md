@@ -11,3 +11,6 @@ A handshake with itself would be shorter, but it also checks the dates, so a wro
 **Tests.** `NodeCredentialsTest`, `OperatorCommandsTest.refusesToReloadACertificateWithAnotherKey`.
 
 **Cost.** One signature per load.
+
+**Regression (VA6).** The new key reader refused a file with DH parameters before the key, which an independent tester found. It now starts at the key
+(`NodeCredentialsTest.skipsOtherObjectsInAKeyFile`).

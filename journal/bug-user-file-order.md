@@ -79,3 +79,7 @@ which must not empty the mailbox. The two version graphs are the same, and only 
 - If a late node records an old removal, the password then changes, and that node skips to the new file, the user gets an empty
   mailbox. `directory attach` returns the mail.
 - If the new hash is recorded before the removal, that is within the 30 s wait, it still counts as a password change, as in KB5.
+
+**Regression in a rolling upgrade (VU5).** An independent tester had an upgraded node record a removal late, after nodes of the previous release had
+recorded it and added the next user. Their accounts have no start epoch, so the removal ended the successor's. It is now ignored if it names the
+hash of the removed account before such a successor (`RegistryUpgradeTest.upgradedNodeRepeatsNoRemovalThatAnEarlierReleaseHasRecorded`).

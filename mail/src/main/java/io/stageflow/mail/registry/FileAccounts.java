@@ -160,6 +160,9 @@ public record FileAccounts(AccountRegistry registry) {
      * A removal also applies if it is unordered with the start of the account: otherwise the next user got the mail.
      */
     private void removeUser(AddressAccounts accounts, User user, VersionPosition position) {
+        if (isRemovedByEarlierRelease(accounts, user)) {
+            return;
+        }
         admitUser(accounts, user, null);
         long startEpoch = accounts.getLastAccount().getStartEpoch();
         if (!accounts.isRemoved()
@@ -167,6 +170,17 @@ public record FileAccounts(AccountRegistry registry) {
                 && (position.includesChange(startEpoch) || accounts.isCurrentUser(user))) {
             accounts.endAccount(user.computeCredential(), position.getEpoch());
         }
+    }
+
+    /** The accounts of an earlier release have no start epoch, so only the hash shows that one is a successor. */
+    private static boolean isRemovedByEarlierRelease(AddressAccounts accounts, User user) {
+        List<Assignment> history = accounts.history();
+        return history.size() > 1
+                && !accounts.isRemoved()
+                && history.getLast().getStartEpoch() == 0
+                && !user.hasCredentialOf(history.getLast())
+                && history.get(history.size() - 2).getRemovalEpoch() != 0
+                && user.hasCredentialOf(history.get(history.size() - 2));
     }
 
     /**

@@ -18,8 +18,11 @@ import org.apache.lucene.util.BytesRef;
 
 /** The fields and terms of the index. A term has 1 to {@link #MAX_TERM_BYTES} bytes, none of which is 0. */
 final class IndexSchema {
-    /** Increase it with any change to text extraction, tokenization or a format of this package. */
-    static final int ANALYZER_VERSION = 8;
+    /**
+     * Increase it with a change to text extraction, tokenization or a format of this package that justifies a rebuild.
+     * Nodes with different values cannot share index work.
+     */
+    static final int ANALYZER_VERSION = 7;
     /** Longer words are truncated in the index, and a search for one verifies its candidates. */
     static final int MAX_TERM_BYTES = 32;
 

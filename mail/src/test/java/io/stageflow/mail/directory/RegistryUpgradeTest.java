@@ -3,8 +3,12 @@ package io.stageflow.mail.directory;
 import static io.stageflow.mail.directory.TestNode.formatUser;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import io.stageflow.mail.proto.AddressHistory;
+import io.stageflow.mail.proto.Assignment;
 import io.stageflow.mail.proto.RegisterImage;
 import io.stageflow.mail.proto.RegisterUpdate;
+import io.stageflow.mail.proto.RegistryRoot;
 import io.stageflow.mail.registry.AccountRegistry;
 import io.stageflow.mail.registry.RegistryTransfer;
 import java.io.IOException;
@@ -17,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.TreeMap;
+import org.apache.commons.codec.digest.DigestUtils;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -78,6 +83,51 @@ class RegistryUpgradeTest {
             }
         }
         checkAssignments(List.of(node));
+    }
+
+    @Test
+    void upgradedNodeRepeatsNoRemovalThatAnEarlierReleaseHasRecorded() throws IOException {
+        String address = readProperties(MAILBOX_PREFIX).keySet().iterator().next();
+        String formerLine = formatUser(address, "former");
+        String nextLine = formatUser(address, "next");
+        TestNode node = new TestNode(cluster, testDirectory, formerLine);
+        RegistryRoot root = RegistryRoot.parseFrom(readRegister(""));
+        long removalEpoch = root.getEpoch() + 1;
+        writeRegister("", root.toBuilder().setEpoch(removalEpoch).build().toByteString());
+        writeRegister(
+                address,
+                AddressHistory.newBuilder()
+                        .addAssignments(createAssignment(address, formerLine).setRemovalEpoch(removalEpoch))
+                        .addAssignments(createAssignment(address + "~next", nextLine))
+                        .build()
+                        .toByteString());
+
+        node.loadFile();
+        node.loadFile(nextLine);
+
+        assertThat(node.logIn(address, "next")).isEqualTo(address + "~next");
+    }
+
+    /** An update returns the register's value, and this one changes none. */
+    private byte[] readRegister(String name) {
+        return cluster.executeCommand(
+                        "Registry:" + name, RegisterUpdate.getDefaultInstance().toByteArray())
+                .join();
+    }
+
+    private void writeRegister(String name, ByteString value) {
+        RegisterUpdate update = RegisterUpdate.newBuilder()
+                .setExpectedValue(ByteString.copyFrom(readRegister(name)))
+                .setNewValue(value)
+                .build();
+        cluster.executeCommand("Registry:" + name, update.toByteArray()).join();
+    }
+
+    private static Assignment.Builder createAssignment(String mailbox, String line) {
+        return Assignment.newBuilder()
+                .setMailbox(mailbox)
+                .setCredential(
+                        ByteString.copyFrom(DigestUtils.sha256(line.strip().split(" ", -1)[2])));
     }
 
     /** Checks the mailboxes before and after a password change of every user, and those of the next users. */

@@ -7,6 +7,7 @@ import io.stageflow.core.metrics.Metrics;
 import io.stageflow.server.config.PrivateFiles;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.StringReader;
 import java.io.StringWriter;
 import java.math.BigInteger;
 import java.nio.file.Files;
@@ -27,6 +28,8 @@ import java.time.Instant;
 import java.util.Date;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
@@ -129,12 +132,13 @@ public final class Certificates {
     }
 
     static PrivateKey readKey(Path file) throws IOException {
-        try (PEMParser parser = new PEMParser(Files.newBufferedReader(file, ISO_8859_1))) {
-            for (Object object = parser.readObject(); object != null; object = parser.readObject()) {
-                if ((object instanceof PEMKeyPair pair ? pair.getPrivateKeyInfo() : object)
-                        instanceof PrivateKeyInfo key) {
-                    return new JcaPEMKeyConverter().getPrivateKey(key);
-                }
+        // PEMParser fails at an object of an unknown type, such as DH parameters.
+        String text = Files.readString(file, ISO_8859_1);
+        Matcher start = Pattern.compile("-----BEGIN [A-Z ]*PRIVATE KEY").matcher(text);
+        try (PEMParser parser = new PEMParser(new StringReader(start.find() ? text.substring(start.start()) : ""))) {
+            Object object = parser.readObject();
+            if ((object instanceof PEMKeyPair pair ? pair.getPrivateKeyInfo() : object) instanceof PrivateKeyInfo key) {
+                return new JcaPEMKeyConverter().getPrivateKey(key);
             }
             throw new IOException(file + " does not hold an unencrypted private key");
         }

@@ -26,6 +26,16 @@ class NodeCredentialsTest {
     }
 
     @Test
+    void skipsOtherObjectsInAKeyFile() throws IOException {
+        Path key = NodeCredentials.issueCredentials(directory, "host").resolve("node.key");
+        Files.writeString(
+                key,
+                "-----BEGIN DH PARAMETERS-----\nMAYCARcCAQI=\n-----END DH PARAMETERS-----\n" + Files.readString(key));
+
+        assertThat(new NodeCredentials(key.getParent()).getChain()).hasSize(1);
+    }
+
+    @Test
     void acceptsEitherAuthorityDuringARotation() throws IOException {
         Path credentials = NodeCredentials.issueCredentials(directory.resolve("a"), "host");
         Path other = NodeCredentials.issueCredentials(directory.resolve("b"), "host");
