@@ -161,7 +161,8 @@ final class NodeCommand implements Callable<Integer> {
             throws IOException, InterruptedException {
         Instant start = Instant.now();
         while (true) {
-            String[] reasons = admin.sendRequest("GET", "/nodes/check-stop", Map.of("id", nodeId, "keep_disk", keepsDisk), String[].class);
+            String[] reasons = admin.sendRequest(
+                    "GET", "/nodes/check-stop", Map.of("id", nodeId, "keep_disk", keepsDisk), String[].class);
             if (reasons.length == 0
                     || !Stream.of(reasons).allMatch(reason -> reason.endsWith(StopCheck.VERIFYING_DESCRIPTION))) {
                 return reasons;
