@@ -11,6 +11,7 @@ import io.stageflow.cluster.execution.proto.ExecutionHeartbeat;
 import io.stageflow.cluster.graph.proto.RoutedItems;
 import io.stageflow.cluster.io.AttemptJournal;
 import io.stageflow.cluster.io.NodeEnvironment;
+import io.stageflow.cluster.log.MessageId;
 import io.stageflow.cluster.log.MessageLog;
 import io.stageflow.cluster.log.RecordContent;
 import io.stageflow.cluster.log.StreamRecovery;
@@ -18,6 +19,7 @@ import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.partition.KeyedStateMachine;
 import io.stageflow.cluster.queue.ExecutionContext;
 import io.stageflow.cluster.queue.OutputRouter;
+import io.stageflow.cluster.queue.StageRequirements;
 import io.stageflow.cluster.queue.StatelessPipeline;
 import io.stageflow.cluster.raft.RaftGroups;
 import io.stageflow.cluster.rpc.Rpc;
@@ -57,9 +59,11 @@ public final class GraphExecutor {
         this.forwarder = forwarder;
         StatelessPipeline pipeline = new StatelessPipeline(environment, rpc, membership, log, graph);
         DeliveryRouter router = new DeliveryRouter(environment, membership, forwarder);
-        OutputRouter outputs = new OutputRouter(environment.getEventLoop(), graph, pipeline, log, attempts);
+        StageRequirements requirements = new StageRequirements(rpc, membership, graph);
+        OutputRouter outputs =
+                new OutputRouter(environment.getEventLoop(), graph, pipeline, log, attempts, requirements);
         context = new ExecutionContext(environment, log, pipeline, outputs, router);
-        source = new DurableSource(context, graph, new OutcomeReader(environment, membership, groups));
+        source = new DurableSource(context, graph, requirements, new OutcomeReader(environment, membership, groups));
         membership.getPeerHealth().setOverloadSignal(source::isOverloaded);
         outboxSender = new OutboxSender(environment, groups, forwarder, outputs, graph);
         stateMachine.setOutboxListener(outboxSender::onItemAdded);
@@ -97,8 +101,8 @@ public final class GraphExecutor {
     }
 
     /** Runs a record of the message log through the stateless stages, and returns the inputs of the keyed stages. */
-    public CompletableFuture<RoutedItems> processStoredRecord(RecordContent content) {
-        return context.outputs().routeStoredRecord(content, false, () -> false);
+    public CompletableFuture<RoutedItems> processStoredRecord(MessageId messageId, RecordContent content) {
+        return context.outputs().routeStoredRecord(messageId, content, false, () -> false);
     }
 
     public Stream<UndeliveredRequest> streamUndeliveredRequests() {

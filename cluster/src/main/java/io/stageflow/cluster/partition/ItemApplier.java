@@ -20,6 +20,7 @@ import io.stageflow.cluster.keyed.proto.KeyedQuery;
 import io.stageflow.cluster.keyed.proto.StageVersion;
 import io.stageflow.cluster.keyed.proto.StreamKey;
 import io.stageflow.cluster.log.BodyShares;
+import io.stageflow.cluster.membership.FormatVersions;
 import io.stageflow.core.graph.Graph;
 import io.stageflow.core.graph.KeyValueReader;
 import io.stageflow.core.graph.KeyedView;
@@ -63,13 +64,15 @@ final class ItemApplier {
     }
 
     /**
-     * Whether the stages of {@code batch} are in effect, and the queues that it adds to have room. Those queues follow
-     * the batch's own in the graph, so rejections cannot form a cycle. No queue drains during a replay.
+     * Whether the stages that {@code batch} can reach are in effect, and the queues that it adds to have room. Those
+     * queues follow the batch's own in the graph, so rejections cannot form a cycle. No queue drains during a replay.
      */
     static boolean canApply(StageTransaction transaction, DeliveryBatch batch) {
         Set<String> stageNames = new HashSet<>();
+        Set<String> laterStageNames = new HashSet<>();
         Set<ItemPosition> queues = new HashSet<>();
         BiConsumer<List<String>, RoutedItems> collector = (keys, routed) -> {
+            laterStageNames.addAll(routed.getLaterStageNamesList());
             for (GraphItem item : routed.getItemsList()) {
                 if (item.getPosition().getKind() == ItemKind.KEYED_INPUT) {
                     for (String key : keys) {
@@ -90,6 +93,8 @@ final class ItemApplier {
                 .forEach(record -> collector.accept(List.of(record.getKey()), record.getItems()));
         stageNames.forEach(stageName -> queues.add(createOutputPosition(stageName)));
         return stageNames.stream().allMatch(transaction::hasStage)
+                && (transaction.formatVersion < FormatVersions.FORMAT_2
+                        || laterStageNames.stream().allMatch(transaction::hasStage))
                 && (batch.getReplayId() != 0
                         || queues.stream().noneMatch(queue -> OutboxTable.isFull(transaction.partition, queue)));
     }

@@ -16,6 +16,7 @@ import io.stageflow.cluster.keyed.proto.PartitionOperation;
 import io.stageflow.cluster.keyed.proto.ReplayEnd;
 import io.stageflow.cluster.keyed.proto.StreamDeliveries;
 import io.stageflow.cluster.keyed.proto.StreamKey;
+import io.stageflow.cluster.log.MessageId;
 import io.stageflow.cluster.log.RecordContent;
 import io.stageflow.cluster.log.repair.LogInventory;
 import io.stageflow.cluster.log.repair.StoredRecord;
@@ -38,7 +39,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -68,7 +69,7 @@ public final class PartitionReplay {
     private final Membership membership;
     private final RaftGroups groups;
     private final LogInventory inventory;
-    private final Function<RecordContent, CompletableFuture<RoutedItems>> itemFactory;
+    private final BiFunction<MessageId, RecordContent, CompletableFuture<RoutedItems>> itemFactory;
     private final Set<Integer> busyPartitionIds = new HashSet<>();
     private final Map<Integer, Replay> replays = new HashMap<>();
     private String lastFailure = "";
@@ -80,7 +81,7 @@ public final class PartitionReplay {
             Membership membership,
             RaftGroups groups,
             LogInventory inventory,
-            Function<RecordContent, CompletableFuture<RoutedItems>> itemFactory) {
+            BiFunction<MessageId, RecordContent, CompletableFuture<RoutedItems>> itemFactory) {
         this.environment = environment;
         this.membership = membership;
         this.groups = groups;
@@ -278,7 +279,9 @@ public final class PartitionReplay {
                     .thenCompose(recovered -> recovered.isEmpty()
                             ? CompletableFuture.completedFuture(Optional.empty())
                             : itemFactory
-                                    .apply(recovered.get().content())
+                                    .apply(
+                                            record.getMessageId(),
+                                            recovered.get().content())
                                     .thenApply(item -> Optional.of(DeliveryRecord.newBuilder()
                                             .setSequence(record.getMessageId().sequence())
                                             .addAllKeys(

@@ -24,6 +24,7 @@ import io.stageflow.core.stage.GraphTraversal;
 import io.stageflow.core.stage.GraphTraversal.StageCaller;
 import java.io.IOException;
 import java.util.List;
+import java.util.NoSuchElementException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -48,14 +49,21 @@ public final class OutputRouter implements OutboxSender.ItemRouter {
     private final StatelessPipeline pipeline;
     private final MessageLog log;
     private final AttemptJournal attempts;
+    private final StageRequirements requirements;
 
     public OutputRouter(
-            EventLoop eventLoop, Graph<?> graph, StatelessPipeline pipeline, MessageLog log, AttemptJournal attempts) {
+            EventLoop eventLoop,
+            Graph<?> graph,
+            StatelessPipeline pipeline,
+            MessageLog log,
+            AttemptJournal attempts,
+            StageRequirements requirements) {
         this.eventLoop = eventLoop;
         this.graph = graph;
         this.pipeline = pipeline;
         this.log = log;
         this.attempts = attempts;
+        this.requirements = requirements;
     }
 
     /** Never fails. Stops retrying stages once a takeover has finished {@code messageId}. */
@@ -70,17 +78,28 @@ public final class OutputRouter implements OutboxSender.ItemRouter {
                 .thenApply(items -> addTracking(items, stored));
     }
 
-    /** Routes a record that was read from the log. Stops retrying stages once {@code isFinished}. */
+    /**
+     * Routes a record that was read from the log. Stops retrying stages once {@code isFinished}. Fails while the record
+     * needs a newer graph than this node's.
+     */
     public CompletableFuture<RoutedItems> routeStoredRecord(
-            RecordContent content, boolean usesFallback, BooleanSupplier isFinished) {
+            MessageId messageId, RecordContent content, boolean usesFallback, BooleanSupplier isFinished) {
         StoredRequest stored = Codec.decodeTrusted(StoredRequest::parseFrom, content.input());
-        return routeEncodedOutput(
-                        findSourceName(stored),
-                        stored.getInput(),
-                        content,
-                        usesFallback,
-                        isFinished,
-                        UnaryOperator.identity())
+        String sourceName = findSourceName(stored);
+        return requirements
+                .listRemovedVertices(messageId.streamId().nodeId(), stored)
+                .thenCompose(removedNames -> removedNames.isEmpty()
+                        ? routeEncodedOutput(
+                                sourceName,
+                                stored.getInput(),
+                                content,
+                                usesFallback,
+                                isFinished,
+                                UnaryOperator.identity())
+                        : CompletableFuture.completedFuture(createFailedItem(
+                                sourceName,
+                                stored.getInput(),
+                                new NoSuchElementException("the graph lacks vertices=" + removedNames))))
                 .thenApply(items -> addTracking(items, stored));
     }
 
@@ -90,8 +109,8 @@ public final class OutputRouter implements OutboxSender.ItemRouter {
         ItemPosition position = items.getFirst().getItem().getPosition();
         if (position.getKind() != ItemKind.VERTEX_OUTPUT) {
             return CompletableFuture.completedFuture(items.stream()
-                    .map(pending ->
-                            RoutedItems.newBuilder().addItems(pending.getItem()).build())
+                    .map(pending -> requirements.addLaterStages(
+                            RoutedItems.newBuilder().addItems(pending.getItem()).build()))
                     .toList());
         }
         long endSequence = attempts.selectEndSequence(channelName, startSequence, startSequence + items.size());
@@ -173,7 +192,7 @@ public final class OutputRouter implements OutboxSender.ItemRouter {
                     if (items.getSerializedSize() > Graph.MAX_ITEM_SIZE_BYTES + MAX_ROUTING_BYTES) {
                         throw new IllegalArgumentException("the items have sizeBytes=" + items.getSerializedSize());
                     }
-                    return items;
+                    return requirements.addLaterStages(items);
                 })
                 .exceptionally(failure -> createFailedItem(vertexName, encodedOutput, failure));
     }
@@ -195,7 +214,7 @@ public final class OutputRouter implements OutboxSender.ItemRouter {
                 : items;
     }
 
-    private static RoutedItems createFailedItem(String vertexName, ByteString encodedOutput, Throwable failure) {
+    private RoutedItems createFailedItem(String vertexName, ByteString encodedOutput, Throwable failure) {
         Throwable cause = Futures.unwrapFailure(failure);
         // The exception's message may quote the item, which must stay out of logs.
         LOGGER.warn(
@@ -203,13 +222,13 @@ public final class OutputRouter implements OutboxSender.ItemRouter {
                 vertexName,
                 cause.getClass().getName(),
                 Stream.of(cause.getStackTrace()).limit(LOGGED_FRAME_COUNT).toList());
-        return RoutedItems.newBuilder()
+        return requirements.addLaterStages(RoutedItems.newBuilder()
                 .addItems(GraphItem.newBuilder()
                         .setPosition(ItemPosition.newBuilder()
                                 .setKind(ItemKind.VERTEX_OUTPUT)
                                 .setVertexName(vertexName))
                         .setValue(encodedOutput)
                         .setExceptionClass(cause.getClass().getName()))
-                .build();
+                .build());
     }
 }

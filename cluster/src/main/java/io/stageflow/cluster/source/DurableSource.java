@@ -11,6 +11,7 @@ import io.stageflow.cluster.io.MemoryShare;
 import io.stageflow.cluster.io.NodeEnvironment;
 import io.stageflow.cluster.queue.ExecutionContext;
 import io.stageflow.cluster.queue.GraphRequest;
+import io.stageflow.cluster.queue.StageRequirements;
 import io.stageflow.control.ControlSettings;
 import io.stageflow.core.graph.Admission;
 import io.stageflow.core.graph.Graph;
@@ -49,6 +50,7 @@ public final class DurableSource {
     private final LatencyHistogram queueDelay;
     private final BodyBuffers buffers;
     private final RequestWriter writer;
+    private final StageRequirements requirements;
     private final OutcomeReader outcomes;
     private final Map<String, LongAdder> commitCountsBySource = new HashMap<>();
     private final boolean isAdmissionControlEnabled;
@@ -56,7 +58,9 @@ public final class DurableSource {
     private final Map<OverloadReason, LongAdder> refusalCounts = new EnumMap<>(OverloadReason.class);
     private volatile @Nullable OverloadReason closedReason = OverloadReason.NOT_READY;
 
-    public DurableSource(ExecutionContext context, Graph<?> graph, OutcomeReader outcomes) {
+    public DurableSource(
+            ExecutionContext context, Graph<?> graph, StageRequirements requirements, OutcomeReader outcomes) {
+        this.requirements = requirements;
         this.outcomes = outcomes;
         this.context = context;
         NodeEnvironment environment = context.environment();
@@ -281,6 +285,7 @@ public final class DurableSource {
             GraphRequest request = new GraphRequest(
                     input,
                     stored.setSourceName(vertex.name())
+                            .addAllKeyedStageNames(requirements.listRequiredStages(vertex.name()))
                             .setInput(UnsafeByteOperations.unsafeWrap(encodedInput))
                             .build());
             CompletableFuture<String> acknowledgment = new CompletableFuture<>();

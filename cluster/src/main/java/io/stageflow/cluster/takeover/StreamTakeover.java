@@ -115,7 +115,10 @@ final class StreamTakeover {
             keys = content.keys();
             return context.outputs()
                     .routeStoredRecord(
-                            content, usesFallback, () -> context.log().isFinished(messageId))
+                            messageId,
+                            content,
+                            usesFallback,
+                            () -> context.log().isFinished(messageId))
                     .thenAccept(items -> resequencer.releaseRequest(
                             this,
                             context.router().createRoute(messageId, content.keys()),

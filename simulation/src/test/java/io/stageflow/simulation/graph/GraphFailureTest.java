@@ -44,7 +44,6 @@ class GraphFailureTest {
     private static final String KEY = "a";
 
     @Test
-    @ExpectedFailure(issue = "TG1", message = "items of the added stage")
     void holdsItemsForANewStageDuringASlowRollingRestart() {
         AtomicBoolean hasNewCode = new AtomicBoolean();
         var cluster = startCluster((_, flow) -> {
