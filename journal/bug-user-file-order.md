@@ -84,9 +84,4 @@ which must not empty the mailbox. The two version graphs are the same, and only 
 recorded it and added the next user. Their accounts have no start epoch, so the removal ended the successor's. It is now ignored if it names the
 hash of the removed account before such a successor (`RegistryUpgradeTest.upgradedNodeRepeatsNoRemovalThatAnEarlierReleaseHasRecorded`).
 
-## Open: frequent edits stall a node (VA5)
-
-Found by an independent tester, accounts. With an edit every one to two seconds, nodes load different subsets of the versions. A node
-waits 30 s for each version that no other node has loaded, one after the other, and loads no file while eight are unrecorded. Removed
-users and old passwords then stay valid on it. `UserFileBacklogTest` shows it as an expected failure. No fix was attempted. Concurrent waits
-would shorten the stall but not remove it.
+Frequent edits [stalled a node](bug-frequent-user-file-edits.md), which was a further regression.

@@ -5,9 +5,9 @@ import io.stageflow.mail.proto.DirectoryEntry;
 import io.stageflow.mail.registry.AccountRegistry;
 import io.stageflow.mail.registry.FileAccounts;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -57,8 +57,10 @@ public final class FileUserStore implements UserStore {
     private volatile boolean isRecordingFailing;
 
     private long nextVersionNumber;
-    private long observedFingerprint;
-    private long unchangedCheckCount = 1;
+    /** The file of the last check. It is open until it has been loaded. */
+    private volatile OpenUserFile observedFile;
+
+    private long unchangedCheckCount;
 
     /** Throws {@link IllegalArgumentException}, naming the line, if {@code userFile} is invalid. */
     public FileUserStore(Path userFile, Path indexFile, LocalDomains domains) throws IOException {
@@ -70,11 +72,15 @@ public final class FileUserStore implements UserStore {
         this.userFile = userFile;
         this.indexFile = indexFile;
         this.domains = domains;
-        this.observedFingerprint = computeFingerprint(userFile, domains);
         UserFileVersion stored = openStoredVersions();
-        this.version = stored != null && stored.index.hasEpoch() && stored.index.getFingerprint() == observedFingerprint
-                ? stored
-                : addVersion(UserIndex.buildIndex(userFile, getTemporaryFile(), domains, observedFingerprint), stored);
+        try (OpenUserFile file = OpenUserFile.openFile(userFile)) {
+            this.observedFile = file;
+            this.version = stored != null
+                            && stored.index.hasEpoch()
+                            && stored.index.getFingerprint() == file.computeFingerprint(domains)
+                    ? stored
+                    : addVersion(UserIndex.buildIndex(file, getTemporaryFile(), domains), stored);
+        }
     }
 
     @Override
@@ -129,6 +135,9 @@ public final class FileUserStore implements UserStore {
         try {
             reloader.awaitTermination(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
             recorder.awaitTermination(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+            observedFile.close();
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
         }
@@ -142,17 +151,30 @@ public final class FileUserStore implements UserStore {
         return version.countUnrecordedVersions() < MAX_UNRECORDED_VERSION_COUNT;
     }
 
-    /** Reloads at the second check that sees the same new version, so that a file being written is not loaded. */
+    /**
+     * Loads a new file at the next check, if it is unchanged or has been replaced by then, so that a file being written
+     * is not loaded.
+     */
     synchronized void checkForChange() {
         if (reloader.isShutdown() || !canLoadVersion()) {
             return;
         }
         try {
-            long fingerprint = computeFingerprint(userFile, domains);
-            unchangedCheckCount = fingerprint == observedFingerprint ? unchangedCheckCount + 1 : 0;
-            observedFingerprint = fingerprint;
-            if (unchangedCheckCount == 1 || (isStale && unchangedCheckCount % CHECKS_PER_RETRY == 1)) {
-                reloadIndex(fingerprint);
+            if (!observedFile.isCurrent()) {
+                try (OpenUserFile previousFile = observedFile) {
+                    boolean isPending = previousFile.channel().isOpen();
+                    observedFile = OpenUserFile.openFile(userFile);
+                    unchangedCheckCount = 0;
+                    if (isPending && previousFile.isReplaced()) {
+                        reloadIndex(previousFile);
+                    }
+                }
+            } else if (observedFile.channel().isOpen()) {
+                try (OpenUserFile file = observedFile) {
+                    reloadIndex(file);
+                }
+            } else if (isStale && ++unchangedCheckCount % CHECKS_PER_RETRY == 0) {
+                observedFile = OpenUserFile.openFile(userFile);
             }
         } catch (IOException | RuntimeException failure) {
             if (!isStale || failure instanceof IllegalArgumentException) {
@@ -162,9 +184,9 @@ public final class FileUserStore implements UserStore {
         }
     }
 
-    private void reloadIndex(long fingerprint) throws IOException {
-        UserIndex newIndex = UserIndex.buildIndex(userFile, getTemporaryFile(), domains, fingerprint);
-        if (computeFingerprint(userFile, domains) != fingerprint) {
+    private void reloadIndex(OpenUserFile file) throws IOException {
+        UserIndex newIndex = UserIndex.buildIndex(file, getTemporaryFile(), domains);
+        if (!file.isCurrent() && !file.isReplaced()) {
             newIndex.close();
             return;
         }
@@ -246,17 +268,6 @@ public final class FileUserStore implements UserStore {
         return Objects.requireNonNull(accounts, "the store is not started");
     }
 
-    private static long computeFingerprint(Path userFile, LocalDomains domains) throws IOException {
-        BasicFileAttributes attributes = Files.readAttributes(userFile, BasicFileAttributes.class);
-        return MurmurHash2.hash64("%s %s %d %s %s"
-                .formatted(
-                        attributes.fileKey(),
-                        attributes.lastModifiedTime(),
-                        attributes.size(),
-                        domains.getSortedNames(),
-                        domains.getPostmasterAddress()));
-    }
-
     private final class FileUser implements User {
         private final UserFileVersion source;
         private final DirectoryEntry entry;
@@ -288,14 +299,20 @@ public final class FileUserStore implements UserStore {
 
         @Override
         public @Nullable String findCachedMailbox() {
-            return !source.hasUnrecordedChange(entry) && getAccounts().hasDefaultMailbox(entry.getAddress())
+            return !source.hasUnrecordedChange(entry)
+                            && !source.mayBeRenamed(entry)
+                            && getAccounts().hasDefaultMailbox(entry.getAddress())
                     ? entry.getAddress()
                     : null;
         }
 
         @Override
         public String resolveMailbox() {
-            return getAccounts().resolveMailbox(source.awaitRecording(entry));
+            FileAccounts.User user = source.awaitRecording(entry);
+            if (source.mayBeRenamed(entry)) {
+                getAccounts().requireKnownAccount(user);
+            }
+            return getAccounts().resolveMailbox(user);
         }
 
         @Override

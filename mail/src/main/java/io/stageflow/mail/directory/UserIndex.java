@@ -101,8 +101,7 @@ final class UserIndex implements AutoCloseable {
 
     /** Compiles {@code userFile} into {@code temporaryFile}, which {@link #commitIndex} renames. */
     @SuppressWarnings("MustBeClosedChecker") // The index owns the arena.
-    static UserIndex buildIndex(Path userFile, Path temporaryFile, LocalDomains domains, long fingerprint)
-            throws IOException {
+    static UserIndex buildIndex(OpenUserFile userFile, Path temporaryFile, LocalDomains domains) throws IOException {
         Files.deleteIfExists(temporaryFile);
         Arena arena = Arena.ofShared();
         boolean isBuilt = false;
@@ -117,7 +116,7 @@ final class UserIndex implements AutoCloseable {
             file.asSlice(0, HEADER_SIZE_BYTES)
                     .asByteBuffer()
                     .putLong(MAGIC)
-                    .putLong(fingerprint)
+                    .putLong(userFile.computeFingerprint(domains))
                     .putLong(tableOffset)
                     .putLong(entryCount);
             UserIndex index = new UserIndex(arena, file);
@@ -131,7 +130,7 @@ final class UserIndex implements AutoCloseable {
             isBuilt = true;
             return index;
         } catch (IllegalArgumentException failure) {
-            throw new IllegalArgumentException(userFile + ": " + failure.getMessage(), failure);
+            throw new IllegalArgumentException(userFile.path() + ": " + failure.getMessage(), failure);
         } finally {
             if (!isBuilt) {
                 arena.close();
@@ -184,8 +183,12 @@ final class UserIndex implements AutoCloseable {
         return !hasEpoch() || file.get(LONG, PREDATES_REGISTRY_OFFSET) != 0;
     }
 
+    Stream<DirectoryEntry> streamEntries() {
+        return streamRecordOffsets().mapToObj(this::readEntry);
+    }
+
     Stream<DirectoryEntry> streamUsers() {
-        return streamRecordOffsets().mapToObj(this::readEntry).filter(entry -> entry.getTargetsCount() == 0);
+        return streamEntries().filter(entry -> entry.getTargetsCount() == 0);
     }
 
     @Nullable
@@ -237,12 +240,13 @@ final class UserIndex implements AutoCloseable {
         return tableOffset + Long.BYTES * (entryCount * 3 / 2 + 1);
     }
 
-    private static long writeRecords(Path userFile, LocalDomains domains, FileChannel channel) throws IOException {
+    private static long writeRecords(OpenUserFile userFile, LocalDomains domains, FileChannel channel)
+            throws IOException {
         DataOutputStream output =
                 new DataOutputStream(new BufferedOutputStream(Channels.newOutputStream(channel), 1 << 16));
-        LineNumberReader reader = new LineNumberReader(Files.newBufferedReader(userFile));
+        LineNumberReader reader = new LineNumberReader(userFile.createReader());
         long entryCount = 0;
-        try (reader) {
+        try {
             for (String line = reader.readLine(); line != null; line = reader.readLine()) {
                 DirectoryEntry.Builder entry = UserFileParser.parseLine(line, domains);
                 if (entry != null) {
@@ -252,7 +256,7 @@ final class UserIndex implements AutoCloseable {
                     output.write(encoded);
                     if (++entryCount % ENTRIES_PER_PROGRESS_LINE == 0) {
                         LoggerFactory.getLogger(UserIndex.class)
-                                .info("Indexing userFile={}: entryCount={}", userFile, entryCount);
+                                .info("Indexing userFile={}: entryCount={}", userFile.path(), entryCount);
                     }
                 }
             }

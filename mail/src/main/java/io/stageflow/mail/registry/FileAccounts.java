@@ -33,8 +33,13 @@ public record FileAccounts(AccountRegistry registry) {
         }
     }
 
-    /** A user that the previous version lacks. {@code formerUser} is its line in that version if it was renamed. */
-    public record Addition(User user, @Nullable User formerUser) {}
+    /**
+     * A user that the previous version lacks.
+     *
+     * @param formerUser its line at another address, if it had one
+     * @param isRespelled whether {@code formerUser} is the previous version's line with another form of the domain
+     */
+    public record Addition(User user, @Nullable User formerUser, boolean isRespelled) {}
 
     /** The lines of an address whose password hash differs from that in the previous version. */
     public record HashChange(User user, User previousUser) {}
@@ -61,6 +66,30 @@ public record FileAccounts(AccountRegistry registry) {
                         || !(account.getIsSuperseded() || user.passwordHash().isEmpty()))
                 .orElseThrow(() -> new UnknownAccountException(user.address()))
                 .getMailbox();
+    }
+
+    /**
+     * Throws {@link UnknownAccountException} if no node has compared the version of {@code user} with another one, and
+     * its address has neither a history nor mail.
+     */
+    public void requireKnownAccount(User user) {
+        if (readAccounts(user.address()).history().isEmpty()
+                && registry.countMessages(user.address()) == 0
+                && findLatestUser(user).position().hasUnknownDifferences()) {
+            throw new UnknownAccountException(user.address());
+        }
+    }
+
+    /** Whether a removed account had the address and the last hash of {@code user}. */
+    public boolean hasRemovedAccount(User user) {
+        return findRemovedAccount(user).isPresent();
+    }
+
+    /** Like {@link #hasRemovedAccount}, unless that account has continued. */
+    public boolean isRestorable(User user) {
+        return findRemovedAccount(user)
+                .filter(account -> !account.getIsSuperseded())
+                .isPresent();
     }
 
     /** Also decides that {@code user} has the address now, unless its version is known to be outdated. */
@@ -123,11 +152,23 @@ public record FileAccounts(AccountRegistry registry) {
     private void recordAddition(Addition addition, boolean predatesRegistry) {
         User user = addition.user();
         User formerUser = addition.formerUser();
-        Optional<String> renamedMailbox = Optional.ofNullable(formerUser)
-                .flatMap(former -> readAccounts(former.address()).findAccount(former))
-                .map(Assignment::getMailbox);
+        Optional<Assignment> identifiedAccount = Optional.ofNullable(formerUser)
+                .flatMap(former -> readAccounts(former.address())
+                        .findAccount(former)
+                        .filter(account -> !account.getMailbox().equals(createDeferralKey(former))));
+        if (formerUser != null && identifiedAccount.isEmpty()) {
+            deferAddition(user, readAccounts(formerUser.address()).getLastChangeEpoch());
+        }
+        Optional<Assignment> formerAccount = identifiedAccount
+                // After a removal that this node has missed, another hash is another user's.
+                .filter(account -> !addition.isRespelled()
+                || account.getRemovalEpoch() == user.position().getEpoch()
+                || (user.hasCredentialOf(account) && !account.getIsSuperseded()));
+        Optional<String> renamedMailbox = formerAccount.map(Assignment::getMailbox);
         AddressAccounts newAccounts = updateAccounts(user.address(), accounts -> {
-            if (!user.position().includesChange(accounts.getLastChangeEpoch())) {
+            boolean isDeferredRename = renamedMailbox.isPresent()
+                    && accounts.getLastAccount().getMailbox().equals(createDeferralKey(user));
+            if (!isDeferredRename && !user.position().includesChange(accounts.getLastChangeEpoch())) {
                 return;
             }
             if (renamedMailbox.isPresent() && (accounts.history().isEmpty() || accounts.isRemoved())) {
@@ -144,8 +185,9 @@ public record FileAccounts(AccountRegistry registry) {
             updateAccounts(
                     formerUser.address(),
                     accounts -> accounts.updateRemovedAccounts(
-                            account ->
-                                    account.getRemovalEpoch() == user.position().getEpoch(),
+                            account -> account.getRemovalEpoch()
+                                            == user.position().getEpoch()
+                                    || (!account.getIsSuperseded() && formerAccount.equals(Optional.of(account))),
                             account -> account.setIsSuperseded(true).setNewAddress(user.address())));
         }
         newAccounts
@@ -154,6 +196,31 @@ public record FileAccounts(AccountRegistry registry) {
                 .filter(mailbox -> !mailbox.equals(user.address()))
                 .ifPresent(mailbox -> LoggerFactory.getLogger(FileAccounts.class)
                         .info("The added user address={} has mailbox={}", user.address(), mailbox));
+    }
+
+    /**
+     * Leaves a rename to the nodes whose version includes {@code changeEpoch}, because this one cannot identify the
+     * account. Until one of them records it, an ended account makes lookups of the new address fail temporarily.
+     */
+    private void deferAddition(User user, long changeEpoch) {
+        updateAccounts(user.address(), accounts -> {
+            if (!user.position().includesChange(changeEpoch)
+                    && user.position().includesChange(accounts.getLastChangeEpoch())
+                    && (accounts.history().isEmpty()
+                            ? registry.countMessages(user.address()) == 0
+                            : accounts.isRemoved())) {
+                accounts.history()
+                        .add(Assignment.newBuilder()
+                                .setMailbox(createDeferralKey(user))
+                                .setRemovalEpoch(changeEpoch)
+                                .setIsSuperseded(true)
+                                .build());
+            }
+        });
+    }
+
+    private static String createDeferralKey(User user) {
+        return AccountRegistry.createMailboxKey(user.address(), "deferred");
     }
 
     /**
@@ -286,6 +353,13 @@ public record FileAccounts(AccountRegistry registry) {
     private static void supersedeAccounts(AddressAccounts accounts, User user) {
         accounts.updateRemovedAccounts(
                 user::hasCredentialOf, account -> account.clearCredential().setIsSuperseded(true));
+    }
+
+    private Optional<Assignment> findRemovedAccount(User user) {
+        return hasDefaultMailbox(user.address())
+                ? Optional.empty()
+                : readAccounts(user.address())
+                        .findLastAccount(account -> account.getRemovalEpoch() != 0 && user.hasCredentialOf(account));
     }
 
     private User findLatestUser(User user) {

@@ -74,6 +74,17 @@ public record FileVersions(AccountRegistry registry) {
                 .map(version -> new VersionPosition(graph, version, previous));
     }
 
+    public long readEpoch() {
+        return registry.readRoot().getEpoch();
+    }
+
+    /** Whether a recorded version with an epoch above {@code epoch} has one of the {@code digests}. */
+    public boolean hasRecordedAny(List<Long> digests, long epoch) {
+        return registry.readRoot().getFileVersionsList().stream()
+                .anyMatch(version ->
+                        version.getEpoch() > epoch && version.getIsRecorded() && digests.contains(version.getDigest()));
+    }
+
     /** Publishes that the differences from {@code previous} to {@code position} are recorded. */
     public void completeVersion(VersionPosition position, VersionPosition previous) {
         long epoch = position.getEpoch();
@@ -93,7 +104,7 @@ public record FileVersions(AccountRegistry registry) {
      * Reads the position of the newest recorded version that has the content of {@code position}. A node cannot notice
      * that it has missed an edit and its reversal.
      */
-    VersionPosition findLatestPosition(VersionPosition position) {
+    public VersionPosition findLatestPosition(VersionPosition position) {
         VersionGraph graph = createGraph(registry.readRoot());
         return graph.streamVersions(position.digest)
                 .filter(FileVersion::getIsRecorded)

@@ -34,6 +34,13 @@ public final class VersionPosition {
         return epoch;
     }
 
+    /** Whether the cluster has other versions, and no node has compared this one with any of them. */
+    public boolean hasUnknownDifferences() {
+        return graph.findVersion(epoch)
+                .filter(version -> version.getIsUnordered() && version.getParentEpochsCount() == 0)
+                .isPresent();
+    }
+
     /** Whether this version includes the changes of {@code changeEpoch}. */
     boolean includesChange(long changeEpoch) {
         return ancestors.contains(changeEpoch)

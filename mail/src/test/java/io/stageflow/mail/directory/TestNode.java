@@ -80,7 +80,7 @@ final class TestNode {
         store.synchronizeRegistry();
     }
 
-    private Path writeFile(String... lines) throws IOException {
+    Path writeFile(String... lines) throws IOException {
         Path newFile =
                 Files.writeString(nodeDirectory.resolve("new.txt"), "user ann@a.test *\n" + String.join("\n", lines));
         Files.setLastModifiedTime(newFile, FileTime.fromMillis(1000L * ++writeCount));

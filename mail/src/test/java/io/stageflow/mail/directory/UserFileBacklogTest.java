@@ -3,18 +3,24 @@ package io.stageflow.mail.directory;
 import static io.stageflow.mail.directory.TestNode.formatUser;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stageflow.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Frequent edits of the user file, of which two nodes load different subsets. */
 class UserFileBacklogTest {
     private static final String BOB = "bob@a.test";
     private static final int EDIT_COUNT = 20;
+    private static final int ACCOUNT_COUNT = 11;
 
     @TempDir
     Path testDirectory;
@@ -23,7 +29,6 @@ class UserFileBacklogTest {
     private final TestCluster cluster = new TestCluster();
 
     @Test
-    @ExpectedFailure(issue = "VA5", message = "validity of a replaced password after frequent edits")
     void revokesAPasswordAfterFrequentEdits() throws IOException {
         String bobLine = formatUser(BOB, "first");
         List<TestNode> nodes =
@@ -36,6 +41,121 @@ class UserFileBacklogTest {
             assertThat(node.store.findUsers(List.of(BOB)).getFirst().checkPassword("first"))
                     .as("validity of a replaced password after frequent edits")
                     .isFalse();
+        }
+    }
+
+    @Test
+    void recordsTheBacklogOnceAnotherNodeHasRecordedALaterVersion() throws IOException {
+        List<TestNode> nodes = loadDisjointVersions();
+        for (TestNode node : nodes) {
+            node.loadFile(formatUser(BOB, "first"));
+            assertThat(node.store.hasUnrecordedVersion()).isFalse();
+        }
+        for (TestNode node : nodes.reversed()) {
+            node.loadFile();
+            assertThat(node.store.hasUnrecordedVersion()).isFalse();
+        }
+    }
+
+    @Test
+    void recordsTheBacklogAfterOneTimeout() throws IOException {
+        TestNode node = loadDisjointVersions().getLast();
+        node.advanceClock(Duration.ofSeconds(29));
+        node.store.synchronizeRegistry();
+        assertThat(node.store.hasUnrecordedVersion()).isTrue();
+        node.advanceClock(Duration.ofSeconds(1));
+        node.store.synchronizeRegistry();
+        assertThat(node.store.hasUnrecordedVersion()).isFalse();
+    }
+
+    @Test
+    void loadsAFileThatIsReplacedBetweenAllChecks() throws IOException {
+        TestNode node = new TestNode(cluster, testDirectory, formatUser(BOB, "first"));
+        for (int index = 0; index < 2; index++) {
+            node.writeFile("user user%d@a.test *".formatted(index));
+            node.store.checkForChange();
+        }
+        assertThat(node.store.findUsers(List.of(BOB))).isEmpty();
+    }
+
+    /** Each node loads every third version, so all see each change, in different versions. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 7, 25})
+    void keepsAccountsWhileNodesLoadDisjointVersions(int seed) throws IOException {
+        Random random = new Random(seed);
+        List<Account> accounts =
+                IntStream.range(0, ACCOUNT_COUNT).mapToObj(Account::new).toList();
+        List<TestNode> nodes = new ArrayList<>();
+        for (int index = 0; index < 3; index++) {
+            nodes.add(new TestNode(cluster, testDirectory, formatAccounts(accounts)));
+        }
+        accounts.forEach(account -> cluster.deliverMessage(account.address));
+        for (int step = 0, stepCount = 40 + random.nextInt(80); step < stepCount; step++) {
+            accounts.get(step % ACCOUNT_COUNT).applyRandomEdit(random, step);
+            nodes.get(step % nodes.size()).loadFile(formatAccounts(accounts));
+            for (TestNode node : nodes) {
+                node.advanceClock(Duration.ofSeconds(1));
+                node.store.synchronizeRegistry();
+            }
+        }
+        for (TestNode node : nodes) {
+            node.loadFile(formatAccounts(accounts));
+        }
+        for (TestNode node : nodes) {
+            node.advanceClock(Duration.ofSeconds(30));
+            node.store.synchronizeRegistry();
+            assertThat(node.store.hasUnrecordedVersion()).isFalse();
+        }
+        for (Account account : accounts) {
+            if (account.isPresent) {
+                String mailbox = nodes.getFirst().resolveMailbox(account.address);
+                assertThat(mailbox).as("mailbox of address=%s", account.address).matches(account.mailboxPattern);
+                nodes.forEach(
+                        node -> assertThat(node.resolveMailbox(account.address)).isEqualTo(mailbox));
+            }
+        }
+    }
+
+    private List<TestNode> loadDisjointVersions() throws IOException {
+        List<TestNode> nodes = List.of(new TestNode(cluster, testDirectory), new TestNode(cluster, testDirectory));
+        for (int index = 0; index < EDIT_COUNT; index++) {
+            nodes.get(index % nodes.size()).loadFile("user user%d@a.test *".formatted(index));
+        }
+        return nodes;
+    }
+
+    private static String[] formatAccounts(List<Account> accounts) {
+        return accounts.stream()
+                .filter(account -> account.isPresent)
+                .map(account -> "user %s $5$salt%d$%s%n%s"
+                        .formatted(account.address, account.salt, "x".repeat(43), account.aliasLine))
+                .toArray(String[]::new);
+    }
+
+    private static final class Account {
+        String mailboxPattern;
+        String address;
+        String aliasLine = "";
+        int salt;
+        boolean isPresent = true;
+
+        Account(int index) {
+            address = "user%d@a.test".formatted(index);
+            mailboxPattern = address;
+        }
+
+        void applyRandomEdit(Random random, int step) {
+            int choice = random.nextInt(3);
+            if (choice == 0) {
+                salt = step + 1;
+                mailboxPattern = isPresent ? mailboxPattern : address + "~.*";
+                isPresent = true;
+            } else if (choice == 1 && isPresent) {
+                aliasLine = "alias %s r%s".formatted(address, address);
+                address = "r" + address;
+            } else {
+                isPresent = !isPresent;
+            }
         }
     }
 }
