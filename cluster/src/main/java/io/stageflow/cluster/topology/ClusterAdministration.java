@@ -12,6 +12,7 @@ import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.metrics.Metrics;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
@@ -164,7 +165,8 @@ public final class ClusterAdministration {
 
     /**
      * Declares that the node's data is gone for good, so that nobody waits for it (I11). This cannot be undone, and is
-     * refused while the node answers. It works without the map group.
+     * refused while the node answers. It works without the map group. It is stored but not confirmed while most other
+     * nodes are silent, because those could remove the witnesses without learning of it.
      */
     public CompletableFuture<ClusterMap> declareLost(int nodeId) {
         return runOnEventLoop(() -> healthProbe
@@ -184,8 +186,24 @@ public final class ClusterAdministration {
                     if (witnessNodeIds.isEmpty()) {
                         throw new UnavailableException("no node that holds data answers");
                     }
-                    return membership.storeDeclaration(nodeId, witnessNodeIds).thenApply(_ -> membership.getMap());
+                    return membership
+                            .storeDeclaration(nodeId, witnessNodeIds)
+                            .thenApply(_ -> confirmDeclaration(nodeId, healthByNodeId.keySet()));
                 }));
+    }
+
+    private ClusterMap confirmDeclaration(int lostNodeId, Set<Integer> answeringNodeIds) {
+        ClusterMap map = membership.getMap();
+        List<Integer> silentNodeIds = map.nodes().keySet().stream()
+                .filter(nodeId -> !map.isLost(nodeId) && !answeringNodeIds.contains(nodeId))
+                .toList();
+        if (silentNodeIds.size() > answeringNodeIds.size()) {
+            throw new UnavailableException(
+                    ("the loss of nodeId=%d is stored but not confirmed, because the nodes %s do not answer;"
+                                    + " repeat the command through one of them, or after declaring them lost too")
+                            .formatted(lostNodeId, silentNodeIds));
+        }
+        return map;
     }
 
     private static long countUnsettledCopysets(ClusterMap map) {

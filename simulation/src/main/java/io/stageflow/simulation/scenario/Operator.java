@@ -5,8 +5,6 @@ import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.NodeInfo;
 import io.stageflow.simulation.SimulatedMachine;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -19,10 +17,8 @@ final class Operator {
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(1500);
 
     private final ScenarioCluster cluster;
-    private final List<SimulatedMachine<Client>> declaredMachines = new ArrayList<>();
     private int pendingCommandCount;
     private int changeCount;
-    private boolean hasDrainedMachine;
 
     Operator(ScenarioCluster cluster) {
         this.cluster = cluster;
@@ -59,7 +55,6 @@ final class Operator {
                 map -> !map.holdsData(nodeId),
                 _ -> {
                     cluster.retireMachine(machine);
-                    hasDrainedMachine = true;
                     repeatCommand(
                             "remove nodeId=" + nodeId,
                             node -> node.getAdministration().removeNode(nodeId),
@@ -91,25 +86,6 @@ final class Operator {
         });
     }
 
-    /**
-     * An isolated node cannot tell itself from a sole survivor, so it accepts a declaration. That ends with the node's
-     * removal.
-     */
-    void repeatUnknownDeclarations() {
-        for (SimulatedMachine<Client> declared : declaredMachines) {
-            if (cluster.listMachines().stream()
-                            .allMatch(machine -> machine.isRunning()
-                                    && !machine.getNode()
-                                            .node
-                                            .getMembership()
-                                            .getMap()
-                                            .isLost(declared.getNodeId()))
-                    && hasDrainedMachine) {
-                declareLost(declared, declared::resume);
-            }
-        }
-    }
-
     private void declareLost(SimulatedMachine<Client> machine, Runnable onDeclared) {
         repeatCommand(
                 "declare-lost nodeId=" + machine.getNodeId(),
@@ -118,10 +94,7 @@ final class Operator {
                     return node.getAdministration().declareLost(machine.getNodeId());
                 },
                 _ -> true,
-                _ -> {
-                    declaredMachines.add(machine);
-                    onDeclared.run();
-                });
+                _ -> onDeclared.run());
     }
 
     private void requestJoin() {

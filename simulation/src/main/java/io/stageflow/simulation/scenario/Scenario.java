@@ -101,7 +101,6 @@ public final class Scenario {
         cluster.traceEvent("all faults end");
         workload.stop();
         int faultCount = injector.stop();
-        operator.repeatUnknownDeclarations();
         awaitLiveness(
                 Invariant.I11_EVERY_MEMBER_CATCHES_UP,
                 () -> Stream.concat(

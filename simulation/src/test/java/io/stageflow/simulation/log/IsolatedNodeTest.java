@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 /** Nodes that cannot reach the cluster confirm nothing that the cluster then lacks. */
 class IsolatedNodeTest {
     @Test
-    @ExpectedFailure(issue = "KB25", message = "nodeId=4 is lost if the declaration was confirmed")
     void confirmedDeclarationSurvivesTheNodeThatTookIt() {
         LogCluster cluster = new LogCluster(1, 5);
         cluster.machines.getMachine(4).cutPower();
@@ -32,6 +31,19 @@ class IsolatedNodeTest {
         assertThat(cluster.machines.getNode(0).getMembership().getMap().isLost(4))
                 .as("nodeId=4 is lost if the declaration was confirmed")
                 .isEqualTo(isConfirmed);
+    }
+
+    @Test
+    void minorityOfSurvivorsConfirmsOnceTheOthersAreDeclaredLost() {
+        LogCluster cluster = new LogCluster(1, 4);
+        List.of(1, 2, 3).forEach(nodeId -> cluster.machines.getMachine(nodeId).cutPower());
+
+        assertThat(cluster.findFailure(node -> node.getAdministration().declareLost(1)))
+                .hasValueSatisfying(failure -> assertThat(failure).hasMessageContaining("stored but not confirmed"));
+        cluster.declareLost(2);
+
+        assertThat(cluster.machines.getNode(0).getMembership().getMap().isLost(1))
+                .isTrue();
     }
 
     @Test
