@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
-"""Records the data directories of a release, and what its IMAP server reported, for ReleaseUpgradeTest.
+"""Records the data directories and a backup of a release, and what its IMAP server reported, for ReleaseUpgradeTest.
 
 The cluster replaces a node and is killed under load. Its nodes have host names, which the test maps to unused loopback
 addresses. Add the archive of each release to server/src/test/resources/upgrade and to the test's list.
+Release 0.1.0 has neither `cluster create` nor `backup`; its archive was recorded without these two commands.
 """
 
 import argparse
@@ -189,6 +190,7 @@ def run_scenario(cluster: Cluster) -> dict[str, Any]:
         cluster.kill_nodes()
         for node_id in range(3):
             cluster.start_node(node_id)
+        cluster.repeat_command("cluster", "create")
         cluster.repeat_command("cluster", "status")
         change_mailboxes(cluster, label)
     cluster.start_node(3)
@@ -198,6 +200,7 @@ def run_scenario(cluster: Cluster) -> dict[str, Any]:
     time.sleep(65)  # The search index is committed once a minute.
     change_mailboxes(cluster, "Third")
     mailboxes = {user: read_mailbox(cluster, user) for user in USERS}
+    cluster.repeat_command("backup", str(cluster.directory / "backup"))
     subjects: list[str] = []
     with ThreadPoolExecutor() as executor:
         senders = [executor.submit(send_until_killed, cluster, node_id, subjects) for node_id in [0, 2, 3]]
@@ -231,10 +234,11 @@ def main() -> None:
             cluster.kill_nodes()
         with zipfile.ZipFile(arguments.archive, "w", zipfile.ZIP_DEFLATED, compresslevel=9) as archive:
             archive.writestr("expected.json", json.dumps(expected, indent=1))
-            for pattern in ["users.txt", "[023].conf", "data-[023]/**/*"]:
+            for pattern in ["users.txt", "[023].conf", "data-[023]/**/*", "backup/**/*"]:
                 for path in sorted(directory.glob(pattern)):
                     # The disk reserve holds no data, and RocksDB's text logs describe the recording machine.
-                    if path.name != "reserve" and not path.name.startswith("LOG"):
+                    # With its origin, the extracted directory would count as a restored copy.
+                    if path.name not in ["reserve", "origin"] and not path.name.startswith("LOG"):
                         archive.write(path, path.relative_to(directory))
 
 

@@ -7,17 +7,16 @@ import java.util.List;
 
 /** Starts small node processes from the class path of the tests. */
 final class NodeLauncher {
+    static final List<String> JAVA_OPTIONS =
+            List.of("-Xmx256m", "-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=1");
+
     private NodeLauncher() {}
 
     /** The process appends its output to {@code nodes.log} beside {@code configurationFile}. */
     static Process startProcess(Path configurationFile, String... javaOptions) throws IOException {
-        List<String> command = new ArrayList<>(List.of(
-                System.getProperty("java.home") + "/bin/java",
-                "-Xmx256m",
-                "-XX:TieredStopAtLevel=1",
-                "-XX:ActiveProcessorCount=1",
-                "-cp",
-                System.getProperty("java.class.path")));
+        List<String> command = new ArrayList<>(
+                List.of(System.getProperty("java.home") + "/bin/java", "-cp", System.getProperty("java.class.path")));
+        command.addAll(JAVA_OPTIONS);
         command.addAll(List.of(javaOptions));
         command.addAll(List.of(StageflowCommand.class.getName(), "node", "--config", configurationFile.toString()));
         return new ProcessBuilder(command)
