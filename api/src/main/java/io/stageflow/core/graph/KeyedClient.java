@@ -7,7 +7,10 @@ import java.util.concurrent.CompletableFuture;
  * fail with {@link UnavailableException} while the key's partition has no majority.
  */
 public interface KeyedClient {
-    /** Runs {@link KeyedStage#applyCommand}: exactly once if the future succeeds, at most once if it fails. */
+    /**
+     * Runs {@link KeyedStage#applyCommand}: exactly once if the future succeeds, at most once if it fails. A failed
+     * command takes effect before every command and query that starts after the failure, or never.
+     */
     CompletableFuture<byte[]> executeCommand(String key, byte[] command);
 
     default <A, R> CompletableFuture<R> executeCommand(String key, KeyedCall.Command<A, R> command, A argument) {

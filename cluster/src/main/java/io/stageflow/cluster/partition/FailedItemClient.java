@@ -73,7 +73,8 @@ public final class FailedItemClient {
 
     private CompletableFuture<Page> replicateOperation(int partitionId, PartitionOperation.Builder operation) {
         operation.setFormatVersion(membership.getMap().formatVersion());
-        return sendRequest(() -> groups.replicate(partitionId, operation.build().toByteArray(), TIMEOUT));
+        return sendRequest(() ->
+                groups.replicateWithDeadline(partitionId, operation.build().toByteArray(), TIMEOUT));
     }
 
     private CompletableFuture<Page> sendRequest(Supplier<CompletableFuture<byte[]>> request) {

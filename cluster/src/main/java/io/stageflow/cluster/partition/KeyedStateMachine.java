@@ -27,6 +27,7 @@ import io.stageflow.cluster.keyed.proto.StreamDeliveries;
 import io.stageflow.cluster.keyed.proto.StreamKey;
 import io.stageflow.cluster.keyed.proto.UnfinishedRecord;
 import io.stageflow.cluster.log.MessageId;
+import io.stageflow.cluster.membership.FormatVersions;
 import io.stageflow.cluster.membership.Partitioning;
 import io.stageflow.cluster.raft.GroupStateMachine;
 import io.stageflow.cluster.raft.GroupTransaction;
@@ -403,13 +404,14 @@ public final class KeyedStateMachine implements GroupStateMachine {
         StreamKey stream = command.getStream();
         byte[] lowestPendingKey = createStreamKey(stream, PartitionLayout.LOWEST_PENDING_COMMAND);
         long lowestPendingId = readNumber(state, lowestPendingKey);
-        if (range.isEmpty()
-                || StreamFloors.isClosed(state, stream)
-                || command.getCommandId() < lowestPendingId
-                || getReplayId(state) != 0) {
+        if (range.isEmpty() || StreamFloors.isClosed(state, stream) || command.getCommandId() < lowestPendingId) {
             return NO_RESULT;
         }
         byte[] resultKey = createCommandKey(stream, command.getCommandId());
+        boolean storesRefusal = operation.getFormatVersion() >= FormatVersions.FORMAT_2;
+        if (getReplayId(state) != 0 && !storesRefusal) {
+            return NO_RESULT;
+        }
         // An earlier application of this command would have raised lowestPendingId.
         byte[] storedResult = command.getLowestPendingId() > lowestPendingId ? null : state.get(resultKey);
         if (storedResult != null) {
@@ -422,8 +424,11 @@ public final class KeyedStateMachine implements GroupStateMachine {
             PartitionLayout.deleteCommandResults(state, stream, lowestPendingId, command.getLowestPendingId());
             writeNumber(state, lowestPendingKey, command.getLowestPendingId());
         }
-        byte[] result = applier.applyCommand(openTransaction(range.partitionId(), state, operation), command)
-                .toByteArray();
+        // The caller reports a refusal, so a duplicate that arrives after the replay must get it too.
+        byte[] result = getReplayId(state) != 0
+                ? NO_RESULT
+                : applier.applyCommand(openTransaction(range.partitionId(), state, operation), command)
+                        .toByteArray();
         state.put(resultKey, result);
         return result;
     }

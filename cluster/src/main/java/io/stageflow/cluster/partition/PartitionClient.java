@@ -111,7 +111,7 @@ public final class PartitionClient implements KeyedClient, KeyDirectory {
                     .setLowestPendingId(commandIds.pendingIds.first())
                     .setKey(key)
                     .setCommand(ByteString.copyFrom(command));
-            return groups.replicate(
+            return groups.replicateWithDeadline(
                             partitionId,
                             PartitionOperation.newBuilder()
                                     .setCommand(keyedCommand)

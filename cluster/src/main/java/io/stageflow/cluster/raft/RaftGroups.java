@@ -21,6 +21,12 @@ public interface RaftGroups {
      */
     CompletableFuture<byte[]> replicate(int groupId, byte[] operation, Duration timeout);
 
+    /**
+     * Like {@link #replicate}, but after a timeout the operation is applied before every operation and query that
+     * starts later, or never.
+     */
+    CompletableFuture<byte[]> replicateWithDeadline(int groupId, byte[] operation, Duration timeout);
+
     /** Runs a linearizable query on the leader (I8). Fails as {@link #replicate} does. */
     CompletableFuture<byte[]> runQuery(int groupId, byte[] query, Duration timeout);
 

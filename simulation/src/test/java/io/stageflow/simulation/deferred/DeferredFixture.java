@@ -247,6 +247,11 @@ final class DeferredFixture {
         }
 
         @Override
+        public CompletableFuture<byte[]> replicateWithDeadline(int groupId, byte[] operation, Duration timeout) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
         public CompletableFuture<byte[]> runQuery(int groupId, byte[] query, Duration timeout) {
             throw new UnsupportedOperationException();
         }

@@ -15,6 +15,7 @@ import io.microraft.transport.Transport;
 import io.stageflow.cluster.raft.IncompatibleCodeException;
 import io.stageflow.cluster.raft.group.MicroRaftCodec.EntryContent;
 import io.stageflow.cluster.raft.proto.GroupMessage;
+import io.stageflow.cluster.raft.proto.LeaderTime;
 import io.stageflow.cluster.raft.proto.LogPosition;
 import io.stageflow.cluster.raft.proto.LossSuspicion;
 import io.stageflow.cluster.raft.proto.RaftEntry;
@@ -113,9 +114,9 @@ public final class GroupMember {
     }
 
     /** Completes with null if the caller should try again, here or at another leader. */
-    public CompletableFuture<byte @Nullable []> replicate(byte[] operation) {
+    public CompletableFuture<byte @Nullable []> replicate(byte[] operation, @Nullable LeaderTime deadline) {
         Leadership leader = getLeadership();
-        if (leader == null || !leader.reserveCapacity(operation.length)) {
+        if (leader == null || !leader.admitOperation(operation.length, deadline)) {
             return CompletableFuture.completedFuture(null);
         }
         RaftEntry content = RaftEntry.newBuilder()
@@ -128,7 +129,7 @@ public final class GroupMember {
     /** Completes with null if the caller should try again, here or at another leader. */
     public CompletableFuture<byte @Nullable []> runQuery(byte[] query) {
         Leadership leader = getLeadership();
-        if (leader == null || !node.canRunQuery()) {
+        if (leader == null || !node.canRunQuery() || leader.hasExpiredOperation()) {
             return CompletableFuture.completedFuture(null);
         }
         CompletableFuture<byte @Nullable []> result =

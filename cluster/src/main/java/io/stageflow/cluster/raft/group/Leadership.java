@@ -6,6 +6,7 @@ import io.stageflow.cluster.raft.proto.AppendEntries;
 import io.stageflow.cluster.raft.proto.AppendResult;
 import io.stageflow.cluster.raft.proto.GroupMembers;
 import io.stageflow.cluster.raft.proto.GroupMessage;
+import io.stageflow.cluster.raft.proto.LeaderTime;
 import io.stageflow.cluster.raft.proto.LogPosition;
 import io.stageflow.cluster.raft.proto.RaftEntry;
 import io.stageflow.cluster.raft.wal.GroupLog;
@@ -29,6 +30,7 @@ public final class Leadership {
     private final MicroRaftNode.LeaderTerm term;
     private final FollowerProgress followers;
     private final LeadershipTransfer transfer;
+    private final OperationDeadlines deadlines;
     private IntPredicate isDivergent = _ -> false;
     private long uncommittedBytes;
 
@@ -40,13 +42,36 @@ public final class Leadership {
         this.term = node.getLeaderTerm();
         this.followers = new FollowerProgress(context, node);
         this.transfer = new LeadershipTransfer(context.environment.getEventLoop());
+        // The clock of a suspended machine stops, so the deadlines of an earlier term are invalid.
+        this.deadlines = new OperationDeadlines(
+                context.environment.getEventLoop(), context.membership.getIncarnation() + log.getCurrentTerm());
+    }
+
+    public LeaderTime getTime() {
+        return deadlines.getTime();
+    }
+
+    /** Returns whether the operation may become the next entry, and reserves its capacity if so. */
+    boolean admitOperation(int operationSizeBytes, @Nullable LeaderTime deadline) {
+        if ((deadline != null && !deadlines.isInFuture(deadline)) || !reserveCapacity(operationSizeBytes)) {
+            return false;
+        }
+        if (deadline != null) {
+            deadlines.recordEntry(log.getLastIndex() + 1, deadline, getCommitIndex());
+        }
+        return true;
+    }
+
+    /** Whether an operation may still commit although its caller has reported a failure. No query may precede it. */
+    boolean hasExpiredOperation() {
+        return deadlines.hasExpiredEntry(getCommitIndex());
     }
 
     boolean isCurrent() {
         return term.isCurrent();
     }
 
-    boolean reserveCapacity(int operationSizeBytes) {
+    private boolean reserveCapacity(int operationSizeBytes) {
         if (transfer.isActive()
                 || uncommittedBytes > context.getGroupBudgetBytes()
                 || log.getLastIndex() - getCommitIndex() >= GroupLog.MAX_BATCH_ENTRY_COUNT) {

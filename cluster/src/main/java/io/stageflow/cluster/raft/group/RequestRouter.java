@@ -53,7 +53,8 @@ public final class RequestRouter {
 
     private static final class Request {
         final RpcMethod<GroupRequest, LeaderHint> method;
-        final Packet<GroupRequest> packet;
+        final byte[] payload;
+        final boolean sendsDeadline;
         final long startNanos;
         final long deadlineNanos;
         final CompletableFuture<byte[]> future = new CompletableFuture<>();
@@ -66,11 +67,13 @@ public final class RequestRouter {
 
         Request(
                 RpcMethod<GroupRequest, LeaderHint> method,
-                Packet<GroupRequest> packet,
+                byte[] payload,
+                boolean sendsDeadline,
                 long startNanos,
                 Duration timeout) {
             this.method = method;
-            this.packet = packet;
+            this.payload = payload;
+            this.sendsDeadline = sendsDeadline;
             this.startNanos = startNanos;
             this.deadlineNanos = startNanos + timeout.toNanos();
         }
@@ -83,6 +86,7 @@ public final class RequestRouter {
         /** The term in which {@code targetId} is known to lead, or 0 for a guess. */
         int term;
 
+        LeaderClockSample leaderClock = LeaderClockSample.UNKNOWN;
         long lastLookupNanos;
 
         /** Whether a request has timed out since the last success or change of leader. */
@@ -119,11 +123,15 @@ public final class RequestRouter {
         return getRoute(groupId).term;
     }
 
+    /** With {@code sendsDeadline}, no leader accepts the request after {@code timeout}. */
     public CompletableFuture<byte[]> submitRequest(
-            RpcMethod<GroupRequest, LeaderHint> method, int groupId, byte[] payload, Duration timeout) {
+            RpcMethod<GroupRequest, LeaderHint> method,
+            int groupId,
+            byte[] payload,
+            Duration timeout,
+            boolean sendsDeadline) {
         Route route = getRoute(groupId);
-        Request request = new Request(
-                method, RaftMethods.createRequest(groupId, List.of(payload)), eventLoop.getNanoTime(), timeout);
+        Request request = new Request(method, payload, sendsDeadline, eventLoop.getNanoTime(), timeout);
         request.attemptTimeoutNanos = Math.max(request.attemptTimeoutNanos, timeout.toNanos() / 2);
         route.pendingRequests.add(request);
         activeRoutes.add(route);
@@ -233,10 +241,22 @@ public final class RequestRouter {
                 request.targetId == context.nodeId
                         ? remainingNanos
                         : Math.min(remainingNanos, request.attemptTimeoutNanos));
+        GroupRequest.Builder message = GroupRequest.newBuilder().setGroupId(route.groupId);
+        if (request.sendsDeadline) {
+            message.setDeadline(route.leaderClock.convertDeadline(request.deadlineNanos));
+        }
         Futures.handleResult(
                 context.environment,
-                context.rpc.call(request.targetId, request.method, request.packet, timeout),
+                context.rpc.call(
+                        request.targetId,
+                        request.method,
+                        new Packet<>(message.build(), List.of(request.payload)),
+                        timeout),
                 response -> {
+                    if (response.message().hasTime()) {
+                        route.leaderClock =
+                                new LeaderClockSample(response.message().getTime(), eventLoop.getNanoTime());
+                    }
                     if (response.attachments().isEmpty()) {
                         handleRefusal(route, request, attempt, response.message());
                     } else {

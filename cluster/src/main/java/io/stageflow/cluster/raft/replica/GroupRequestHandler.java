@@ -2,9 +2,11 @@ package io.stageflow.cluster.raft.replica;
 
 import io.stageflow.cluster.raft.RaftMethods;
 import io.stageflow.cluster.raft.group.GroupMember;
+import io.stageflow.cluster.raft.group.Leadership;
 import io.stageflow.cluster.raft.group.RaftContext;
 import io.stageflow.cluster.raft.proto.GroupRequest;
 import io.stageflow.cluster.raft.proto.LeaderHint;
+import io.stageflow.cluster.raft.proto.LeaderTime;
 import io.stageflow.cluster.raft.proto.ReplicaReport;
 import io.stageflow.cluster.raft.proto.StateChunk;
 import io.stageflow.cluster.raft.proto.StateChunkRequest;
@@ -39,7 +41,11 @@ final class GroupRequestHandler {
 
     void registerHandlers() {
         Rpc rpc = context.rpc;
-        rpc.registerHandler(RaftMethods.REPLICATE, (_, request) -> serveRequest(request, GroupMember::replicate));
+        rpc.registerHandler(RaftMethods.REPLICATE, (_, request) -> {
+            LeaderTime deadline =
+                    request.message().hasDeadline() ? request.message().getDeadline() : null;
+            return serveRequest(request, (member, operation) -> member.replicate(operation, deadline));
+        });
         rpc.registerHandler(RaftMethods.QUERY, (_, request) -> serveRequest(request, GroupMember::runQuery));
         rpc.registerHandler(
                 RaftMethods.FIND_LEADER,
@@ -67,6 +73,10 @@ final class GroupRequestHandler {
         Replica replica = replicas.get(groupId);
         if (replica != null && replica.getLeaderId() != null) {
             hint.setLeaderId(replica.getLeaderId()).setTerm(replica.log.getCurrentTerm());
+            Leadership leadership = replica.getLeadership();
+            if (leadership != null) {
+                hint.setTime(leadership.getTime());
+            }
         }
         return new Packet<>(hint.build(), result == null ? List.of() : List.of(result));
     }

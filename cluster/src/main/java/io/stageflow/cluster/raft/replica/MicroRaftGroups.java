@@ -118,16 +118,26 @@ public final class MicroRaftGroups implements RaftGroups {
 
     @Override
     public CompletableFuture<byte[]> replicate(int groupId, byte[] operation, Duration timeout) {
+        return submitOperation(groupId, operation, timeout, /* sendsDeadline= */ false);
+    }
+
+    @Override
+    public CompletableFuture<byte[]> replicateWithDeadline(int groupId, byte[] operation, Duration timeout) {
+        return submitOperation(groupId, operation, timeout, /* sendsDeadline= */ true);
+    }
+
+    private CompletableFuture<byte[]> submitOperation(
+            int groupId, byte[] operation, Duration timeout, boolean sendsDeadline) {
         if (operation.length > MAX_OPERATION_SIZE_BYTES) {
             throw new IllegalArgumentException("operation has sizeBytes=%d, above the limit of %d"
                     .formatted(operation.length, MAX_OPERATION_SIZE_BYTES));
         }
-        return router.submitRequest(RaftMethods.REPLICATE, groupId, operation, timeout);
+        return router.submitRequest(RaftMethods.REPLICATE, groupId, operation, timeout, sendsDeadline);
     }
 
     @Override
     public CompletableFuture<byte[]> runQuery(int groupId, byte[] query, Duration timeout) {
-        return router.submitRequest(RaftMethods.QUERY, groupId, query, timeout);
+        return router.submitRequest(RaftMethods.QUERY, groupId, query, timeout, /* sendsDeadline= */ false);
     }
 
     @Override
