@@ -83,7 +83,7 @@ public final class KeyWatchers {
             Futures.handleResult(
                     environment,
                     rpc.call(
-                            groups.getLeaderHint(partitionId),
+                            groups.selectReachableMember(partitionId),
                             WATCH,
                             Packet.of(watch),
                             POLL_DURATION.plus(RETRY_DELAY)),

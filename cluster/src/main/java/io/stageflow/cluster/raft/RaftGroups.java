@@ -33,6 +33,11 @@ public interface RaftGroups {
     /** Returns the node that most probably leads the group. */
     int getLeaderHint(int groupId);
 
+    /** Returns {@link #getLeaderHint}, or another member while this node cannot reach that one. */
+    default int selectReachableMember(int groupId) {
+        return getLeaderHint(groupId);
+    }
+
     /** Returns the term in which {@link #getLeaderHint} is known to lead, or 0 if that is a guess. */
     int getLeaderTerm(int groupId);
 

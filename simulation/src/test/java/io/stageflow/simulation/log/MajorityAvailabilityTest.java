@@ -21,7 +21,6 @@ class MajorityAvailabilityTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "HI3", message = "unavailable partitions through an end of the link")
     void partitionsAnswerThroughEveryNodeWhileOneLinkIsDown() {
         cluster.machines.getNetwork().setLinkBlocked(0, 1, true);
         cluster.machines.getNetwork().setLinkBlocked(1, 0, true);

@@ -26,7 +26,8 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Sends operations and queries to the leaders of any groups. While a request is late, the router asks the group's other
  * members who leads, and repeats the request only if the answer changes. A paused leader therefore costs an election,
- * and a busy one gets no duplicates. Owned by the event loop.
+ * and a busy one gets no duplicates. Another member relays the requests for a leader that this node cannot reach. Owned
+ * by the event loop.
  */
 public final class RequestRouter {
     private static final long LOOKUP_DELAY_NANOS = Duration.ofMillis(400).toNanos();
@@ -61,6 +62,9 @@ public final class RequestRouter {
         int attemptCount;
         boolean isBackingOff;
         int targetId;
+        /** The target, or the member that relays to it. */
+        int receiverId;
+
         long sendTimeNanos;
         long attemptTimeoutNanos = FIRST_ATTEMPT_TIMEOUT_NANOS;
         long retryDelayNanos = MIN_RETRY_DELAY_NANOS;
@@ -101,6 +105,7 @@ public final class RequestRouter {
 
     private final RaftContext context;
     private final EventLoop eventLoop;
+    private final NodeReachability reachability;
     private final Map<Integer, Route> routes = new HashMap<>();
     private final Set<Route> activeRoutes = new LinkedHashSet<>();
     private final Set<Integer> lookupNodeIds = new HashSet<>();
@@ -109,6 +114,7 @@ public final class RequestRouter {
     public RequestRouter(RaftContext context) {
         this.context = context;
         this.eventLoop = context.environment.getEventLoop();
+        this.reachability = new NodeReachability(context, this::rerouteRequests);
         context.environment
                 .getMetrics()
                 .registerCounter("raft_request_retries", "Operations and queries that were sent again", () ->
@@ -121,6 +127,17 @@ public final class RequestRouter {
 
     public int getLeaderTerm(int groupId) {
         return getRoute(groupId).term;
+    }
+
+    /** Returns the probable leader, or another member if this node can reach only that one. */
+    public int selectReceiver(int groupId) {
+        int leaderId = getLeaderHint(groupId);
+        return reachability.isReachable(leaderId)
+                ? leaderId
+                : context.getCopysetNodeIds(groupId).stream()
+                        .filter(nodeId -> nodeId != context.nodeId && reachability.isReachable(nodeId))
+                        .min(Comparator.comparingDouble(this::getExcessLatencyNanos))
+                        .orElse(leaderId);
     }
 
     /** With {@code sendsDeadline}, no leader accepts the request after {@code timeout}. */
@@ -156,13 +173,25 @@ public final class RequestRouter {
                 .forEach(request -> scheduleRetry(route, request));
     }
 
+    private void rerouteRequests(int unreachableNodeId) {
+        for (Route route : activeRoutes) {
+            if (selectReceiver(route.groupId) != unreachableNodeId) {
+                route.pendingRequests.stream()
+                        .filter(request -> request.receiverId == unreachableNodeId && !request.isBackingOff)
+                        .forEach(request -> scheduleRetry(route, request));
+            }
+        }
+    }
+
     public void onTick() {
         activeRoutes.removeIf(route -> route.pendingRequests.isEmpty());
+        reachability.onTick();
         Map<Integer, List<Route>> routesByNodeId = new LinkedHashMap<>();
         for (Route route : activeRoutes.stream()
                 .filter(this::isLookupDue)
                 .sorted(Comparator.comparingLong(route -> route.lastLookupNanos))
                 .toList()) {
+            reachability.probeNode(route.pendingRequests.getFirst().receiverId);
             for (int nodeId : context.getCopysetNodeIds(route.groupId)) {
                 if (nodeId != route.targetId && !lookupNodeIds.contains(nodeId) && getExcessLatencyNanos(nodeId) == 0) {
                     routesByNodeId
@@ -236,22 +265,24 @@ public final class RequestRouter {
         }
         int attempt = ++request.attemptCount;
         request.targetId = route.targetId;
+        int receiverId = selectReceiver(route.groupId);
+        request.receiverId = receiverId;
         // A local call cannot be lost, so repeating it would only add to the entries of a group that commits slowly.
         Duration timeout = Duration.ofNanos(
                 request.targetId == context.nodeId
                         ? remainingNanos
                         : Math.min(remainingNanos, request.attemptTimeoutNanos));
         GroupRequest.Builder message = GroupRequest.newBuilder().setGroupId(route.groupId);
+        if (request.receiverId != request.targetId) {
+            message.setRelayTimeoutNanos(timeout.toNanos());
+        }
         if (request.sendsDeadline) {
             message.setDeadline(route.leaderClock.convertDeadline(request.deadlineNanos));
         }
         Futures.handleResult(
                 context.environment,
                 context.rpc.call(
-                        request.targetId,
-                        request.method,
-                        new Packet<>(message.build(), List.of(request.payload)),
-                        timeout),
+                        receiverId, request.method, new Packet<>(message.build(), List.of(request.payload)), timeout),
                 response -> {
                     if (response.message().hasTime()) {
                         route.leaderClock =
@@ -267,7 +298,10 @@ public final class RequestRouter {
                         request.future.complete(response.attachments().getFirst());
                     }
                 },
-                _ -> handleRefusal(route, request, attempt, LeaderHint.getDefaultInstance()));
+                _ -> {
+                    reachability.probeNode(receiverId);
+                    handleRefusal(route, request, attempt, LeaderHint.getDefaultInstance());
+                });
     }
 
     /**
@@ -286,7 +320,9 @@ public final class RequestRouter {
             return;
         }
         if (request.targetId == route.targetId) {
-            recordLookup(request.targetId, request.sendTimeNanos);
+            if (request.receiverId == request.targetId) {
+                recordLookup(request.targetId, request.sendTimeNanos);
+            }
             route.targetId = hint.hasLeaderId() ? hint.getLeaderId() : selectNextMember(route);
             boolean isNewLeader = hint.getTerm() > route.term;
             route.term = hint.getTerm();

@@ -14,7 +14,9 @@ import io.stageflow.cluster.raft.recovery.StateSender;
 import io.stageflow.cluster.raft.wal.WriteAheadLog;
 import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.cluster.rpc.Rpc;
+import io.stageflow.cluster.rpc.RpcMethod;
 import io.stageflow.core.graph.UnavailableException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -44,9 +46,11 @@ final class GroupRequestHandler {
         rpc.registerHandler(RaftMethods.REPLICATE, (_, request) -> {
             LeaderTime deadline =
                     request.message().hasDeadline() ? request.message().getDeadline() : null;
-            return serveRequest(request, (member, operation) -> member.replicate(operation, deadline));
+            return serveRequest(
+                    RaftMethods.REPLICATE, request, (member, operation) -> member.replicate(operation, deadline));
         });
-        rpc.registerHandler(RaftMethods.QUERY, (_, request) -> serveRequest(request, GroupMember::runQuery));
+        rpc.registerHandler(
+                RaftMethods.QUERY, (_, request) -> serveRequest(RaftMethods.QUERY, request, GroupMember::runQuery));
         rpc.registerHandler(
                 RaftMethods.FIND_LEADER,
                 (_, request) -> CompletableFuture.completedFuture(
@@ -57,11 +61,25 @@ final class GroupRequestHandler {
     }
 
     private CompletableFuture<Packet<LeaderHint>> serveRequest(
+            RpcMethod<GroupRequest, LeaderHint> method,
             Packet<GroupRequest> request,
             BiFunction<GroupMember, byte[], CompletableFuture<byte @Nullable []>> action) {
         int groupId = request.message().getGroupId();
         Replica replica = replicas.get(groupId);
         GroupMember member = replica == null ? null : replica.getMember();
+        Integer leaderId = member == null ? null : member.getLeaderId();
+        long relayTimeoutNanos = request.message().getRelayTimeoutNanos();
+        if (relayTimeoutNanos > 0 && leaderId != null && leaderId != context.nodeId) {
+            GroupRequest relayedRequest =
+                    request.message().toBuilder().clearRelayTimeoutNanos().build();
+            return context.rpc
+                    .call(
+                            leaderId,
+                            method,
+                            new Packet<>(relayedRequest, request.attachments()),
+                            Duration.ofNanos(relayTimeoutNanos))
+                    .exceptionally(_ -> createResponse(groupId, null));
+        }
         return member != null && wal.hasCapacity()
                 ? action.apply(member, request.attachments().getFirst())
                         .thenApply(result -> createResponse(groupId, result))

@@ -146,6 +146,11 @@ public final class MicroRaftGroups implements RaftGroups {
     }
 
     @Override
+    public int selectReachableMember(int groupId) {
+        return router.selectReceiver(groupId);
+    }
+
+    @Override
     public int getLeaderTerm(int groupId) {
         return router.getLeaderTerm(groupId);
     }
