@@ -1,5 +1,6 @@
 package io.stageflow.cluster.log.append;
 
+import com.google.protobuf.ByteString;
 import io.stageflow.cluster.io.Futures;
 import io.stageflow.cluster.io.Mechanism;
 import io.stageflow.cluster.log.LogMethods;
@@ -21,6 +22,7 @@ import io.stageflow.core.graph.RequestNotStoredException;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.EventLoop;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -164,6 +166,10 @@ public final class PairAppender {
                 if (stream != null && !durable.isDone() && attemptedLocations.size() > 1) {
                     releases.addHedgedBatch(predecessorDistances, location, attemptedLocations);
                 }
+                if (stream != null) {
+                    long firstSequence = location.messageId().sequence();
+                    stream.durableSequences.addRange(firstSequence, firstSequence + predecessorDistances.size());
+                }
                 durable.complete(location);
             });
         }
@@ -193,11 +199,22 @@ public final class PairAppender {
                     .setFirstLocation(location.toByteString())
                     .addAllPredecessorDistances(batch.predecessorDistances());
             batch.records().forEach(record -> header.addRecordSizes(record.length));
-            AppendRequest.Builder request = AppendRequest.newBuilder().setBatch(header);
+            AppendRequest.Builder request = AppendRequest.newBuilder();
             if (stream != null) {
                 request.setStream(stream.encodeIdentity());
+                header.setDurablePredecessors(encodeDurablePredecessors(batch, stream));
             }
-            return new Packet<>(request.build(), batch.records());
+            return new Packet<>(request.setBatch(header).build(), batch.records());
+        }
+
+        private static ByteString encodeDurablePredecessors(Batch batch, KnownStream stream) {
+            BitSet recordIndexes = new BitSet();
+            for (int index = 0; index < batch.records().size(); index++) {
+                long distance = batch.predecessorDistances().get(index);
+                long sequence = batch.firstMessageId().sequence() + index;
+                recordIndexes.set(index, distance > 0 && stream.durableSequences.contains(sequence - distance));
+            }
+            return ByteString.copyFrom(recordIndexes.toByteArray());
         }
 
         private CompletableFuture<AppendResponse> sendRequest(int nodeId, Packet<AppendRequest> request, int attempt) {

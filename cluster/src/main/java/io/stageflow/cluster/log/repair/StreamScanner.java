@@ -24,6 +24,7 @@ import io.stageflow.cluster.rpc.Packet;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.Priority;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -221,6 +222,8 @@ public final class StreamScanner implements StreamRecovery {
         responses.forEach((nodeId, response) -> {
             for (BatchHeader batch : response.getBatchesList()) {
                 RecordLocation first = RecordLocation.getFirst(batch);
+                BitSet durablePredecessors =
+                        BitSet.valueOf(batch.getDurablePredecessors().toByteArray());
                 for (int index = 0;
                         index < batch.getRecordSizesCount()
                                 && first.listNodeIds(context.getMap()).contains(nodeId);
@@ -228,6 +231,9 @@ public final class StreamScanner implements StreamRecovery {
                     RecordLocation location = first.addToSequence(index);
                     long sequence = location.messageId().sequence();
                     long distance = batch.getPredecessorDistances(index);
+                    if (durablePredecessors.get(index)) {
+                        stream.durableSequences.add(sequence - distance);
+                    }
                     if (Releases.isDead(batch, index)) {
                         stream.checkpoint.add(sequence); // Only a finished record dies.
                     }
@@ -245,6 +251,9 @@ public final class StreamScanner implements StreamRecovery {
             }
         });
         records.keySet().removeIf(stream.checkpoint::contains);
+        if (isSealed) {
+            detectLostPredecessor(stream, records);
+        }
         if (stream.hasLostPair && isSealed) {
             // A missing predecessor may have been acknowledged and then lost, so its successors are delivered, in
             // sequence order.
@@ -255,6 +264,22 @@ public final class StreamScanner implements StreamRecovery {
             }
         }
         return new StreamScan(stream.checkpoint.copy(), List.copyOf(records.values()));
+    }
+
+    /** The scan of a sealed stream lists each unfinished record of a complete pair, unless both copies are gone. */
+    private static void detectLostPredecessor(KnownStream stream, Map<Long, ScannedRecord> records) {
+        for (ScannedRecord record : records.values()) {
+            long sequence = record.predecessorSequence;
+            if (!stream.hasLostPair
+                    && stream.durableSequences.contains(sequence)
+                    && !stream.checkpoint.contains(sequence)
+                    && !records.containsKey(sequence)) {
+                LOGGER.error(
+                        "Both copies of the undelivered messageId={} are missing or damaged",
+                        new MessageId(stream.streamId, sequence));
+                stream.hasLostPair = true;
+            }
+        }
     }
 
     private final class ScannedRecord implements FoundRecord {

@@ -124,8 +124,12 @@ final class SegmentFiles {
         }
         try {
             long startPosition = activeSegmentId << 32 | activeOffset;
-            for (Entry entry : entries) {
-                byte[] header = entry.header().toByteArray();
+            for (int index = 0; index < entries.size(); index++) {
+                Entry entry = entries.get(index);
+                byte[] header = entry.header().toBuilder()
+                        .setFollowsSync(index == 0)
+                        .build()
+                        .toByteArray();
                 int payloadSize = entry.records().stream()
                         .mapToInt(record -> record.length)
                         .sum();
@@ -263,19 +267,26 @@ final class SegmentFiles {
         return DamagedFiles.readBytes(file, position & 0xFFFFFFFFL, sizeBytes).array();
     }
 
-    /** Stops at a torn or corrupt entry. Catch-up and repair restore whatever follows it. */
-    private static void replaySegment(DiskFile file, long startPosition, EntryVisitor visitor) throws IOException {
+    /**
+     * Visits every entry with an intact header in the part that is known to have been synced. After that part, stops at
+     * an invalid header and skips batches with an invalid record. Catch-up and repair restore what is missing.
+     */
+    private void replaySegment(DiskFile file, long startPosition, EntryVisitor visitor) throws IOException {
         ByteBuffer fileHeader = ByteBuffer.wrap(readBytes(file, 0, PREFIX_SIZE_BYTES));
         int version = fileHeader.getInt(4);
         if ((version < MIN_FORMAT_VERSION || version > FORMAT_VERSION) && version == ~fileHeader.getInt(8)) {
             throw new IllegalStateException(
                     "segmentId=%d has the unsupported formatVersion=%d".formatted(startPosition >>> 32, version));
         }
-        visitEntries(file, startPosition, Integer.MAX_VALUE, (entry, position) -> {
-            // A torn batch was never acknowledged, and indexing it would make a takeover wait for it.
-            if (!entry.hasBatch() || isBatchIntact(file, position, entry.getBatch())) {
-                visitor.visitEntry(entry, position);
+        long syncedPosition = EntrySearch.findSyncedPosition(file, startPosition);
+        EntrySearch.visitIntactEntries(file, startPosition, syncedPosition, (entry, position) -> {
+            if (entry.hasBatch() && !isBatchIntact(file, position, entry.getBatch())) {
+                if (position >= syncedPosition) {
+                    return; // A torn batch was never acknowledged, and indexing it would make a takeover wait for it.
+                }
+                markDamaged(position >>> 32);
             }
+            visitor.visitEntry(entry, position);
         });
     }
 

@@ -25,6 +25,9 @@ public final class StreamTable {
         public final StreamId streamId;
         public final List<Integer> copysetIds;
         public final SequenceSet checkpoint = new SequenceSet();
+
+        /** The sequences for which the writer is known to have seen a complete pair. */
+        public final SequenceSet durableSequences = new SequenceSet();
         /** The records of incomplete pairs whose only copy is corrupt. Scans treat them as never written. */
         public final Set<RecordLocation> corruptLocations = new HashSet<>();
 
@@ -54,6 +57,7 @@ public final class StreamTable {
                     .setIsFenced(isFenced)
                     .setIsClosed(isClosed)
                     .setHasLostPair(hasLostPair)
+                    .setDurableSequence(durableSequences.findNextAbsent(1) - 1)
                     .build();
         }
     }
@@ -81,6 +85,7 @@ public final class StreamTable {
             return created;
         });
         stream.checkpoint.addAll(SequenceSet.fromDeltas(state.getCheckpointDeltasList()));
+        stream.durableSequences.addRange(1, state.getDurableSequence() + 1);
         stream.isClosed |= state.getIsClosed();
         stream.hasLostPair |= state.getHasLostPair();
         stream.lastAppendEpochMillis = Math.max(stream.lastAppendEpochMillis, state.getLastAppendEpochMillis());
