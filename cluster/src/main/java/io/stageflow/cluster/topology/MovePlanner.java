@@ -188,15 +188,22 @@ final class MovePlanner {
 
     /**
      * Lost members are replaced first, because the remaining ones hold the only copy of some data. A target that
-     * answers completes its move before it leaves.
+     * answers completes its move before it leaves, unless it is degraded: a full one never would.
      */
     private boolean canMove(Copyset copyset, int memberId) {
         boolean isNextSlot = copyset.move() != null
-                ? copyset.isMoveTarget(memberId) && (map.isLost(memberId) || !healthByNodeId.containsKey(memberId))
+                ? copyset.isMoveTarget(memberId) && isReplaceableTarget(memberId)
                 : map.isLost(memberId) || copyset.nodeIds().stream().noneMatch(map::isLost);
         return isNextSlot
                 && startedMoveCount < MAX_STARTED_MOVE_COUNT
                 && listOtherMembers(copyset, memberId).stream().allMatch(otherId -> isComplete(copyset, otherId));
+    }
+
+    private boolean isReplaceableTarget(int nodeId) {
+        return map.isLost(nodeId)
+                || !healthByNodeId.containsKey(nodeId)
+                || getHealth(nodeId).getRequestsReplacement()
+                || (getHealth(nodeId).getIsDegraded() && map.getNode(nodeId).state() != NodeInfo.State.ACTIVE);
     }
 
     private boolean fitsSlot(Copyset copyset, int memberId, Candidate target) {

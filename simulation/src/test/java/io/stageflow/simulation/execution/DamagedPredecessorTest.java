@@ -60,7 +60,8 @@ class DamagedPredecessorTest {
         restartWithDamage(cluster, machine -> damageEntryHeader(machine.getDisk(), createBody(2)));
 
         assertThat(cluster.appliedItems).containsExactly(1, 3);
-        List<StreamGaps> lostRanges = cluster.simulation.awaitResult(cluster.startCall(0, node -> node.getLog().getInventory().listGaps()));
+        List<StreamGaps> lostRanges = cluster.simulation.awaitResult(
+                cluster.startCall(0, node -> node.getLog().getInventory().listGaps()));
         assertThat(lostRanges)
                 .singleElement()
                 .matches(gaps ->
@@ -119,7 +120,7 @@ class DamagedPredecessorTest {
                 .isEqualTo(2);
         cluster.work = (_, _) -> {};
         cluster.machines.startNodes();
-        cluster.simulation.advanceTime(Duration.ofMinutes(2));
+        cluster.simulation.advanceTime(Duration.ofSeconds(20));
     }
 
     /** Damages the checksum of the entry whose only record has {@code body}. Returns whether the disk has one. */

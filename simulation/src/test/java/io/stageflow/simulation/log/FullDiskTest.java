@@ -18,7 +18,6 @@ class FullDiskTest {
     private final LogCluster cluster = new LogCluster(1, 3);
 
     @Test
-    @ExpectedFailure(issue = "FD1", message = "segment files after failed writes")
     void failedWritesLeaveNoFiles() {
         SimulatedDisk disk = cluster.machines.getMachine(2).getDisk();
         cluster.sendRequests(0, List.of("a"), 1, 100);
@@ -37,7 +36,6 @@ class FullDiskTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "FD1", message = "segment files after compaction")
     void compactionDeletesEmptySegments() throws IOException {
         SimulatedDisk disk = cluster.machines.getMachine(2).getDisk();
         disk.openFile("log/00000020.segment").close();
@@ -48,7 +46,6 @@ class FullDiskTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "ME1", message = "log size after the releases")
     void fullNodesReclaimSegmentsThatAreAQuarterDead() {
         List<Element> elements = fillDisks();
         long sizeBytes = cluster.getTotalLogSizeBytes();
@@ -63,7 +60,6 @@ class FullDiskTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "FD2", message = "nodes with the released body")
     void fullNodesEraseWithinThePeriod() {
         cluster.machines.listMachines().forEach(machine -> machine.setErasurePeriod(Duration.ofMinutes(1)));
         List<Element> elements = fillDisks();
@@ -72,6 +68,39 @@ class FullDiskTest {
         assertThat(List.of(0, 1, 2))
                 .as("nodes with the released body")
                 .noneMatch(nodeId -> cluster.hasBodyBytes(nodeId, 0));
+    }
+
+    @Test
+    @ExpectedFailure(issue = "KB19", message = "awaiting nodes [2]")
+    void restartedNodeAcceptsRequestsWhileAPartnerTakesNoWrites() {
+        cluster.machines.getMachine(2).getDisk().setCapacityBytes(0);
+        cluster.sendRequests(0, List.of("a"), 1, 100);
+        cluster.simulation.advanceTime(Duration.ofSeconds(5));
+        restartNode(0);
+
+        cluster.sendRequests(0, List.of("a"), 1, 100);
+
+        cluster.assertReadable(cluster.awaitElements("a", 2));
+    }
+
+    @Test
+    void fullNodeRepairsItsOwnSlots() {
+        List<Element> elements = fillDisks();
+        SimulatedDisk disk = cluster.machines.getMachine(2).getDisk();
+        disk.destroyFile("log/" + disk.listFiles("log").getFirst());
+        disk.setCapacityBytes(disk.getUsedBytes()
+                + cluster.machines.getMachine(2).getProcess().getMemoryBudgetBytes() * 9 / 10);
+        restartNode(2);
+        cluster.simulation.advanceTime(Duration.ofSeconds(20));
+
+        assertThat(cluster.machines.sumMetric("log_unrepaired_copysets")).isZero();
+        cluster.machines.getMachine(1).kill();
+        cluster.assertReadable(elements);
+    }
+
+    private void restartNode(int nodeId) {
+        cluster.machines.getMachine(nodeId).kill();
+        cluster.machines.getMachine(nodeId).start();
     }
 
     /** Leaves each node 200 kB less than it needs to take bodies. */

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 /** Slot moves and splits end without an operator while one node is down or full. */
 class MapChangeProgressTest {
     @Test
-    @ExpectedFailure(issue = "ME2", message = "copysets of the full target")
     void fullTargetOfAMoveGivesUpItsSlots() {
         LogCluster cluster = new LogCluster(1, 3);
         IntStream.range(0, 3).forEach(nodeId -> cluster.sendRequests(nodeId, List.of("a"), 60, 100_000));

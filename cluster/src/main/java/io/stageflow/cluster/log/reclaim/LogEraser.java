@@ -23,6 +23,10 @@ final class LogEraser {
     private final Function<Set<Long>, CompletableFuture<Void>> compactor;
     private final ArrayDeque<Long> remainingSegmentIds = new ArrayDeque<>();
     private boolean hasKeptSegment;
+
+    /** None of the remaining segments fits on the disk. They must not delay the next pass. */
+    private boolean isBlockedBySpace;
+
     private long passStartMillis;
     private long completedPassStartMillis;
 
@@ -46,16 +50,17 @@ final class LogEraser {
         if (completedPassStartMillis == 0) {
             return inspector.readErasureTime(getEpochMillis()).thenAccept(millis -> completedPassStartMillis = millis);
         }
-        if (remainingSegmentIds.isEmpty()) {
-            long intervalMillis = context.environment().getErasurePeriod().toMillis() / PASSES_PER_PERIOD;
-            long lastStartMillis = passStartMillis != 0 ? passStartMillis : completedPassStartMillis;
-            // The wall clock may have been set back.
-            if (Math.abs(getEpochMillis() - lastStartMillis) < intervalMillis) {
-                return CompletableFuture.completedFuture(null);
-            }
+        long intervalMillis = context.environment().getErasurePeriod().toMillis() / PASSES_PER_PERIOD;
+        long lastStartMillis = passStartMillis != 0 ? passStartMillis : completedPassStartMillis;
+        // The wall clock may have been set back.
+        boolean isPassDue = Math.abs(getEpochMillis() - lastStartMillis) >= intervalMillis;
+        if (isPassDue && (remainingSegmentIds.isEmpty() || isBlockedBySpace)) {
             passStartMillis = getEpochMillis();
             hasKeptSegment = false;
+            remainingSegmentIds.clear();
             remainingSegmentIds.addAll(context.store().listSegmentIds());
+        } else if (remainingSegmentIds.isEmpty()) {
+            return CompletableFuture.completedFuture(null);
         }
         remainingSegmentIds.retainAll(context.store().listSegmentIds());
         return eraseNextSegments()
@@ -73,10 +78,14 @@ final class LogEraser {
         return Futures.repeatWhileTrue(context.environment(), () -> {
                     if (!segmentIds.hasNext()
                             || selectedIds.size() == MAX_SEGMENTS_PER_STEP
-                            || !context.store().hasSpaceForSegments(selectedIds.size())) {
+                            || (!selectedIds.isEmpty() && !context.store().hasSpaceForSegments(selectedIds.size()))) {
                         return CompletableFuture.completedFuture(false);
                     }
                     long segmentId = segmentIds.next();
+                    if (!context.store().hasSpaceForSegments(0)
+                            && !context.store().hasSpaceToCompact(segmentId)) {
+                        return CompletableFuture.completedFuture(true);
+                    }
                     inspectedIds.add(segmentId);
                     return context.store().inspector.hasObsoleteBytes(segmentId).thenApply(hasObsoleteBytes -> {
                         if (hasObsoleteBytes) {
@@ -86,6 +95,7 @@ final class LogEraser {
                     });
                 })
                 .thenCompose(_ -> {
+                    isBlockedBySpace = inspectedIds.isEmpty();
                     Set<Long> deletedIds = new TreeSet<>(selectedIds);
                     return compactor.apply(deletedIds).thenRun(() -> {
                         hasKeptSegment |= !deletedIds.equals(selectedIds);

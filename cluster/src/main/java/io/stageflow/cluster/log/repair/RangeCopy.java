@@ -14,6 +14,7 @@ import io.stageflow.cluster.log.store.BlockDigests;
 import io.stageflow.cluster.log.store.LogContext;
 import io.stageflow.cluster.log.store.LogReplica;
 import io.stageflow.cluster.log.store.Releases;
+import io.stageflow.cluster.membership.Copyset;
 import io.stageflow.control.peer.PeerHealth;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -140,12 +141,23 @@ final class RangeCopy {
         }
         while (!missingBatches.isEmpty() && runningStepCount < stepLimit) {
             runningStepCount++;
-            if (isRepair && context.store().isFull()) {
+            if (isRepair && !hasSpace()) {
                 context.schedule(FULL_DISK_DELAY.toNanos(), this::endStep);
             } else {
                 continueAfter(copyBatches(), this::endStep, done::completeExceptionally);
             }
         }
+    }
+
+    /**
+     * A slot that this node already had may use the disk reserve: no slot of its copyset can move until it is repaired.
+     */
+    private boolean hasSpace() {
+        Copyset copyset =
+                context.getMap().copysets().get(cursor.request.getRequirement().getCopysetId());
+        boolean isNewSlot = copyset.isMoveTarget(context.getNodeId())
+                && !copyset.listMoveSources().contains(context.getNodeId());
+        return isNewSlot ? !context.store().isFull() : context.store().hasSpaceToRepair();
     }
 
     private void endStep() {

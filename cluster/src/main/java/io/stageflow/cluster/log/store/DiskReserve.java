@@ -12,9 +12,28 @@ import java.io.IOException;
 record DiskReserve(Disk disk, long memoryBudgetBytes) {
     private static final long MAX_RESERVED_BYTES = 256 << 20;
     private static final long GROWTH_STEP_BYTES = 4 << 20;
+    private static final int ALMOST_FULL_COPY_RATIO = 9;
+    private static final int FULL_COPY_RATIO = 99;
 
     boolean allowsNewBodies(long freeBytes) {
         return freeBytes > memoryBudgetBytes;
+    }
+
+    boolean allowsRepair(long freeBytes) {
+        return freeBytes > memoryBudgetBytes / 2;
+    }
+
+    /** Whether compaction may copy {@code liveBytes} out of segments that it deletes afterwards. */
+    static boolean allowsSegmentCopy(long freeBytes, long liveBytes) {
+        return liveBytes <= freeBytes - freeBytes / 4;
+    }
+
+    /** Returns how many bytes compaction may copy for each byte that it gains, in a log of {@code logSizeBytes}. */
+    int getMaxCopyRatio(long freeBytes, long logSizeBytes) {
+        if (!allowsNewBodies(freeBytes)) {
+            return FULL_COPY_RATIO;
+        }
+        return allowsNewBodies(freeBytes - logSizeBytes / 4) ? 1 : ALMOST_FULL_COPY_RATIO;
     }
 
     boolean allowsDeferredWrites(long freeBytes) {

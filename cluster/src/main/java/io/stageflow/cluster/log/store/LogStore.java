@@ -22,7 +22,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -44,8 +43,6 @@ public final class LogStore {
     @SuppressWarnings("MutablePublicArray") // Only the length is read.
     public static final byte[] RECLAIMED_RECORD = {0};
 
-    private static final int MIN_RECLAIMED_BYTES = 256 << 10;
-
     private static final Logger LOGGER = LoggerFactory.getLogger(LogStore.class);
     private static final int MAX_COMMIT_SIZE_BYTES = 2 << 20;
     /** Bounds the segment bytes that the next start must index again. */
@@ -66,6 +63,7 @@ public final class LogStore {
     private final SegmentFiles segments;
     private final LogIndex index;
     private final DiskReserve reserve;
+    private final SparseSegments sparseSegments;
     private final TaskExecutor writeExecutor;
     public final TaskExecutor readExecutor;
     public final SegmentInspector inspector;
@@ -96,6 +94,7 @@ public final class LogStore {
         reader = new SegmentReader(
                 segments, index, batch -> environment.getEventLoop().execute(() -> corruptionListener.accept(batch)));
         reserve = new DiskReserve(environment.getDisk(), environment.getMemoryBudgetBytes());
+        sparseSegments = new SparseSegments(segments, index, reserve);
         writeExecutor = environment.createBlockingExecutor("log-write", 1);
         readExecutor = environment.createBlockingExecutor("log-read", environment.getReadThreadCount());
         inspector = new SegmentInspector(environment, segments, index, readExecutor, writeExecutor);
@@ -140,9 +139,21 @@ public final class LogStore {
 
     /** Whether new bodies must go elsewhere, because the disk has reached its reserve or a write has just failed. */
     public boolean isFull() {
-        return !reserve.allowsNewBodies(freeBytes)
-                || remainingFailureChecks > 0
-                || indexStatus == KeyValueStore.WriteStatus.DISK_FULL;
+        return !reserve.allowsNewBodies(freeBytes) || hasFailingWrites();
+    }
+
+    /** Whether a repair may write, even if new bodies may not. */
+    public boolean hasSpaceToRepair() {
+        return reserve.allowsRepair(freeBytes) && !hasFailingWrites();
+    }
+
+    /** Whether the disk, even if it takes no new bodies, has space to compact this segment alone. */
+    public boolean hasSpaceToCompact(long segmentId) {
+        return DiskReserve.allowsSegmentCopy(freeBytes, segments.getKnownSizeBytes(segmentId));
+    }
+
+    private boolean hasFailingWrites() {
+        return remainingFailureChecks > 0 || indexStatus == KeyValueStore.WriteStatus.DISK_FULL;
     }
 
     /** Whether the index takes no writes, for another reason than a full disk. */
@@ -200,28 +211,9 @@ public final class LogStore {
         });
     }
 
-    /**
-     * Returns segments that are at least half dead, and whose live bytes fit in a quarter of the free space. Examines
-     * only those that have changed since they were last found dense.
-     */
+    /** See {@link SparseSegments#selectSegments}. */
     public CompletableFuture<Set<Long>> selectSparseSegments() {
-        return readExecutor.submit(Priority.REPAIR, () -> {
-            Set<Long> segmentIds = new TreeSet<>();
-            long remainingBytes = environment.getDisk().getFreeBytes() / 4;
-            for (long segmentId : List.copyOf(index.changedSegmentIds)) {
-                // Before the read, so that a concurrent change is not lost.
-                index.changedSegmentIds.remove(segmentId);
-                long liveBytes = index.getUsage(segmentId).liveBytes();
-                if (segments.getKnownSizeBytes(segmentId) - liveBytes >= Math.max(liveBytes, MIN_RECLAIMED_BYTES)) {
-                    index.changedSegmentIds.add(segmentId);
-                    if (liveBytes <= remainingBytes) {
-                        remainingBytes -= liveBytes;
-                        segmentIds.add(segmentId);
-                    }
-                }
-            }
-            return segmentIds;
-        });
+        return readExecutor.submit(Priority.REPAIR, sparseSegments::selectSegments);
     }
 
     public Set<Long> listSegmentIds() {

@@ -119,7 +119,6 @@ final class SegmentFiles {
         if (file == null) {
             activeOffset = 0;
             file = openSegment(++activeSegmentId << 32);
-            knownSizes.put(activeSegmentId, 0L);
             reserveBytes(PREFIX_SIZE_BYTES).putInt(MAGIC).putInt(FORMAT_VERSION).putInt(~FORMAT_VERSION);
         }
         try {
@@ -160,6 +159,18 @@ final class SegmentFiles {
             if (activeFile == null) {
                 file.close();
             }
+            if (activeOffset == 0) {
+                deleteUnusedSegment();
+            }
+        }
+    }
+
+    /** The first write to the active segment has failed. If the deletion fails too, erasure must find it. */
+    private void deleteUnusedSegment() {
+        try {
+            disk.deleteFile(formatPath(activeSegmentId));
+        } catch (IOException _) {
+            knownSizes.put(activeSegmentId, 0L);
         }
     }
 
@@ -209,6 +220,14 @@ final class SegmentFiles {
     /** Returns the size without a failed write at the end, or 0 for a missing segment. */
     long getKnownSizeBytes(long segmentId) {
         return knownSizes.getOrDefault(segmentId, 0L);
+    }
+
+    boolean isEmpty(long segmentId) {
+        return knownSizes.getOrDefault(segmentId, -1L) == 0;
+    }
+
+    long sumKnownSizeBytes() {
+        return knownSizes.values().stream().mapToLong(Long::longValue).sum();
     }
 
     private boolean isWithinSegment(IndexedBatch batch) {
