@@ -26,11 +26,14 @@ public interface DeferredStage extends BatchedDeferredStage {
 
     /**
      * Makes the side effects of this node's {@link #processOutput} calls durable. It runs after each batch, before the
-     * batch counts as processed.
+     * batch counts as processed. After any exception, the batch is retried.
      */
     default void flushOutputs() throws IOException {}
 
-    /** Returns the result of an output whose body has been reclaimed, or that {@link #processOutput} cannot process. */
+    /**
+     * Returns the result of an output whose body has been reclaimed, or that {@link #processOutput} cannot process. An
+     * {@link UnavailableException} causes a later retry. After any other exception the output has no result.
+     */
     default byte[] createFallback(KeyedOutput output) {
         return new byte[0];
     }

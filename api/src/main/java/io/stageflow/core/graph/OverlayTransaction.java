@@ -37,6 +37,10 @@ public class OverlayTransaction implements KeyValueTransaction {
         });
     }
 
+    public void discardWrites() {
+        writes.clear();
+    }
+
     @Override
     public void put(byte[] entryKey, byte[] value) {
         writes.put(entryKey, value);

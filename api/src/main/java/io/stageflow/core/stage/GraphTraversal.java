@@ -47,7 +47,8 @@ public final class GraphTraversal {
             for (Graph.Edge edge : graph.listEdgesFrom(vertexName)) {
                 edge.transform().accept(output, item -> parts.add(enterVertex(edge.to(), item)));
             }
-        } catch (RuntimeException | AssertionError | StackOverflowError | LinkageError failure) {
+        } catch (Throwable failure) {
+            ApplicationFailures.rethrowIfFatal(failure);
             return CompletableFuture.failedFuture(failure);
         }
         return parts.size() == 1

@@ -62,7 +62,8 @@ final class StageBatch<I, O> {
             streamedBody = monitoredBody;
             return new StageResult.Completed<>(
                     stage.processItem(item.input(), monitoredBody == null ? item.body() : monitoredBody));
-        } catch (Exception | StackOverflowError | AssertionError | LinkageError failure) {
+        } catch (Throwable failure) {
+            ApplicationFailures.rethrowIfFatal(failure);
             if (isTemporary(failure)) {
                 return new StageResult.Unavailable<>();
             }

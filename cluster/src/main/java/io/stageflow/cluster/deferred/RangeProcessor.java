@@ -22,6 +22,7 @@ import io.stageflow.core.graph.StageFailureException;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.Priority;
 import io.stageflow.core.scheduler.TaskExecutor;
+import io.stageflow.core.stage.ApplicationFailures;
 import io.stageflow.core.util.SequenceSet;
 import java.io.IOException;
 import java.time.Duration;
@@ -33,6 +34,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,6 +73,7 @@ final class RangeProcessor {
     private final long maxWaitingBytes;
     private final PriorityQueue<Job> waitingJobs = new PriorityQueue<>(Comparator.comparingLong(Job::getRankNanos));
     private final CostEstimate outputCost = new CostEstimate(/* windowSize= */ 4000, /* initialNanos= */ 100e3);
+    private final AtomicLong retryCount = new AtomicLong();
     private long waitingBytes;
     private int runningJobCount;
     private long processedCount;
@@ -260,7 +263,7 @@ final class RangeProcessor {
                     || (readItems.isEmpty() && context.getNanoTime() - deadlineNanos > 0)) {
                 return selectExecutor(stage.isBlocking()).submit(selectTaskPriority(), () -> {
                     long startNanos = readCostClock();
-                    List<DeferredStore.Result> results = batch.finishBatch();
+                    List<DeferredStore.Result> results = finishBatch(batch);
                     costNanos += readCostClock() - startNanos;
                     return results;
                 });
@@ -370,13 +373,57 @@ final class RangeProcessor {
                 if (context.vertex().stage().needsReleasedBodies()) {
                     failures.add(new BodyReclaimedException("the output's body no longer exists"));
                 }
-            } catch (RuntimeException | StackOverflowError | AssertionError | LinkageError failure) {
-                if (Futures.isOperatingError(failure) && !UnavailableException.isPermanentLoss(failure)) {
-                    throw failure;
+            } catch (Throwable failure) {
+                ApplicationFailures.rethrowIfFatal(failure);
+                // A stage that waits for a future, such as that of Body.readRange, gets the failure in a wrapper.
+                Throwable cause = Futures.unwrapFailure(failure);
+                if (cause instanceof IOException
+                        || (cause instanceof UnavailableException unavailable && !unavailable.isPermanent())) {
+                    throw reportRetry(cause);
                 }
                 failures.add(failure);
             }
-            batch.addFallback(item.output());
+            try {
+                batch.addFallback(item.output());
+            } catch (Throwable failure) {
+                ApplicationFailures.rethrowIfFatal(failure);
+                if (failure instanceof UnavailableException) {
+                    throw reportRetry(failure);
+                }
+                LOGGER.error(
+                        "The output with sequence={} of partitionId={} has no result, because the fallback of stage={} threw {}",
+                        item.output().sequence(),
+                        partitionId,
+                        context.vertex().name(),
+                        failure.getClass().getName());
+            }
+        }
+
+        /** The effects of a batch that fails here may not be durable, so its range is retried whatever the cause. */
+        private List<DeferredStore.Result> finishBatch(DeferredBatch batch) throws IOException {
+            try {
+                return batch.finishBatch();
+            } catch (Throwable failure) {
+                ApplicationFailures.rethrowIfFatal(failure);
+                throw reportRetry(failure);
+            }
+        }
+
+        /** Logs {@code cause}, and returns the exception after which the scheduler assigns the range again. */
+        private IOException reportRetry(Throwable cause) {
+            long count = retryCount.incrementAndGet();
+            if (Long.bitCount(count) == 1) {
+                LOGGER.warn(
+                        "A range of stage={} in partitionId={} is retried after {}: retryCount={}",
+                        context.vertex().name(),
+                        partitionId,
+                        cause.getClass().getName(),
+                        count);
+            }
+            return new IOException(
+                    "stage=" + context.vertex().name() + " threw "
+                            + cause.getClass().getName(),
+                    cause);
         }
 
         private CompletableFuture<ProcessRangeResponse> sendResults(List<DeferredStore.Result> results) {

@@ -32,7 +32,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,7 +59,7 @@ public final class DistributedQueue<I, O> {
         final I input;
         final RecordContent content;
         final BooleanSupplier isFinished;
-        final Consumer<O> callback;
+        final CompletableFuture<O> output = new CompletableFuture<>();
         int failureCount;
         int interruptionCount;
 
@@ -69,13 +68,11 @@ public final class DistributedQueue<I, O> {
 
         int unansweredCount;
         int lastNodeId = -1;
-        boolean isDone;
 
-        Task(I input, RecordContent content, BooleanSupplier isFinished, Consumer<O> callback) {
+        Task(I input, RecordContent content, BooleanSupplier isFinished) {
             this.input = input;
             this.content = content;
             this.isFinished = isFinished;
-            this.callback = callback;
         }
     }
 
@@ -142,17 +139,23 @@ public final class DistributedQueue<I, O> {
     }
 
     /**
-     * Calls {@code callback} exactly once, with the first output or the fallback. Once {@code isFinished}, every
-     * partition ignores the output as a duplicate, so the item gets no further attempt.
+     * Returns the first output or the fallback, and fails only if {@code createFallback} throws. Once
+     * {@code isFinished}, every partition ignores the output as a duplicate, so the item gets no further attempt.
      */
-    void submitItem(I input, RecordContent content, BooleanSupplier isFinished, Consumer<O> callback) {
+    CompletableFuture<O> submitItem(I input, RecordContent content, BooleanSupplier isFinished) {
         rpc.getRetryBudget().recordRequests(1);
-        enqueueTask(new Task(input, content, isFinished, callback));
+        Task task = new Task(input, content, isFinished);
+        enqueueTask(task);
+        return task.output;
     }
 
-    O createFallback(I input) {
+    CompletableFuture<O> createFallback(I input) {
         fallbackCount++;
-        return vertex.stage().createFallback(input);
+        return completeWithFallback(new CompletableFuture<>(), input);
+    }
+
+    private CompletableFuture<O> completeWithFallback(CompletableFuture<O> output, I input) {
+        return output.completeAsync(() -> vertex.stage().createFallback(input), Runnable::run);
     }
 
     ConsumerSelector getConsumers() {
@@ -177,7 +180,7 @@ public final class DistributedQueue<I, O> {
         List<Task> tasks = pendingTasks;
         pendingTasks = new ArrayList<>();
         tasks.forEach(this::completeIfFinished);
-        tasks.removeIf(task -> task.isDone);
+        tasks.removeIf(task -> task.output.isDone());
         consumers.updateLocalReport(localConsumer.createReport());
         Map<Integer, Batch> batches = new TreeMap<>();
 
@@ -205,15 +208,10 @@ public final class DistributedQueue<I, O> {
         }
     }
 
-    private void completeTask(Task task, O output) {
-        task.isDone = true;
-        task.callback.accept(output);
-    }
-
     /** The fallback only fills the duplicate delivery, so it is not counted. */
     private void completeIfFinished(Task task) {
-        if (!task.isDone && task.isFinished.getAsBoolean()) {
-            completeTask(task, vertex.stage().createFallback(task.input));
+        if (!task.output.isDone() && task.isFinished.getAsBoolean()) {
+            completeWithFallback(task.output, task.input);
         }
     }
 
@@ -353,12 +351,12 @@ public final class DistributedQueue<I, O> {
             if (!(result instanceof StageResult.Completed<O>)) {
                 completeIfFinished(task);
             }
-            if (task.isDone) {
+            if (task.output.isDone()) {
                 return;
             }
             if (result instanceof StageResult.Completed<O>(O output)) {
                 outputListeners.forEach(listener -> listener.accept(task.input, output));
-                completeTask(task, output);
+                task.output.complete(output);
             } else if (countFailure(task, result)) {
                 if (Long.bitCount(fallbackCount) <= 1) {
                     LOGGER.warn(
@@ -367,7 +365,8 @@ public final class DistributedQueue<I, O> {
                             fallbackCount,
                             result instanceof StageResult.Failed<O>(String cause) ? cause : "it blocks the service");
                 }
-                completeTask(task, createFallback(task.input));
+                fallbackCount++;
+                completeWithFallback(task.output, task.input);
             } else if (wasAwaited) {
                 if (isRemote()) {
                     health.recordFailure(consumer.nodeId, Resource.STAGE);

@@ -20,9 +20,9 @@ import io.stageflow.core.graph.Graph;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.EventLoop;
 import io.stageflow.core.scheduler.Priority;
+import io.stageflow.core.stage.ApplicationFailures;
 import io.stageflow.core.stage.GraphTraversal;
 import io.stageflow.core.stage.GraphTraversal.StageCaller;
-import java.io.IOException;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.concurrent.CompletableFuture;
@@ -153,7 +153,8 @@ public final class OutputRouter implements OutboxSender.ItemRouter {
             return stored.getSourceName().isEmpty()
                     ? graph.selectSourceName(stored.getInput().toByteArray())
                     : stored.getSourceName();
-        } catch (IOException | RuntimeException _) {
+        } catch (Throwable failure) {
+            ApplicationFailures.rethrowIfFatal(failure);
             return graph.source().name(); // Its codec throws again, and the request becomes a failed item.
         }
     }
@@ -168,7 +169,8 @@ public final class OutputRouter implements OutboxSender.ItemRouter {
         Object output;
         try {
             output = graph.findOutputCodec(vertexName).orElseThrow().decode(encodedOutput.toByteArray());
-        } catch (IOException | RuntimeException failure) {
+        } catch (Throwable failure) {
+            ApplicationFailures.rethrowIfFatal(failure);
             return CompletableFuture.completedFuture(createFailedItem(vertexName, encodedOutput, failure));
         }
         return log.hasUnreadableChunk(content)

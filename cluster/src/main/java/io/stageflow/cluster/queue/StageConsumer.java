@@ -14,6 +14,7 @@ import io.stageflow.core.graph.BodyReference;
 import io.stageflow.core.graph.Graph;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.core.scheduler.Priority;
+import io.stageflow.core.stage.ApplicationFailures;
 import io.stageflow.core.stage.StageResult;
 import io.stageflow.core.stage.StageRunner;
 import java.time.Duration;
@@ -147,7 +148,8 @@ final class StageConsumer<I, O> {
     private <T> T callCodec(Callable<T> call) {
         try {
             return call.call();
-        } catch (Exception | StackOverflowError | AssertionError | LinkageError failure) {
+        } catch (Throwable failure) {
+            ApplicationFailures.rethrowIfFatal(failure);
             // The exception's message may quote the item, which must stay out of logs.
             String message = "A codec of stage=" + vertex.name() + " threw "
                     + failure.getClass().getName();

@@ -55,12 +55,7 @@ public final class StatelessPipeline {
     CompletableFuture<Object> callStage(
             String stageName, Object input, RecordContent content, boolean usesFallback, BooleanSupplier isFinished) {
         DistributedQueue<Object, Object> queue = findQueue(stageName).orElseThrow();
-        if (usesFallback) {
-            return CompletableFuture.completedFuture(queue.createFallback(input));
-        }
-        CompletableFuture<Object> output = new CompletableFuture<>();
-        queue.submitItem(input, content, isFinished, output::complete);
-        return output;
+        return usesFallback ? queue.createFallback(input) : queue.submitItem(input, content, isFinished);
     }
 
     public Optional<DistributedQueue<Object, Object>> findQueue(String stageName) {

@@ -9,10 +9,12 @@ import io.stageflow.core.graph.Admission;
 import io.stageflow.core.graph.Body;
 import io.stageflow.core.graph.BodyReference;
 import io.stageflow.core.graph.Codec;
+import io.stageflow.core.graph.DeferredStage;
 import io.stageflow.core.graph.EmittingStage;
 import io.stageflow.core.graph.Flow;
 import io.stageflow.core.graph.Graph;
 import io.stageflow.core.graph.GraphBuilder;
+import io.stageflow.core.graph.KeyedOutput;
 import io.stageflow.core.graph.KeyedState;
 import io.stageflow.core.graph.StatelessStage;
 import io.stageflow.core.graph.UnavailableException;
@@ -22,6 +24,7 @@ import io.stageflow.simulation.SimulatedMachine;
 import io.stageflow.simulation.SimulatedProcess;
 import io.stageflow.testsupport.ExpectedFailure;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -118,7 +121,10 @@ class GraphFailureTest {
     }
 
     static Stream<Error> listRecoverableErrors() {
-        return Stream.of(new AssertionError("unexpected value"), new NoClassDefFoundError("optional/Library"));
+        return Stream.of(
+                new AssertionError("unexpected value"),
+                new NoClassDefFoundError("optional/Library"),
+                new Error("unexpected kind"));
     }
 
     @ParameterizedTest
@@ -139,6 +145,103 @@ class GraphFailureTest {
 
         assertThat(exportedItems).containsExactlyInAnyOrder("before end@a", "after end@a");
         assertThat(cluster.getMachines().sumMetric("deferred_failed_items")).isEqualTo(1);
+    }
+
+    @Test
+    void keepsTheItemsForWhichApplicationCodeThrowsAPlainError() {
+        var cluster = startCluster((_, flow) -> flow.map(item -> throwIfEqual(item, "edge"), Codec.TEXT)
+                .addStatelessStage(
+                        "check",
+                        StatelessStage.of(
+                                item -> throwIfEqual(item, "fallback"), item -> throwIfEqual(item, "fallback")),
+                        Codec.TEXT)
+                .addKeyedStage("end", new RecordingStage("end") {
+                    @Override
+                    public void applyItem(KeyedState state, String item, BodyReference body) {
+                        super.applyItem(state, throwIfEqual(item, "keyed"), body);
+                    }
+                }));
+        Stream.of("keyed", "edge", "fallback", "valid").forEach(input -> sendRequest(cluster, input));
+        cluster.waitUntilIdle();
+
+        assertThat(listItems(cluster, "end")).containsExactly("valid end@a");
+        assertThat(listFailedItems(cluster))
+                .extracting(FailedItemClient.Item::vertexName)
+                .containsExactly("end", "source", "source");
+    }
+
+    /** The first replica's call overflows the stack, as one with interpreted frames can when the others do not. */
+    @Test
+    void appliesAnItemWhoseCallOverflowsTheStackOfOneReplica() {
+        AtomicInteger overflowingNodeId = new AtomicInteger(-1);
+        var cluster = startCluster((environment, flow) -> flow.addKeyedStage("end", new RecordingStage("end") {
+            @Override
+            public void applyItem(KeyedState state, String item, BodyReference body) {
+                super.applyItem(state, item, body);
+                overflowingNodeId.compareAndSet(-1, environment.getNodeId());
+                if (item.equals("endless")) {
+                    countFrames(Integer.MAX_VALUE);
+                } else if (overflowingNodeId.get() == environment.getNodeId()) {
+                    countFrames(300_000);
+                }
+            }
+        }));
+        Stream.of("deep", "endless").forEach(input -> sendRequest(cluster, input));
+        cluster.getSimulation().advanceTime(Duration.ofSeconds(3));
+
+        assertThat(cluster.getMachines().sumMetric("keyed_applied_items")).isEqualTo(3);
+        assertThat(cluster.getMachines().listRunningNodes())
+                .allMatch(node -> node.listStateMismatches().isEmpty());
+        assertThat(listItems(cluster, "end")).containsExactly("deep end@a");
+        assertThat(listFailedItems(cluster))
+                .extracting(FailedItemClient.Item::exceptionClass)
+                .containsExactly("java.lang.StackOverflowError");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"processOutput", "createFallback", "flushOutputs"})
+    void processesLaterOutputsAfterAnUncheckedExceptionOfADeferredStage(String methodName) {
+        Set<String> flushedItems = new TreeSet<>();
+        AtomicBoolean failsFlush = new AtomicBoolean(methodName.equals("flushOutputs"));
+        var cluster = startCluster((_, flow) -> flow.addKeyedStage("end", new RecordingStage("end"))
+                .addDeferredStage("export", new DeferredStage() {
+                    private final List<String> bufferedItems = new ArrayList<>();
+
+                    @Override
+                    public byte[] processOutput(KeyedOutput output, Body body) {
+                        String item = output.decodeValue(Codec.TEXT);
+                        if (item.startsWith("malformed")) {
+                            throw methodName.equals("processOutput")
+                                    ? new UncheckedIOException(new IOException(item))
+                                    : new IllegalArgumentException(item);
+                        }
+                        bufferedItems.add(item);
+                        return new byte[0];
+                    }
+
+                    @Override
+                    public byte[] createFallback(KeyedOutput output) {
+                        if (methodName.equals("createFallback")) {
+                            throw new IllegalArgumentException("the output is malformed");
+                        }
+                        return new byte[0];
+                    }
+
+                    @Override
+                    public void flushOutputs() {
+                        List<String> items = List.copyOf(bufferedItems);
+                        bufferedItems.clear();
+                        if (!items.isEmpty() && failsFlush.getAndSet(false)) {
+                            throw new IllegalStateException("the connection is closed");
+                        }
+                        flushedItems.addAll(items);
+                    }
+                }));
+        Stream.of("malformed", "valid").forEach(input -> sendRequest(cluster, input));
+        cluster.waitUntilIdle();
+
+        assertThat(flushedItems).containsExactly("valid end@a");
+        assertThat(cluster.getMachines().sumMetric("deferred_failed_items")).isPositive();
     }
 
     /** A real process needs some time to halt, in which the journal's thread can still write. */
@@ -245,6 +348,17 @@ class GraphFailureTest {
         cluster.waitUntilIdle();
         assertThat(cluster.getMachines().sumMetric("stage_remote_items")).isPositive();
         return cluster;
+    }
+
+    private static String throwIfEqual(String item, String rejectedItem) {
+        if (item.equals(rejectedItem)) {
+            throw new Error("unexpected item");
+        }
+        return item;
+    }
+
+    private static int countFrames(int depth) {
+        return depth == 0 ? 0 : 1 + countFrames(depth - 1);
     }
 
     private static Codec<String> createThrowingCodec(boolean throwsInEncode) {
