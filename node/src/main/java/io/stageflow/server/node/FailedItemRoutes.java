@@ -5,9 +5,11 @@ import io.stageflow.cluster.log.MessageId;
 import io.stageflow.cluster.partition.FailedItemClient;
 import io.stageflow.cluster.partition.FailedItemClient.Item;
 import io.stageflow.cluster.partition.FailedItemClient.Page;
+import io.stageflow.cluster.partition.FailedItemSelector;
 import io.stageflow.core.graph.UnavailableException;
 import io.stageflow.server.admin.AdminServer;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -20,8 +22,8 @@ import java.util.stream.IntStream;
 
 /** The routes of the admin API for the items on which a keyed stage or an edge threw an exception. */
 public final class FailedItemRoutes {
-    /** The delivery of the message {@code id} to one key. */
-    public record ListedItem(String id, String key, String vertex, String exceptionClass) {}
+    /** One item of the request {@code requestId}. */
+    public record ListedItem(String id, String requestId, String key, String vertex, String exceptionClass) {}
 
     /** The response of {@code GET /failed-items}. */
     public record Listing(List<ListedItem> items, long totalCount, List<Integer> unavailablePartitionIds) {}
@@ -30,7 +32,7 @@ public final class FailedItemRoutes {
     public record Outcome(long selectedCount, long failedCount, List<Integer> unavailablePartitionIds) {}
 
     /** The value of the parameter {@code id} that selects every item. */
-    public static final String ALL_IDS = "all";
+    public static final String ALL_IDS = FailedItemSelector.ALL_IDS;
 
     private static final int MAX_LISTED_ITEM_COUNT = 1000;
     private static final int MAX_CONCURRENT_PARTITION_COUNT = 64;
@@ -53,30 +55,33 @@ public final class FailedItemRoutes {
 
     private Listing listItems() {
         Set<Integer> unavailableIds = new ConcurrentSkipListSet<>();
-        List<Page> pages = callPartitions(
-                partitionId -> client.readPage(partitionId, FailedItemClient.LOWEST_ID, 0)
-                        .join(),
+        List<Map.Entry<Integer, Page>> pages = callPartitions(
+                partitionId -> Map.entry(
+                        partitionId,
+                        client.readPage(partitionId, FailedItemClient.LOWEST_ID, 0)
+                                .join()),
                 unavailableIds);
         return new Listing(
                 pages.stream()
-                        .flatMap(page -> page.items().stream())
+                        .flatMap(page -> page.getValue().items().stream()
+                                .map(item -> new ListedItem(
+                                        FailedItemSelector.formatId(page.getKey(), item),
+                                        item.messageId().toString(),
+                                        item.key(),
+                                        item.vertexName(),
+                                        item.exceptionClass())))
                         .limit(MAX_LISTED_ITEM_COUNT)
-                        .map(item -> new ListedItem(
-                                item.messageId().toString(), item.key(), item.vertexName(), item.exceptionClass()))
                         .toList(),
-                pages.stream().mapToLong(Page::totalCount).sum(),
+                pages.stream().mapToLong(page -> page.getValue().totalCount()).sum(),
                 List.copyOf(unavailableIds));
     }
 
     private void addActionRoute(String name, BiFunction<Integer, List<Item>, CompletableFuture<Page>> action) {
         server.addRoute("POST", "/failed-items/" + name, exchange -> {
-            Optional<MessageId> messageId = AdminServer.getParameter(
-                    exchange,
-                    "id",
-                    text -> text.equals(ALL_IDS) ? Optional.empty() : Optional.of(MessageId.parseText(text)));
+            FailedItemSelector selector = AdminServer.getParameter(exchange, "id", FailedItemSelector::new);
             Set<Integer> unavailableIds = new ConcurrentSkipListSet<>();
             List<Outcome> outcomes =
-                    callPartitions(partitionId -> applyAction(partitionId, messageId, action), unavailableIds);
+                    callPartitions(partitionId -> applyAction(partitionId, selector, action), unavailableIds);
             return AdminServer.Response.createJson(
                     200,
                     new Outcome(
@@ -86,26 +91,30 @@ public final class FailedItemRoutes {
         });
     }
 
-    /**
-     * Passes the items of {@code messageId}, or all, to {@code action}: one page at a time and in order of their ids.
-     */
+    /** Passes the items of {@code selector} to {@code action}: one page at a time and in order of their ids. */
     private Outcome applyAction(
             int partitionId,
-            Optional<MessageId> messageId,
+            FailedItemSelector selector,
             BiFunction<Integer, List<Item>, CompletableFuture<Page>> action) {
         long selectedCount = 0;
         long failedCount = 0;
-        MessageId startId = messageId.orElse(FailedItemClient.LOWEST_ID);
+        MessageId startId = selector.getStartId();
         long startNumber = 0;
         while (true) {
             List<Item> items = client.readPage(partitionId, startId, startNumber).join().items().stream()
-                    .filter(item -> messageId.isEmpty() || messageId.get().equals(item.messageId()))
+                    .filter(item -> selector.includesRequest(item.messageId()))
                     .toList();
             if (items.isEmpty()) {
                 return new Outcome(selectedCount, failedCount, List.of());
             }
-            selectedCount += items.size();
-            failedCount += action.apply(partitionId, items).join().items().size();
+            List<Item> selectedItems = items.stream()
+                    .filter(item -> selector.includesItem(partitionId, item))
+                    .toList();
+            if (!selectedItems.isEmpty()) {
+                selectedCount += selectedItems.size();
+                failedCount +=
+                        action.apply(partitionId, selectedItems).join().items().size();
+            }
             startId = items.getLast().messageId();
             startNumber = items.getLast().number() + 1;
         }

@@ -11,7 +11,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "failed", description = "Manage the items for which a keyed stage or an edge threw an exception.")
 final class FailedCommand {
-    private static final String ID_DESCRIPTION = "An id from `failed list`, or `" + FailedItemRoutes.ALL_IDS + "`.";
+    private static final String ID_DESCRIPTION =
+            "An id from `failed list`, the id of a request, or `" + FailedItemRoutes.ALL_IDS + "`.";
 
     @Command(name = "list", description = "Count the failed items, and list the first ones of each partition.")
     int listItems(@Mixin AdminOptions admin) throws IOException, InterruptedException {
