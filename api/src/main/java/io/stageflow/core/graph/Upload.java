@@ -34,7 +34,8 @@ public interface Upload<I> {
 
     /**
      * Commits a request with one key, and returns its outcome once it is applied. If that takes about 10 seconds, the
-     * outcome says only that the request is stored. A failure means the same as one of {@link #commit}.
+     * outcome says only that the request is stored; with an idempotency key that is still unchecked, the future fails
+     * with {@link OutcomeUnknownException}. Any other failure means the same as one of {@link #commit}.
      */
     default CompletableFuture<RequestOutcome> commitTracked(String key, I input, TrackingOptions options) {
         throw new UnsupportedOperationException("this source keeps no outcomes");

@@ -9,6 +9,7 @@ import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.raft.RaftGroups;
 import io.stageflow.control.ControlSettings;
 import io.stageflow.core.graph.Codec;
+import io.stageflow.core.graph.OutcomeUnknownException;
 import io.stageflow.core.graph.RequestOutcome;
 import io.stageflow.core.graph.TrackingOptions;
 import io.stageflow.core.scheduler.EventLoop;
@@ -54,7 +55,10 @@ public final class OutcomeReader {
                 .build();
     }
 
-    /** Returns the outcome of a stored request, and never fails. {@code applied} completes on the event loop. */
+    /**
+     * Returns the outcome of a stored request; see {@code Upload.commitTracked}. {@code applied} completes on the event
+     * loop.
+     */
     CompletableFuture<RequestOutcome> awaitOutcome(
             String requestId,
             String key,
@@ -63,8 +67,7 @@ public final class OutcomeReader {
             CompletableFuture<Void> applied) {
         Wait wait = new Wait(requestId, key, options, tracking);
         eventLoop.execute(() -> {
-            wait.future.thenRun(
-                    eventLoop.schedule(TIMEOUT.toNanos(), () -> wait.future.complete(wait.outcome))::cancel);
+            wait.future.thenRun(eventLoop.schedule(TIMEOUT.toNanos(), wait::handleTimeout)::cancel);
             applied.thenRun(wait::pollPartition);
         });
         return wait.future;
@@ -73,7 +76,8 @@ public final class OutcomeReader {
     /** Owned by the event loop. */
     private final class Wait {
         final CompletableFuture<RequestOutcome> future = new CompletableFuture<>();
-        RequestOutcome outcome;
+        private RequestOutcome outcome;
+        private boolean isOutcomeStored;
 
         private final String key;
         private final TrackingOptions options;
@@ -85,6 +89,17 @@ public final class OutcomeReader {
             this.options = options;
             this.tracking = tracking;
             this.outcome = new RequestOutcome(requestId, null, false);
+        }
+
+        /** Until the partition has answered, a request with an idempotency key may be a repetition or a conflict. */
+        void handleTimeout() {
+            if (isOutcomeStored || options.idempotencyKey() == null) {
+                future.complete(outcome);
+            } else {
+                future.completeExceptionally(new OutcomeUnknownException(
+                        "the idempotency key was not checked within timeoutSeconds=%d; repeat the request with the same key"
+                                .formatted(TIMEOUT.toSeconds())));
+            }
         }
 
         void pollPartition() {
@@ -100,6 +115,7 @@ public final class OutcomeReader {
                     .whenComplete((response, _) -> {
                         StoredOutcome stored = Codec.decodeTrusted(StoredOutcome::parseFrom, response);
                         if (!stored.getRequestId().isEmpty()) {
+                            isOutcomeStored = true;
                             boolean isConflict = stored.getContentHash() != options.contentHash()
                                     && stored.getContentHash() != options.formerContentHash();
                             outcome = new RequestOutcome(

@@ -1,6 +1,8 @@
 package io.stageflow.server.http;
 
+import io.stageflow.cluster.io.Futures;
 import io.stageflow.core.graph.Admission;
+import io.stageflow.core.graph.OutcomeUnknownException;
 import io.stageflow.core.graph.OverloadReason;
 import io.stageflow.core.graph.RequestOutcome;
 import io.stageflow.core.graph.Source;
@@ -69,7 +71,12 @@ record SourceRoute<I>(
                                         content.computeHash(),
                                         content.computeFormerHash(),
                                         awaitsResult))
-                        .thenApply(SourceRoute::createResponse);
+                        .thenApply(SourceRoute::createResponse)
+                        .exceptionallyCompose(
+                                failure -> Futures.unwrapFailure(failure) instanceof OutcomeUnknownException unknown
+                                        ? CompletableFuture.completedFuture(Response.createObject(
+                                                503, "error", String.valueOf(unknown.getMessage())))
+                                        : CompletableFuture.failedFuture(failure));
     }
 
     private static Response createResponse(RequestOutcome outcome) {

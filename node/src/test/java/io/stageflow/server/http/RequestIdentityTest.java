@@ -11,6 +11,7 @@ import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.Graph;
 import io.stageflow.core.graph.KeyedStage;
 import io.stageflow.core.graph.KeyedState;
+import io.stageflow.core.graph.OutcomeUnknownException;
 import io.stageflow.core.graph.RequestNotStoredException;
 import io.stageflow.core.testing.InMemoryRuntime;
 import java.net.InetAddress;
@@ -109,6 +110,16 @@ class RequestIdentityTest {
         runtime.getSource().failCommits(new RequestNotStoredException("no stream is open"));
         assertThat(exchangeText("")).containsExactly(429);
         assertThat(channel.isOpen()).isFalse();
+    }
+
+    @Test
+    void requestWithUnknownOutcomeIsNotConfirmed() {
+        runtime.getSource().holdCommits();
+        assertThat(postWithKey("/deposits", "", "50")).isEmpty();
+        runtime.getSource().failCommits(new OutcomeUnknownException("the partition has not answered"));
+
+        assertThat(exchangeText("")).containsExactly(503);
+        assertThat(channel.isOpen()).isTrue();
     }
 
     @Test
