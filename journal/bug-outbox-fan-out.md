@@ -1,4 +1,4 @@
-# Fan-out after a keyed stage exhausts the heap (TG2, open)
+# Fan-out after a keyed stage exhausts the heap (TG2)
 
 Found by an independent tester, graph runtime, on 09183ccf, in 2 of 2 runs.
 
@@ -19,10 +19,18 @@ memory budget. The outbox is replicated, so the next leader loads the same items
 With a stateless stage on the edge, routing is asynchronous, so all channels of a queue would load at once (not run). `RequestWriter.markProcessed` stops counting a
 request's bytes once it is routed, and `PartitionQueue` is bounded only by count; one run of that case passed, because admission refused 1,327 of 1,500 requests.
 
-## Proposed fix
+## Fix
 
-`ItemRouter.routeItems` may return fewer items than it got. Charge each encoded result to one budget per node, a `MemoryShare`, as it is produced. Once the budget is used up,
-discard further results except that of a channel's first item, and return the prefix. Start no load while it is used up, and shrink the next load to the length of the prefix,
-so that few stage calls are repeated. A smaller fixed load is no fix: it limits a channel's throughput behind a slow stage. No fix was attempted.
+`ChannelLoad` counts each result, and each input of a stateless stage, as it is produced. It keeps the shortest prefix of its items that reaches 256 KiB,
+starts no later item, and drops those that have started. If the queue's other channels hold 4 MiB, it drops all of them; those channels then make progress.
+The next load is sized by the average of the retained items, so that few stage calls are repeated.
 
-Test: `GraphFailureTest.boundsTheMemoryOfEmittedItemsThatAnEdgeExpands`, an expected failure.
+A smaller fixed load was rejected, because it limits a channel's throughput behind a slow stage. So was one budget per node: a full queue
+could hold the memory that the queue after it needs to drain.
+
+## Cost
+
+The input of each stateless call for an emitted item is encoded once more. Dropped items are routed again. The bound is about 5 MiB per queue
+and led partition, and still outside `memory_budget_mib`.
+
+Tests: `GraphFailureTest.boundsTheMemoryOfEmittedItemsThatAnEdgeExpands`, which failed before the fix, and `ChannelLoadTest`, written with it.

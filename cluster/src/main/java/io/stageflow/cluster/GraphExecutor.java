@@ -19,6 +19,7 @@ import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.partition.KeyedStateMachine;
 import io.stageflow.cluster.queue.ExecutionContext;
 import io.stageflow.cluster.queue.OutputRouter;
+import io.stageflow.cluster.queue.PartnerClocks;
 import io.stageflow.cluster.queue.StageRequirements;
 import io.stageflow.cluster.queue.StatelessPipeline;
 import io.stageflow.cluster.raft.RaftGroups;
@@ -60,8 +61,14 @@ public final class GraphExecutor {
         StatelessPipeline pipeline = new StatelessPipeline(environment, rpc, membership, log, graph);
         DeliveryRouter router = new DeliveryRouter(environment, membership, forwarder);
         StageRequirements requirements = new StageRequirements(rpc, membership, graph);
-        OutputRouter outputs =
-                new OutputRouter(environment.getEventLoop(), graph, pipeline, log, attempts, requirements);
+        OutputRouter outputs = new OutputRouter(
+                environment.getEventLoop(),
+                graph,
+                pipeline,
+                log,
+                attempts,
+                requirements,
+                new PartnerClocks(environment, rpc, membership));
         context = new ExecutionContext(environment, log, pipeline, outputs, router);
         source = new DurableSource(context, graph, requirements, new OutcomeReader(environment, membership, groups));
         membership.getPeerHealth().setOverloadSignal(source::isOverloaded);

@@ -42,6 +42,7 @@ final class ChannelSender {
     private final ArrayDeque<ReadyRecord> readyRecords = new ArrayDeque<>();
     private long readyBytes;
     private long loadedSequence;
+    private int loadItemCount = MAX_LOAD_ITEM_COUNT;
     private int failureCount;
     private boolean isLoading;
     private boolean isSending;
@@ -74,13 +75,17 @@ final class ChannelSender {
         queue.addLoadedBytes(sizeBytes);
         String name =
                 "outbox " + queue.position.getVertexName() + " " + queue.outbox.partitionId + " " + targetPartitionId;
+        ChannelLoad load = new ChannelLoad(queue.memory);
         Futures.handleResult(
                 sender.environment,
-                sender.router.routeItems(name, startSequence, items).whenComplete((_, _) -> {
+                sender.router.routeItems(name, startSequence, items, load).whenComplete((_, _) -> {
                     isLoading = false;
                     queue.addLoadedBytes(-sizeBytes);
                 }),
-                routed -> addRecords(startSequence, items, routed),
+                routed -> {
+                    loadItemCount = routed.isEmpty() ? 1 : load.estimateCapacity(MAX_LOAD_ITEM_COUNT);
+                    addRecords(startSequence, items, routed);
+                },
                 _ -> {}); // The outbox's next scan loads the items again.
     }
 
@@ -134,9 +139,9 @@ final class ChannelSender {
         });
     }
 
-    private static List<PendingItem> readItems(KeyValueReader state, OutboxChannel stored, long startSequence) {
+    private List<PendingItem> readItems(KeyValueReader state, OutboxChannel stored, long startSequence) {
         List<PendingItem> items = new ArrayList<>();
-        long maxCount = Math.min(MAX_LOAD_ITEM_COUNT, stored.getLastSequence() + 1 - startSequence);
+        long maxCount = Math.min(loadItemCount, stored.getLastSequence() + 1 - startSequence);
         for (long sizeBytes = 0;
                 items.size() < maxCount && sizeBytes < MAX_BATCH_SIZE_BYTES;
                 sizeBytes += items.getLast().getSerializedSize()) {

@@ -31,10 +31,12 @@ import org.jspecify.annotations.Nullable;
  * sends only committed items, in the same order, so it does no harm either.
  */
 public final class OutboxSender {
-    /** Takes consecutive items of a channel to the next keyed stages. It may return fewer, but returns at least one. */
+    /**
+     * Takes consecutive items of a channel to the next keyed stages. It may return the results of only the first ones.
+     */
     public interface ItemRouter {
         CompletableFuture<List<RoutedItems>> routeItems(
-                String channelName, long startSequence, List<PendingItem> items);
+                String channelName, long startSequence, List<PendingItem> items, ChannelLoad load);
     }
 
     private static final Duration TICK_INTERVAL = Duration.ofMillis(250);
@@ -47,8 +49,6 @@ public final class OutboxSender {
 
     /** Up to this length, the items for an unavailable partition do not delay those for others. */
     private static final int MAX_QUEUE_LIMIT = 65_536;
-
-    private static final int MAX_LOADED_BYTES_PER_QUEUE = 2 << 20;
 
     final NodeEnvironment environment;
     final DeliveryForwarder forwarder;
@@ -189,13 +189,14 @@ public final class OutboxSender {
     final class ItemQueue {
         final Outbox outbox;
         final ItemPosition position;
+        final ChannelLoad.QueueMemory memory = new ChannelLoad.QueueMemory();
 
         /** The items that targets applied in about the last {@link #MAX_QUEUE_DELAY}. */
         double recentItemCount;
 
         private final Map<Integer, ChannelSender> channels = new TreeMap<>();
         private final LinkedHashSet<ChannelSender> waitingChannels = new LinkedHashSet<>();
-        private long loadedBytes;
+
         private boolean isLoadScheduled;
 
         private ItemQueue(Outbox outbox, ItemPosition position) {
@@ -209,7 +210,7 @@ public final class OutboxSender {
                 isLoadScheduled = true;
                 environment.getEventLoop().execute(() -> {
                     isLoadScheduled = false;
-                    while (!waitingChannels.isEmpty() && loadedBytes < MAX_LOADED_BYTES_PER_QUEUE) {
+                    while (!waitingChannels.isEmpty() && memory.usedBytes < ChannelLoad.QueueMemory.MAX_USED_BYTES) {
                         waitingChannels.removeFirst().loadItems();
                     }
                 });
@@ -217,7 +218,7 @@ public final class OutboxSender {
         }
 
         void addLoadedBytes(long byteCount) {
-            loadedBytes += byteCount;
+            memory.usedBytes += byteCount;
         }
 
         private ChannelSender getChannel(int targetPartitionId) {

@@ -2,6 +2,7 @@ package io.stageflow.cluster.queue;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.stageflow.cluster.delivery.ChannelLoad;
 import io.stageflow.cluster.delivery.OutboxSender;
 import io.stageflow.cluster.graph.proto.GraphItem;
 import io.stageflow.cluster.graph.proto.ItemKind;
@@ -50,6 +51,7 @@ public final class OutputRouter implements OutboxSender.ItemRouter {
     private final MessageLog log;
     private final AttemptJournal attempts;
     private final StageRequirements requirements;
+    private final PartnerClocks clocks;
 
     public OutputRouter(
             EventLoop eventLoop,
@@ -57,13 +59,15 @@ public final class OutputRouter implements OutboxSender.ItemRouter {
             StatelessPipeline pipeline,
             MessageLog log,
             AttemptJournal attempts,
-            StageRequirements requirements) {
+            StageRequirements requirements,
+            PartnerClocks clocks) {
         this.eventLoop = eventLoop;
         this.graph = graph;
         this.pipeline = pipeline;
         this.log = log;
         this.attempts = attempts;
         this.requirements = requirements;
+        this.clocks = clocks;
     }
 
     /** Never fails. Stops retrying stages once a takeover has finished {@code messageId}. */
@@ -75,7 +79,7 @@ public final class OutputRouter implements OutboxSender.ItemRouter {
                         request.input(),
                         stored.getInput(),
                         createCaller(content, false, () -> log.isFinished(messageId)))
-                .thenApply(items -> addTracking(items, stored));
+                .thenCompose(items -> addTracking(items, stored));
     }
 
     /**
@@ -100,12 +104,12 @@ public final class OutputRouter implements OutboxSender.ItemRouter {
                                 sourceName,
                                 stored.getInput(),
                                 new NoSuchElementException("the graph lacks vertices=" + removedNames))))
-                .thenApply(items -> addTracking(items, stored));
+                .thenCompose(items -> addTracking(items, stored));
     }
 
     @Override
     public CompletableFuture<List<RoutedItems>> routeItems(
-            String channelName, long startSequence, List<PendingItem> items) {
+            String channelName, long startSequence, List<PendingItem> items, ChannelLoad load) {
         ItemPosition position = items.getFirst().getItem().getPosition();
         if (position.getKind() != ItemKind.VERTEX_OUTPUT) {
             return CompletableFuture.completedFuture(items.stream()
@@ -116,26 +120,13 @@ public final class OutputRouter implements OutboxSender.ItemRouter {
         long endSequence = attempts.selectEndSequence(channelName, startSequence, startSequence + items.size());
         boolean usesFallback = attempts.isFatal(channelName, startSequence);
         Function<UnaryOperator<StageCaller>, CompletableFuture<List<RoutedItems>>> task =
-                callerDecorator -> Futures.collectResults(items.stream()
-                        .limit(endSequence - startSequence)
-                        .map(pending -> log.readContent(
-                                        new BodyReference(
-                                                pending.getBodyReference().toByteArray()),
-                                        Priority.ACCEPTED)
-                                .thenCompose(content -> routeEncodedOutput(
-                                        position.getVertexName(),
-                                        pending.getItem().getValue(),
-                                        content,
-                                        usesFallback,
-                                        () -> false,
-                                        callerDecorator))
-                                .exceptionallyCompose(failure -> UnavailableException.isPermanentLoss(failure)
-                                        ? CompletableFuture.completedFuture(createFailedItem(
-                                                position.getVertexName(),
-                                                pending.getItem().getValue(),
-                                                failure))
-                                        : CompletableFuture.failedFuture(failure)))
-                        .toList());
+                callerDecorator -> load.routeItems(
+                        (int) (endSequence - startSequence),
+                        index -> routePendingItem(
+                                items.get(index),
+                                usesFallback,
+                                () -> !load.isRetained(index),
+                                caller -> measureInputs(load, index, callerDecorator.apply(caller))));
         boolean callsStages = graph.listEdgesFrom(position.getVertexName()).stream()
                 .anyMatch(edge -> edge.to() instanceof Graph.StatelessVertex);
         if (!callsStages) {
@@ -146,6 +137,33 @@ public final class OutputRouter implements OutboxSender.ItemRouter {
             detector.startPolling();
             return task.apply(detector::trackCalls).whenComplete((_, _) -> detector.stopPolling());
         });
+    }
+
+    private CompletableFuture<RoutedItems> routePendingItem(
+            PendingItem pending,
+            boolean usesFallback,
+            BooleanSupplier isFinished,
+            UnaryOperator<StageCaller> callerDecorator) {
+        String vertexName = pending.getItem().getPosition().getVertexName();
+        ByteString value = pending.getItem().getValue();
+        return log.readContent(new BodyReference(pending.getBodyReference().toByteArray()), Priority.ACCEPTED)
+                .thenCompose(content ->
+                        routeEncodedOutput(vertexName, value, content, usesFallback, isFinished, callerDecorator))
+                .exceptionallyCompose(failure -> UnavailableException.isPermanentLoss(failure)
+                        ? CompletableFuture.completedFuture(createFailedItem(vertexName, value, failure))
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    /** Returns a caller that adds its inputs to the item at {@code index}. Once that is dropped, no call completes. */
+    private static StageCaller measureInputs(ChannelLoad load, int index, StageCaller caller) {
+        return (vertex, input) -> {
+            try {
+                load.addBytes(index, vertex.inputCodec().encode(input).length);
+            } catch (Throwable failure) {
+                ApplicationFailures.rethrowIfFatal(failure); // Otherwise the stage runs locally, which needs no codec.
+            }
+            return load.isRetained(index) ? caller.callStage(vertex, input) : new CompletableFuture<>();
+        };
     }
 
     private String findSourceName(StoredRequest stored) {
@@ -210,10 +228,12 @@ public final class OutputRouter implements OutboxSender.ItemRouter {
         return items.build();
     }
 
-    private static RoutedItems addTracking(RoutedItems items, StoredRequest request) {
+    private CompletableFuture<RoutedItems> addTracking(RoutedItems items, StoredRequest request) {
         return request.hasTracking()
-                ? items.toBuilder().setTracking(request.getTracking()).build()
-                : items;
+                ? clocks.correctTimes(request.getTracking())
+                        .thenApply(tracking ->
+                                items.toBuilder().setTracking(tracking).build())
+                : CompletableFuture.completedFuture(items);
     }
 
     private RoutedItems createFailedItem(String vertexName, ByteString encodedOutput, Throwable failure) {

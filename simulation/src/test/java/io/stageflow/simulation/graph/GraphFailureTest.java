@@ -22,7 +22,6 @@ import io.stageflow.simulation.GraphSimulation;
 import io.stageflow.simulation.SimulatedCluster;
 import io.stageflow.simulation.SimulatedMachine;
 import io.stageflow.simulation.SimulatedProcess;
-import io.stageflow.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -72,7 +71,6 @@ class GraphFailureTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "TG2", message = "bytes that were routed and not applied")
     void boundsTheMemoryOfEmittedItemsThatAnEdgeExpands() {
         int expandedSizeBytes = 400_000;
         AtomicLong routedBytes = new AtomicLong();

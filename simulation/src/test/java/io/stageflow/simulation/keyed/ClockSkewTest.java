@@ -6,7 +6,6 @@ import io.stageflow.core.graph.Admission;
 import io.stageflow.core.graph.SourceSession;
 import io.stageflow.core.graph.TrackingOptions;
 import io.stageflow.core.graph.Upload;
-import io.stageflow.testsupport.ExpectedFailure;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -14,7 +13,6 @@ class ClockSkewTest {
     private final LedgerCluster cluster = new LedgerCluster();
 
     @Test
-    @ExpectedFailure(issue = "KB44", message = "balances after the repeated request")
     void clockOfAnotherNodeExpiresNoIdempotencyKey() {
         sendAmount(0, "first", 100);
         sendAmount(0, "first", 100);
@@ -27,6 +25,16 @@ class ClockSkewTest {
         assertThat(cluster.readBalances())
                 .as("balances after the repeated request")
                 .containsExactly(101, 101, 101);
+    }
+
+    @Test
+    void idempotencyKeyFromANodeWhoseClockIsBehindDoesNotExpireEarly() {
+        cluster.machines.getMachine(0).shiftWallClock(TrackingOptions.IDEMPOTENCY_PERIOD.negated());
+        sendAmount(0, "first", 100);
+        sendAmount(1, "second", 1);
+        sendAmount(1, "first", 100);
+
+        assertThat(cluster.readBalances()).containsExactly(101, 101, 101);
     }
 
     private void sendAmount(int nodeId, String idempotencyKey, int amount) {
