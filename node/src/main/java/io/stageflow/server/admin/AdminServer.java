@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.SequenceInputStream;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URLDecoder;
 import java.util.Map;
@@ -56,15 +57,14 @@ public final class AdminServer implements AutoCloseable {
     }
 
     private static final Logger LOGGER = LoggerFactory.getLogger(AdminServer.class);
-    private static final int MAX_CONNECTION_COUNT = 1024;
     static final String BINARY_TYPE = "application/octet-stream";
 
     /** A request up to this size is read before its handler runs, so that the handler may wait. */
     private static final int MAX_BUFFERED_REQUEST_BYTES = 2 << 20;
     /** Covers the TLS handshake and the whole request. */
-    private static final int REQUEST_TIMEOUT_SECONDS = 10;
+    static final int REQUEST_TIMEOUT_SECONDS = 10;
     /** Covers the handler and the transmission of its response. */
-    private static final int RESPONSE_TIMEOUT_SECONDS = 300;
+    static final int RESPONSE_TIMEOUT_SECONDS = 300;
 
     private static final int IDLE_CHECK_INTERVAL_MILLIS = 1000;
 
@@ -75,6 +75,7 @@ public final class AdminServer implements AutoCloseable {
     private final RequestThreads requestThreads = new RequestThreads();
     private volatile @Nullable Handler defaultHandler;
     private @Nullable HttpServer runningServer;
+    private volatile @Nullable AdminProxy runningProxy;
 
     /** With {@code credentials}, the server uses HTTPS and requires the admin token. */
     public AdminServer(InetSocketAddress address, @Nullable Supplier<NodeCredentials> credentials) {
@@ -111,6 +112,7 @@ public final class AdminServer implements AutoCloseable {
                 return refusal;
             }
             requestThreads.exemptCurrentThread();
+            Objects.requireNonNull(runningProxy).authorizeConnection(exchange.getRemoteAddress());
             return handler.handleRequest(exchange);
         };
     }
@@ -142,7 +144,6 @@ public final class AdminServer implements AutoCloseable {
 
     /** Returns the port on which the server listens. */
     public int start() throws IOException {
-        System.setProperty("jdk.httpserver.maxConnections", String.valueOf(MAX_CONNECTION_COUNT));
         // Headers and body are separate writes, so each response would wait for a delayed acknowledgment.
         System.setProperty("sun.net.httpserver.nodelay", "true");
         System.setProperty("sun.net.httpserver.maxReqTime", String.valueOf(REQUEST_TIMEOUT_SECONDS));
@@ -151,14 +152,24 @@ public final class AdminServer implements AutoCloseable {
         HttpServer server = credentials == null ? HttpServer.create() : createHttpsServer(credentials);
         server.createContext("/", this::serveExchange);
         server.setExecutor(requestThreads);
-        server.bind(address, MAX_CONNECTION_COUNT);
+        server.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), ConnectionLimit.MAX_CONNECTION_COUNT);
         server.start();
         runningServer = server;
-        return server.getAddress().getPort();
+        AdminProxy proxy = new AdminProxy(server.getAddress());
+        runningProxy = proxy;
+        try {
+            return proxy.bindAddress(address);
+        } catch (IOException failure) {
+            close();
+            throw failure;
+        }
     }
 
     @Override
     public void close() {
+        if (runningProxy != null) {
+            runningProxy.close();
+        }
         if (runningServer != null) {
             runningServer.stop(0);
         }

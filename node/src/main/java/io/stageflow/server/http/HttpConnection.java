@@ -22,6 +22,7 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.stageflow.core.graph.OverloadReason;
 import io.stageflow.core.graph.RequestNotStoredException;
+import io.stageflow.server.admin.ConnectionLimit;
 import io.stageflow.server.http.HttpFrontEnd.Response;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
@@ -52,16 +53,24 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     private final Map<String, HttpFrontEnd.SessionRoute> routes;
     private final HttpFrontEnd.Sessions sessions = new HttpFrontEnd.Sessions();
     private final Queue<PendingResponse> pendingResponses = new ArrayDeque<>();
+    private final ConnectionLimit connectionLimit;
+    private boolean hasAuthorizedRequest;
     private boolean isClosing;
     private boolean isPaused;
 
-    HttpConnection(HttpListener listener, Map<String, HttpFrontEnd.SessionRoute> routes) {
+    HttpConnection(
+            HttpListener listener, Map<String, HttpFrontEnd.SessionRoute> routes, ConnectionLimit connectionLimit) {
+        this.connectionLimit = connectionLimit;
         this.listener = listener;
         this.routes = routes;
     }
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
+        if (!hasAuthorizedRequest && isAuthorized(request)) {
+            hasAuthorizedRequest = true;
+            connectionLimit.authorizeConnection(context.channel());
+        }
         if (!isClosing) {
             // No route has the method HEAD, whose client would take the error's body for the next response.
             boolean keepsAlive = request.decoderResult().isSuccess()

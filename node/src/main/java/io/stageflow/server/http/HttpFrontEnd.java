@@ -19,6 +19,7 @@ import io.stageflow.cluster.transport.NettyTransport;
 import io.stageflow.core.graph.Source;
 import io.stageflow.core.graph.SourceSession;
 import io.stageflow.core.graph.StageFailureException;
+import io.stageflow.server.admin.ConnectionLimit;
 import io.stageflow.server.config.Json;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -28,7 +29,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
@@ -86,12 +86,11 @@ public final class HttpFrontEnd<I> {
     }
 
     private static final int MAX_BODY_SIZE_BYTES = 64 * 1024;
-    private static final int MAX_CONNECTION_COUNT = 1024;
     private static final int IDLE_TIMEOUT_SECONDS = 60;
 
     private final Source<I> source;
     private final Map<String, SessionRoute> routes = new ConcurrentHashMap<>();
-    private final AtomicInteger connectionCount = new AtomicInteger();
+    private final ConnectionLimit connectionLimit = new ConnectionLimit();
 
     public HttpFrontEnd(Source<I> source) {
         this.source = source;
@@ -186,9 +185,8 @@ public final class HttpFrontEnd<I> {
     }
 
     void addHandlers(Channel channel, HttpListener listener) {
-        channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
-        if (connectionCount.incrementAndGet() > MAX_CONNECTION_COUNT) {
-            channel.close();
+        connectionLimit.addConnection(channel);
+        if (!channel.isOpen()) {
             return;
         }
         if (listener.tlsContext() != null) {
@@ -222,6 +220,6 @@ public final class HttpFrontEnd<I> {
                                         413, "error", "the body exceeds " + MAX_BODY_SIZE_BYTES + " bytes"));
                             }
                         },
-                        new HttpConnection(listener, routes));
+                        new HttpConnection(listener, routes, connectionLimit));
     }
 }

@@ -3,7 +3,10 @@ package io.stageflow.server.admin;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stageflow.testsupport.ExpectedFailure;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.stageflow.server.http.HttpFrontEnd;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -11,6 +14,7 @@ import java.net.Socket;
 import java.net.SocketException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 /** Connections that send nothing do not make the health check fail. */
@@ -21,7 +25,6 @@ class IdleConnectionTest {
     private static final int ROUND_COUNT = 5;
 
     @Test
-    @ExpectedFailure(issue = "KB13", message = "response to /ready behind idle connections")
     void answersAHealthCheckBehindIdleConnections() throws IOException {
         try (AdminServer server = new AdminServer(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null)) {
             server.addPublicRoute("/ready", _ -> AdminServer.Response.createJson(200, true));
@@ -32,6 +35,37 @@ class IdleConnectionTest {
                         .as("response to /ready behind idle connections")
                         .contains(" 200 ");
             }
+        }
+    }
+
+    @Test
+    void completesAnAuthorizedRequestBehindIdleConnections() throws IOException {
+        try (AdminServer server = new AdminServer(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null)) {
+            int port = server.start();
+            server.addPublicRoute("/ready", _ -> AdminServer.Response.createJson(200, true));
+            server.addRoute(
+                    "GET",
+                    "/slow",
+                    _ -> AdminServer.Response.createJson(202, requestReadinessBehindIdleConnections(port)));
+            try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+                socket.getOutputStream().write("GET /slow HTTP/1.0\r\n\r\n".getBytes(UTF_8));
+                socket.shutdownOutput();
+                assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+                        .contains(" 202 ", " 200 ");
+            }
+        }
+    }
+
+    @Test
+    void frontEndAnswersBehindIdleConnections() throws IOException {
+        EventLoopGroup eventLoops = new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
+        try {
+            int port = new HttpFrontEnd<>(null)
+                    .start(eventLoops, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+                    .getPort();
+            assertThat(requestReadinessBehindIdleConnections(port)).contains("no such route");
+        } finally {
+            eventLoops.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
         }
     }
 
