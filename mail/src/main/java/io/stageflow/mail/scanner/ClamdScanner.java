@@ -5,16 +5,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.stageflow.core.graph.Body;
 import io.stageflow.mail.proto.Envelope;
 import io.stageflow.mail.score.Verdicts;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.net.SocketAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,18 +22,14 @@ import org.slf4j.LoggerFactory;
 /**
  * Scans for viruses with clamd's INSTREAM command.
  *
- * <p>Unless its option AlertExceedsMax is set, clamd also answers OK for content that it skipped because of a limit. No
- * command reports that option, so a probe that exceeds the nesting limit tests it.
+ * <p>Without the options AlertExceedsMax and AlertEncrypted, clamd also answers OK for content that it skipped. No
+ * command reports them, so each {@link ClamdProbe} tests one.
  */
 public final class ClamdScanner implements ExternalScanner {
-    private record ProbeResult(boolean reportsLimits, long timeNanos) {}
+    private record ProbeResult(List<String> missingOptions, long timeNanos) {}
 
     private static final Logger LOGGER = LoggerFactory.getLogger(ClamdScanner.class);
     private static final Pattern RESPONSE = Pattern.compile("stream: (?:OK|([ -~]{1,200}) FOUND)\0");
-    private static final String LIMIT_ALERT_PREFIX = "Heuristics.Limits.Exceeded";
-    /** Above the highest MaxRecursion that clamd allows. */
-    private static final int PROBE_NESTING_DEPTH = 110;
-
     private static final Duration PROBE_INTERVAL = Duration.ofMinutes(10);
     /** The MaxFileSize of Debian's package, which is lower than clamd's own default. */
     private static final long ASSUMED_MAX_FILE_SIZE_BYTES = 25 << 20;
@@ -51,12 +47,15 @@ public final class ClamdScanner implements ExternalScanner {
         String status;
         if (alert != null) {
             verdicts.markUnsafe();
-            status = (alert.startsWith(LIMIT_ALERT_PREFIX) ? "Unscanned (" : "Infected (") + alert + ")";
-        } else if (reportsLimits()) {
-            status = "Clean";
+            boolean isSkipped = alert.startsWith(ClamdProbe.LIMIT_ALERT_PREFIX)
+                    || alert.startsWith(ClamdProbe.ENCRYPTION_ALERT_PREFIX);
+            status = (isSkipped ? "Unscanned (" : "Infected (") + alert + ")";
         } else {
-            status = "Unverified (clamd lacks AlertExceedsMax)";
-            if (body.getSizeBytes() > ASSUMED_MAX_FILE_SIZE_BYTES) {
+            List<String> missingOptions = listMissingOptions();
+            status = missingOptions.isEmpty()
+                    ? "Clean"
+                    : "Unverified (clamd lacks %s)".formatted(String.join(", ", missingOptions));
+            if (missingOptions.contains(ClamdProbe.LIMIT_OPTION) && body.getSizeBytes() > ASSUMED_MAX_FILE_SIZE_BYTES) {
                 verdicts.markUnsafe();
             }
         }
@@ -79,31 +78,26 @@ public final class ClamdScanner implements ExternalScanner {
         return "clamd at " + address;
     }
 
-    private boolean reportsLimits() throws IOException {
-        ProbeResult probe = lastProbe;
-        if (probe == null || System.nanoTime() - probe.timeNanos() > PROBE_INTERVAL.toNanos()) {
-            String alert = findAlert(Body.wrap(createNestedArchive()));
-            probe = new ProbeResult(alert != null && alert.startsWith(LIMIT_ALERT_PREFIX), System.nanoTime());
-            lastProbe = probe;
-            if (!probe.reportsLimits()) {
+    private List<String> listMissingOptions() throws IOException {
+        ProbeResult result = lastProbe;
+        if (result == null || System.nanoTime() - result.timeNanos() > PROBE_INTERVAL.toNanos()) {
+            Set<String> missingOptions = new LinkedHashSet<>();
+            for (ClamdProbe probe : ClamdProbe.createProbes()) {
+                String alert = findAlert(Body.wrap(probe.message().getBytes(UTF_8)));
+                if (alert == null || !alert.startsWith(probe.alertPrefix())) {
+                    missingOptions.add(probe.option());
+                }
+            }
+            result = new ProbeResult(List.copyOf(missingOptions), System.nanoTime());
+            lastProbe = result;
+            if (!missingOptions.isEmpty()) {
                 LOGGER.warn(
-                        "{} does not report skipped content, so no message is labelled Clean; set AlertExceedsMax yes",
-                        this);
+                        "{} does not report skipped content, so no message is labelled Clean; enable {}, and keep ScanMail, ScanArchive and ScanPDF enabled",
+                        this,
+                        missingOptions);
             }
         }
-        return probe.reportsLimits();
-    }
-
-    private static byte[] createNestedArchive() throws IOException {
-        byte[] content = "Stageflow tests AlertExceedsMax".getBytes(UTF_8);
-        for (int depth = 0; depth < PROBE_NESTING_DEPTH; depth++) {
-            ByteArrayOutputStream archive = new ByteArrayOutputStream();
-            try (OutputStream output = new GZIPOutputStream(archive)) {
-                output.write(content);
-            }
-            content = archive.toByteArray();
-        }
-        return content;
+        return result.missingOptions();
     }
 
     /** Returns the name of the virus or heuristic alert, or null if clamd answers OK. */

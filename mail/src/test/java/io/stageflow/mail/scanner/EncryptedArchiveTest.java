@@ -15,6 +15,8 @@ import java.nio.file.Path;
 import java.util.HexFormat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Clean means that clamd has scanned the whole message. */
 class EncryptedArchiveTest {
@@ -33,24 +35,57 @@ class EncryptedArchiveTest {
             AAAA
             """;
 
+    /** The same entry with LZMA compression. */
+    private static final String LZMA_ARCHIVE_BASE64 = """
+            UEsDBD8AAgAOAM1OKV7s77L3KQAAAHcAAAABAAAAYQkEBQBdAACAAAA8bp5zMZiVd7J6fXVw1hTkW9PSm1dnF6+i+v/80yAAUEsB
+            Aj8DPwACAA4AzU4pXuzvsvcpAAAAdwAAAAEAAAAAAAAAAAAAAIABAAAAAGFQSwUGAAAAAAEAAQAvAAAASAAAAAAA
+            """;
+
+    @TempDir
+    Path directory;
+
+    private final InetSocketAddress address = TestProcess.findFreeAddress();
+    private final ClamdScanner scanner = new ClamdScanner(address);
+
+    EncryptedArchiveTest() throws IOException {}
+
+    @ParameterizedTest
+    @CsvSource({
+        "'', Unverified (clamd lacks AlertEncrypted), Unverified (clamd lacks AlertEncrypted)",
+        "AlertEncryptedArchive yes, Unscanned (Heuristics.Encrypted.Zip), Unverified (clamd lacks AlertEncrypted)",
+        "AlertEncrypted yes, Unscanned (Heuristics.Encrypted.Zip), Clean"
+    })
+    void doesNotLabelAnEncryptedArchiveClean(String option, String expectedArchiveStatus, String expectedTextStatus)
+            throws IOException {
+        try (TestProcess _ = startClamd(option)) {
+            assertThat(scanAttachment(scanner, PLAIN_ARCHIVE_BASE64)).startsWith("Infected");
+            assertThat(scanAttachment(scanner, ENCRYPTED_ARCHIVE_BASE64))
+                    .as("virus status of an encrypted archive")
+                    .isEqualTo(expectedArchiveStatus);
+            assertThat(scanAttachment(scanner, "dGV4dA==")).isEqualTo(expectedTextStatus);
+        }
+    }
+
     @Test
-    @ExpectedFailure(issue = "CO4", message = "virus status of an encrypted archive")
-    void doesNotLabelAnEncryptedArchiveClean(@TempDir Path directory) throws IOException {
-        InetSocketAddress address = TestProcess.findFreeAddress();
+    @ExpectedFailure(issue = "CO4", message = "virus status of an archive that clamd cannot unpack")
+    void doesNotLabelAnLzmaArchiveClean() throws IOException {
+        try (TestProcess _ = startClamd(
+                "AlertEncrypted yes\nAlertBrokenExecutables yes\nAlertBrokenMedia yes\nAlertOLE2Macros yes")) {
+            assertThat(scanAttachment(scanner, LZMA_ARCHIVE_BASE64))
+                    .as("virus status of an archive that clamd cannot unpack")
+                    .isNotEqualTo("Clean");
+        }
+    }
+
+    private TestProcess startClamd(String options) throws IOException {
         Files.writeString(
                 directory.resolve("test.ndb"),
                 "Test.Marker:0:*:" + HexFormat.of().formatHex(MARKER.getBytes(UTF_8)) + "\n");
         Files.writeString(
                 directory.resolve("clamd.conf"),
-                "Foreground yes\nAlertExceedsMax yes\nTCPAddr 127.0.0.1\nTCPSocket %d\nDatabaseDirectory %s\n"
-                        .formatted(address.getPort(), directory));
-        try (TestProcess _ = TestProcess.startServer(directory, address, "/usr/sbin/clamd", "-c", "clamd.conf")) {
-            ClamdScanner scanner = new ClamdScanner(address);
-            assertThat(scanAttachment(scanner, PLAIN_ARCHIVE_BASE64)).startsWith("Infected");
-            assertThat(scanAttachment(scanner, ENCRYPTED_ARCHIVE_BASE64))
-                    .as("virus status of an encrypted archive")
-                    .isNotEqualTo("Clean");
-        }
+                "Foreground yes\nAlertExceedsMax yes\nTCPAddr 127.0.0.1\nTCPSocket %d\nDatabaseDirectory %s\n%s\n"
+                        .formatted(address.getPort(), directory, options));
+        return TestProcess.startServer(directory, address, "/usr/sbin/clamd", "-c", "clamd.conf");
     }
 
     private static String scanAttachment(ClamdScanner scanner, String archiveBase64) throws IOException {

@@ -50,7 +50,7 @@ class ExternalScanStageTest {
         assertThatThrownBy(() -> scanText(stage, ENVELOPE, "text")).isInstanceOf(UnavailableException.class);
         assertThat(stage.isAvailable()).isFalse();
         String aboveMaxFileSize = "scanner test marker\r\n" + "line\r\n".repeat(100_000);
-        try (TestProcess _ = startClamd("AlertExceedsMax yes\nStreamMaxLength 1M")) {
+        try (TestProcess _ = startClamd("AlertExceedsMax yes\nAlertEncrypted yes\nStreamMaxLength 1M")) {
             stage.checkDaemons();
             assertThat(scanText(stage, ENVELOPE, "text")).startsWith("INBOX").endsWith("X-Virus-Status: Clean\r\n");
             for (String text : List.of("", SPAM_TEXT)) {
