@@ -31,7 +31,8 @@ final class MailTransaction {
     private final Command.Mail mail;
     private final Upload<Envelope> upload;
     private final Envelope.Builder envelope = Envelope.newBuilder();
-    private final Map<String, UserDirectory.Account> mailboxes = new LinkedHashMap<>();
+    private Map<String, UserDirectory.Account> mailboxes = new LinkedHashMap<>();
+    private boolean hasSharedMailboxes;
     private int mailboxListSizeBytes;
     private int permitCount;
     private int headerSizeBytes;
@@ -71,14 +72,27 @@ final class MailTransaction {
         int missingPermitCount = Math.max(0, entryCount - GUARANTEED_RECIPIENT_COUNT - permitCount);
         if (envelope.getRecipientsCount() == MAX_RECIPIENT_COUNT
                 || listSizeBytes > MAX_MAILBOX_LIST_SIZE_BYTES
-                || (missingPermitCount > 0 && !context.recipientPermits().tryAcquire(missingPermitCount))) {
+                || hasSharedMailboxes) {
             return Reply.TOO_MANY_RECIPIENTS;
+        }
+        if (missingPermitCount > 0 && !context.recipientBudget().permits.tryAcquire(missingPermitCount)) {
+            return hasRecipients() ? Reply.TOO_MANY_RECIPIENTS : addOnlyRecipient(address, accounts);
         }
         permitCount += missingPermitCount;
         mailboxListSizeBytes = listSizeBytes;
         envelope.addRecipients(address);
         accounts.forEach(account -> mailboxes.put(account.mailbox(), account));
         return Reply.RECIPIENT_OK;
+    }
+
+    /** A sender can move later recipients to another transaction, but cannot divide the first one. */
+    private Reply addOnlyRecipient(String address, List<UserDirectory.Account> accounts) {
+        context.recipientBudget().acquireSharedMailboxes(accounts).ifPresent(sharedMailboxes -> {
+            mailboxes = sharedMailboxes;
+            hasSharedMailboxes = true;
+            envelope.addRecipients(address);
+        });
+        return hasSharedMailboxes ? Reply.RECIPIENT_OK : Reply.TOO_MANY_RECIPIENTS;
     }
 
     /**
@@ -151,8 +165,12 @@ final class MailTransaction {
     }
 
     private void releasePermits() {
+        if (hasSharedMailboxes) {
+            context.recipientBudget().releaseSharedMailboxes(mailboxes);
+            hasSharedMailboxes = false;
+        }
         if (permitCount > 0) {
-            context.recipientPermits().release(permitCount);
+            context.recipientBudget().permits.release(permitCount);
             permitCount = 0;
         }
     }

@@ -9,7 +9,6 @@ import io.stageflow.core.metrics.Metrics;
 import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.events.MailEventLog;
 import io.stageflow.mail.proto.Envelope;
-import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +22,7 @@ record SessionContext(
         RecipientResolver recipientResolver,
         MailEventLog events,
         Supplier<@Nullable SslContext> tlsContext,
-        Semaphore recipientPermits,
+        RecipientBudget recipientBudget,
         SmtpMetrics metrics,
         TraceHeaders traceHeaders,
         ByteBuf contentBuffer) {
@@ -42,7 +41,7 @@ record SessionContext(
                 new RecipientResolver(directory, runtime),
                 events,
                 tlsContext,
-                new Semaphore(MailTransaction.MAX_RECIPIENT_COUNT
+                new RecipientBudget(MailTransaction.MAX_RECIPIENT_COUNT
                         + RECIPIENT_PERMITS_PER_CONNECTION * settings.maxConnectionCount()),
                 new SmtpMetrics(metrics),
                 new TraceHeaders(settings.hostname()),
@@ -57,7 +56,7 @@ record SessionContext(
                 recipientResolver,
                 events,
                 tlsContext,
-                recipientPermits,
+                recipientBudget,
                 metrics,
                 new TraceHeaders(settings.hostname()),
                 Unpooled.buffer());

@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.mail.directory.UserDirectory;
 import io.stageflow.mail.net.IpRange;
-import io.stageflow.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -23,7 +23,6 @@ class RecipientBudgetTest {
     private static final String RELAY_ADDRESS = "127.0.0.2";
 
     @Test
-    @ExpectedFailure(issue = "CO9", message = "reply for a large alias during stalled uploads")
     void acceptsALargeAliasDuringStalledUploads() throws IOException {
         SmtpSettings settings = new SmtpSettings(
                 SmtpFixture.SETTINGS.listenAddress(),
@@ -49,6 +48,19 @@ class RecipientBudgetTest {
                     .matches("(250|452 4.5.3) .*")
                     .as("reply for a large alias during stalled uploads")
                     .startsWith("250 ");
+
+            List<TestSmtpClient> aliasSenders = new ArrayList<>();
+            for (int index = 0; index < 20; index++) {
+                aliasSenders.add(fixture.openSession().sendText(aliasEnvelope).expectCodes(250, 250));
+            }
+            for (TestSmtpClient sender : aliasSenders) {
+                sender.close();
+            }
+            relay.sendText(RCPT + "DATA\r\n")
+                    .expectCodes(452, 354)
+                    .sendText("text\r\n.\r\n")
+                    .expectCodes(250);
+            assertThat(fixture.runtime.listRequests().getLast().keys()).hasSize(ALIAS_MAILBOX_COUNT);
         }
     }
 
