@@ -7,6 +7,7 @@ import io.stageflow.mail.events.MailEventLog;
 import io.stageflow.mail.imap.ImapResources;
 import io.stageflow.mail.imap.ImapServer;
 import io.stageflow.mail.imap.ImapSettings;
+import io.stageflow.mail.imap.KnownClientStore;
 import io.stageflow.mail.imap.LoginThrottle;
 import io.stageflow.mail.lifecycle.MailboxInventory;
 import io.stageflow.mail.lifecycle.RestoreTarget;
@@ -128,7 +129,8 @@ public final class MailApplication implements Application<Envelope> {
         new RetentionSweeper(inventory, retentionRules, new NodeClocks(services.operations())::readClocks).start();
         ImapResources imapResources =
                 new ImapResources(maxImapConnectionCount, nodeSettings.getFrontEndMemoryBytes(), services.metrics());
-        LoginThrottle loginThrottle = new LoginThrottle(services.runtime(), System::nanoTime);
+        LoginThrottle loginThrottle = new LoginThrottle(
+                services.runtime(), new KnownClientStore(registry, Thread::startVirtualThread), System::nanoTime);
         services.metrics()
                 .registerCounter("imap_failed_logins", "Logins with wrong credentials", loginThrottle::getFailureCount);
         for (ImapSettings imapSettings : imapListeners) {

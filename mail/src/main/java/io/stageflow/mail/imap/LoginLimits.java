@@ -15,9 +15,13 @@ final class LoginLimits {
     static final int PAIR_BURST_COUNT = 10;
     static final int ACCOUNT_BURST_COUNT = 30;
     static final int CLIENT_BURST_COUNT = 20;
+    static final int MAX_KNOWN_CLIENT_COUNT = 4;
 
     private static final int MAX_KEY_COUNT = 49_000;
-    private static final int MAX_KNOWN_CLIENT_COUNT = 4;
+    /** The part of an account's burst that clients with a recent failure for it cannot use. */
+    private static final int RESERVED_ATTEMPT_COUNT = 10;
+
+    private static final Duration RECENT_FAILURE_AGE = Duration.ofDays(1);
 
     private final FailureBuckets pairFailures = new FailureBuckets(PAIR_BURST_COUNT, Duration.ofMinutes(1));
     /** Drains faster than one client can fill it. */
@@ -30,10 +34,18 @@ final class LoginLimits {
     private final Long2ObjectLinkedOpenHashMap<long[]> knownClientsByAccount = new Long2ObjectLinkedOpenHashMap<>();
 
     boolean isBlocked(long accountKey, long clientKey, long nowNanos) {
-        return pairFailures.isFull(combineKeys(accountKey, clientKey), nowNanos)
-                || (!isKnownClient(accountKey, clientKey)
-                        && (accountFailures.isFull(accountKey, nowNanos)
-                                || clientFailures.isFull(clientKey, nowNanos)));
+        return pairFailures.isFull(combineKeys(accountKey, clientKey), 0, nowNanos)
+                || isBlockedAsUnknown(accountKey, clientKey, nowNanos);
+    }
+
+    /** Whether a limit is reached from which known clients are exempt. */
+    boolean isBlockedAsUnknown(long accountKey, long clientKey, long nowNanos) {
+        int reservedCount = pairFailures.hasRecentFailure(combineKeys(accountKey, clientKey), nowNanos)
+                ? RESERVED_ATTEMPT_COUNT
+                : 0;
+        return !isKnownClient(accountKey, clientKey)
+                && (accountFailures.isFull(accountKey, reservedCount, nowNanos)
+                        || clientFailures.isFull(clientKey, 0, nowNanos));
     }
 
     boolean hasFailures(long accountKey, long nowNanos) {
@@ -85,7 +97,7 @@ final class LoginLimits {
         return listKnownClients(accountKey).anyMatch(knownKey -> knownKey == clientKey);
     }
 
-    private static long combineKeys(long accountKey, long clientKey) {
+    static long combineKeys(long accountKey, long clientKey) {
         return HashCommon.murmurHash3(clientKey) ^ accountKey;
     }
 
@@ -112,8 +124,12 @@ final class LoginLimits {
             return Math.max(0, expiryNanosByKey.getOrDefault(key, nowNanos) - nowNanos);
         }
 
-        boolean isFull(long key, long nowNanos) {
-            return getRemainingNanos(key, nowNanos) > (burstCount - 1) * intervalNanos;
+        boolean hasRecentFailure(long key, long nowNanos) {
+            return getRemainingNanos(key, nowNanos - RECENT_FAILURE_AGE.toNanos()) > 0;
+        }
+
+        boolean isFull(long key, int reservedCount, long nowNanos) {
+            return getRemainingNanos(key, nowNanos) > (burstCount - reservedCount - 1) * intervalNanos;
         }
 
         void addFailure(long key, long nowNanos) {

@@ -22,6 +22,16 @@ import org.slf4j.LoggerFactory;
  * ones, and failures are gossiped, so neither more connections nor more nodes allow more guesses. Thread-safe.
  */
 public final class LoginThrottle {
+    /** The known clients of the whole cluster. The default methods store none. */
+    public interface KnownClients {
+        /** Does not block. */
+        default void addClient(long accountKey, long clientKey) {}
+
+        default boolean containsClient(long accountKey, long clientKey) {
+            return false;
+        }
+    }
+
     static final int MAX_CONCURRENT_ATTEMPT_COUNT = 8;
 
     private static final int MAX_EVENTS_PER_GOSSIP = 2000;
@@ -30,14 +40,20 @@ public final class LoginThrottle {
     private final KeyedSemaphore<List<Long>> pairPermits = new KeyedSemaphore<>(1);
     private final KeyedSemaphore<Long> clientPermits = new KeyedSemaphore<>(MAX_CONCURRENT_ATTEMPT_COUNT);
     private final KeyedSemaphore<Long> accountPermits = new KeyedSemaphore<>(1);
+    private final KnownClients knownClients;
     private final LongSupplier nanoClock;
     private final LoginLimits limits = new LoginLimits();
     private final LongLinkedOpenHashSet seenEventIds = new LongLinkedOpenHashSet();
     private final LoginGossip.Builder nextGossip = LoginGossip.newBuilder();
     private long failureCount;
 
+    LoginThrottle(GraphRuntime<?> runtime, LongSupplier nanoClock) {
+        this(runtime, new KnownClients() {}, nanoClock);
+    }
+
     /** Starts gossip on {@code runtime}. All listeners of a node share one instance. */
-    public LoginThrottle(GraphRuntime<?> runtime, LongSupplier nanoClock) {
+    public LoginThrottle(GraphRuntime<?> runtime, KnownClients knownClients, LongSupplier nanoClock) {
+        this.knownClients = knownClients;
         this.nanoClock = nanoClock;
         runtime.shareState("login-1", this::createGossip, this::mergeGossip);
     }
@@ -49,6 +65,9 @@ public final class LoginThrottle {
     <T> Optional<T> runAttempt(InetAddress clientAddress, String userName, Supplier<Optional<T>> passwordCheck) {
         long clientKey = createKey(clientAddress.getAddress());
         long accountKey = createKey(DigestUtils.sha256(UserDirectory.normalizeUserName(userName)));
+        if (isBlockedAsUnknown(accountKey, clientKey) && knownClients.containsClient(accountKey, clientKey)) {
+            addKnownClient(accountKey, clientKey);
+        }
         // In this order, the attempts for one account hold at most one of their client's permits.
         try (var _ = pairPermits.acquirePermit(List.of(accountKey, clientKey));
                 var _ = clientPermits.acquirePermit(clientKey);
@@ -60,6 +79,8 @@ public final class LoginThrottle {
                 // The user name is omitted, because users sometimes type their password there.
                 LoggerFactory.getLogger(LoginThrottle.class)
                         .warn("A login failed from clientAddress={}", clientAddress.getHostAddress());
+            } else {
+                knownClients.addClient(accountKey, clientKey);
             }
             return result;
         }
@@ -67,6 +88,14 @@ public final class LoginThrottle {
 
     public synchronized double getFailureCount() {
         return (double) failureCount;
+    }
+
+    private synchronized boolean isBlockedAsUnknown(long accountKey, long clientKey) {
+        return limits.isBlockedAsUnknown(accountKey, clientKey, nanoClock.getAsLong());
+    }
+
+    private synchronized void addKnownClient(long accountKey, long clientKey) {
+        limits.addKnownClient(accountKey, clientKey);
     }
 
     private synchronized void checkLimits(long accountKey, long clientKey) {

@@ -1,0 +1,79 @@
+package io.stageflow.mail.imap;
+
+import com.google.protobuf.ByteString;
+import io.stageflow.mail.registry.AccountRegistry;
+import java.nio.ByteBuffer;
+import java.util.HexFormat;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+
+/**
+ * Keeps hashes of each account's known clients in the replicated registry, so that they are known on every node and
+ * after a restart. Thread-safe.
+ */
+public final class KnownClientStore implements LoginThrottle.KnownClients {
+    private static final int MAX_CONCURRENT_UPDATE_COUNT = 256;
+    private static final int CACHE_SLOT_COUNT = 1 << 16;
+
+    private final AccountRegistry registry;
+    private final Executor updateExecutor;
+    private final Semaphore updatePermits = new Semaphore(MAX_CONCURRENT_UPDATE_COUNT);
+    /** By account, the combined key that this node has stored last. */
+    private final AtomicLongArray storedKeys = new AtomicLongArray(CACHE_SLOT_COUNT);
+
+    public KnownClientStore(AccountRegistry registry, Executor updateExecutor) {
+        this.registry = registry;
+        this.updateExecutor = updateExecutor;
+    }
+
+    /** An update that fails or exceeds the limit of concurrent ones is repeated at the client's next login. */
+    @Override
+    public void addClient(long accountKey, long clientKey) {
+        long combinedKey = LoginLimits.combineKeys(accountKey, clientKey);
+        int slotIndex = Math.floorMod(accountKey, CACHE_SLOT_COUNT);
+        if (storedKeys.get(slotIndex) == combinedKey || !updatePermits.tryAcquire()) {
+            return;
+        }
+        updateExecutor.execute(() -> {
+            try {
+                if (containsHash(updateHashes(accountKey, hashes -> addHash(hashes, combinedKey)), combinedKey)) {
+                    storedKeys.set(slotIndex, combinedKey);
+                }
+            } finally {
+                updatePermits.release();
+            }
+        });
+    }
+
+    @Override
+    public boolean containsClient(long accountKey, long clientKey) {
+        return containsHash(updateHashes(accountKey, hashes -> hashes), LoginLimits.combineKeys(accountKey, clientKey));
+    }
+
+    /** Returns no hash while the registry is unavailable. */
+    private ByteString updateHashes(long accountKey, UnaryOperator<ByteString> change) {
+        try {
+            return registry.updateNote("clients:" + HexFormat.of().toHexDigits(accountKey), change);
+        } catch (CompletionException _) {
+            return ByteString.EMPTY;
+        }
+    }
+
+    private static ByteString addHash(ByteString hashes, long combinedKey) {
+        int retainedSizeBytes = Math.min(hashes.size(), (LoginLimits.MAX_KNOWN_CLIENT_COUNT - 1) * Integer.BYTES);
+        return containsHash(hashes, combinedKey)
+                ? hashes
+                : ByteString.copyFrom(ByteBuffer.allocate(Integer.BYTES).putInt(0, Long.hashCode(combinedKey)))
+                        .concat(hashes.substring(0, retainedSizeBytes));
+    }
+
+    private static boolean containsHash(ByteString hashes, long combinedKey) {
+        ByteBuffer buffer = ByteBuffer.wrap(hashes.toByteArray());
+        return IntStream.range(0, hashes.size() / Integer.BYTES)
+                .anyMatch(index -> buffer.getInt(index * Integer.BYTES) == Long.hashCode(combinedKey));
+    }
+}
