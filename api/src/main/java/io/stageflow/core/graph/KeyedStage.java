@@ -51,7 +51,10 @@ public interface KeyedStage<I> {
         return getVersion();
     }
 
-    /** Returns the settings on which results depend, in any fixed form. A change counts as a change of the code. */
+    /**
+     * Returns the settings on which results depend, in any fixed form. A change counts as a change of the code. If the
+     * result is empty, the immutable values in the stage's final fields are compared instead.
+     */
     default String describeParameters() {
         return "";
     }

@@ -16,6 +16,9 @@ import java.util.stream.Stream;
 final class StageVersions {
     final GraphVersion ownVersion;
 
+    /** {@link #ownVersion} with the {@link FieldFingerprint} of each stage, which may be specific to this node. */
+    final GraphVersion ownVersionWithFields;
+
     private final Graph<?> graph;
     private final GraphVersion unrecordedVersion;
 
@@ -24,6 +27,13 @@ final class StageVersions {
         ownVersion = GraphVersion.newBuilder()
                 .addAllStages(graph.keyedVertices().stream()
                         .map(StageVersions::describeStage)
+                        .toList())
+                .build();
+        ownVersionWithFields = GraphVersion.newBuilder()
+                .addAllStages(graph.keyedVertices().stream()
+                        .map(vertex -> findStage(ownVersion, vertex.name()).toBuilder()
+                                .setFieldFingerprint(FieldFingerprint.computeFingerprint(vertex.stage()))
+                                .build())
                         .toList())
                 .build();
         unrecordedVersion = GraphVersion.newBuilder()
@@ -58,6 +68,13 @@ final class StageVersions {
         GraphVersion version = readVersion(state);
         return ownVersion.getStagesList().stream()
                 .anyMatch(own -> findStage(version, own.getStageName()).getNumber() < own.getNumber());
+    }
+
+    /** Whether a stage of this node has a {@link FieldFingerprint}, and the partition has recorded none for it. */
+    boolean lacksFieldFingerprint(KeyValueReader state) {
+        return ownVersionWithFields.getStagesList().stream()
+                .anyMatch(own -> own.getFieldFingerprint() != 0
+                        && findStage(readVersion(state), own.getStageName()).getFieldFingerprint() == 0);
     }
 
     /** Returns the stages in effect, if this node can apply operations with them. */
@@ -95,7 +112,10 @@ final class StageVersions {
                 .orElseThrow();
     }
 
-    /** Records the new stages and higher numbers of {@code version}. An initial one counts only as the first record. */
+    /**
+     * Records the new stages, higher numbers and first field fingerprints of {@code version}. An initial one counts
+     * only as the first record.
+     */
     void recordVersion(int partitionId, KeyValueTransaction state, GraphVersion version, boolean isInitial) {
         GraphVersion recorded = readRecordedVersion(state);
         if (isInitial && recorded.getStagesCount() > 0) {
@@ -104,7 +124,11 @@ final class StageVersions {
         Map<String, StageVersion> stages = new LinkedHashMap<>();
         recorded.getStagesList().forEach(stage -> stages.put(stage.getStageName(), stage));
         for (StageVersion stage : version.getStagesList()) {
-            if (stage.getNumber() > findStage(recorded, stage.getStageName()).getNumber()) {
+            StageVersion current = findStage(recorded, stage.getStageName());
+            boolean addsFields = stage.getNumber() == current.getNumber()
+                    && current.getFieldFingerprint() == 0
+                    && stage.getFieldFingerprint() != 0;
+            if (stage.getNumber() > current.getNumber() || addsFields) {
                 checkDeclared(partitionId, stage);
                 stages.put(stage.getStageName(), stage);
             }
@@ -155,7 +179,7 @@ final class StageVersions {
     }
 
     private void checkDeclared(int partitionId, StageVersion stage) {
-        StageVersion own = findStage(ownVersion, stage.getStageName());
+        StageVersion own = findStage(ownVersionWithFields, stage.getStageName());
         if (own.getNumber() == 0) {
             throw createRefusal(
                     partitionId,
@@ -180,6 +204,15 @@ final class StageVersions {
                     partitionId,
                     stage,
                     "its code or parameters have changed. Restore them, or return %d from getVersion()"
+                            .formatted(stage.getNumber() + 1));
+        }
+        if (stage.getNumber() == own.getNumber()
+                && stage.getFieldFingerprint() != 0
+                && stage.getFieldFingerprint() != own.getFieldFingerprint()) {
+            throw createRefusal(
+                    partitionId,
+                    stage,
+                    "the values of its fields have changed. Restore the settings, or return %d from getVersion()"
                             .formatted(stage.getNumber() + 1));
         }
     }

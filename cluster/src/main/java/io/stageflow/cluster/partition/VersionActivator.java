@@ -7,6 +7,7 @@ import io.stageflow.cluster.keyed.proto.GraphVersion;
 import io.stageflow.cluster.keyed.proto.PartitionOperation;
 import io.stageflow.cluster.membership.ClusterMap;
 import io.stageflow.cluster.membership.Copyset;
+import io.stageflow.cluster.membership.FormatVersions;
 import io.stageflow.cluster.membership.Membership;
 import io.stageflow.cluster.raft.RaftGroups;
 import io.stageflow.cluster.rpc.Packet;
@@ -19,16 +20,19 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Switches the partitions that this node leads to its versions of the keyed stages, once all their members have the
- * same code. Owned by the event loop.
+ * same code. Then records the {@link FieldFingerprint}s in the same way. Owned by the event loop.
  */
 public final class VersionActivator {
     private static final RpcMethod<Empty, GraphVersion> GET_VERSION =
             new RpcMethod<>(91, "get-stage-version", Empty.parser(), GraphVersion.parser());
+    private static final RpcMethod<Empty, GraphVersion> GET_VERSION_WITH_FIELDS =
+            new RpcMethod<>(89, "get-stage-fields", Empty.parser(), GraphVersion.parser());
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
     private static final Logger LOGGER = LoggerFactory.getLogger(VersionActivator.class);
@@ -54,49 +58,65 @@ public final class VersionActivator {
         this.versions = stateMachine.versions;
         this.ownVersion = versions.ownVersion;
         rpc.registerHandler(GET_VERSION, (_, _) -> CompletableFuture.completedFuture(Packet.of(ownVersion)));
+        rpc.registerHandler(
+                GET_VERSION_WITH_FIELDS,
+                (_, _) -> CompletableFuture.completedFuture(Packet.of(versions.ownVersionWithFields)));
         environment
                 .getMetrics()
                 .registerGauge(
                         "keyed_outdated_replicas",
                         "Replicas on this node whose partition has not switched to this node's version of the keyed stage",
-                        () -> listOutdatedPartitions().size());
+                        () -> listPartitions(versions::isOutdated).size());
     }
 
     public void start() {
         environment.getEventLoop().scheduleRepeatedly(POLL_INTERVAL, () -> {
-            for (int partitionId : listOutdatedPartitions()) {
-                if (groups.isLocalLeader(partitionId) && busyPartitionIds.add(partitionId)) {
-                    Futures.handleResult(
-                            environment,
-                            activateVersion(partitionId),
-                            _ -> busyPartitionIds.remove(partitionId),
-                            _ -> busyPartitionIds.remove(partitionId));
-                }
+            startActivations(listPartitions(versions::isOutdated), GET_VERSION, ownVersion);
+            if (membership.getMap().formatVersion() >= FormatVersions.FORMAT_2) {
+                startActivations(
+                        listPartitions(versions::lacksFieldFingerprint),
+                        GET_VERSION_WITH_FIELDS,
+                        versions.ownVersionWithFields);
             }
         });
     }
 
-    private List<Integer> listOutdatedPartitions() {
+    private void startActivations(
+            List<Integer> partitionIds, RpcMethod<Empty, GraphVersion> method, GraphVersion version) {
+        for (int partitionId : partitionIds) {
+            if (groups.isLocalLeader(partitionId) && busyPartitionIds.add(partitionId)) {
+                Futures.handleResult(
+                        environment,
+                        activateVersion(partitionId, method, version),
+                        _ -> busyPartitionIds.remove(partitionId),
+                        _ -> busyPartitionIds.remove(partitionId));
+            }
+        }
+    }
+
+    private List<Integer> listPartitions(Predicate<KeyValueReader> filter) {
         return groups.listLocalGroups().stream()
                 .filter(groupId -> {
                     KeyValueReader state = groupId == ClusterMap.MAP_GROUP_ID ? null : groups.getLocalState(groupId);
-                    return state != null && versions.isOutdated(state);
+                    return state != null && filter.test(state);
                 })
                 .toList();
     }
 
-    private CompletableFuture<Void> activateVersion(int partitionId) {
+    /** Records {@code version} if all members return it from {@code method}. */
+    private CompletableFuture<Void> activateVersion(
+            int partitionId, RpcMethod<Empty, GraphVersion> method, GraphVersion version) {
         Copyset copyset = membership.getMap().getGroupCopyset(partitionId);
-        return rpc.callAll(copyset.nodeIds(), GET_VERSION, Empty.getDefaultInstance(), TIMEOUT, _ -> false)
+        return rpc.callAll(copyset.nodeIds(), method, Empty.getDefaultInstance(), TIMEOUT, _ -> false)
                 .thenCompose(versions -> {
                     // During a move, the former member still applies entries.
                     if (copyset.move() != null
-                            || Collections.frequency(versions.values(), ownVersion)
+                            || Collections.frequency(versions.values(), version)
                                     < copyset.nodeIds().size()) {
                         return CompletableFuture.allOf();
                     }
                     byte[] operation = PartitionOperation.newBuilder()
-                            .setNextVersion(ownVersion)
+                            .setNextVersion(version)
                             .build()
                             .toByteArray();
                     return groups.replicate(partitionId, operation, TIMEOUT)

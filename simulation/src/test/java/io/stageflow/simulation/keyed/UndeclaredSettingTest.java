@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stageflow.core.graph.KeyedView;
 import io.stageflow.testsupport.ExpectedFailure;
+import java.util.function.IntSupplier;
 import org.junit.jupiter.api.Test;
 
 class UndeclaredSettingTest {
@@ -22,7 +23,6 @@ class UndeclaredSettingTest {
     }
 
     @Test
-    @ExpectedFailure(issue = "KB12", message = "state mismatches after the restart")
     void changedSettingCausesNoDivergence() {
         LedgerCluster cluster = new LedgerCluster(new FeeStage(0), new FeeStage(0), new FeeStage(0));
         cluster.sendAmounts(900);
@@ -35,5 +35,53 @@ class UndeclaredSettingTest {
         assertThat(cluster.machines.listRunningNodes().stream().flatMap(node -> node.listStateMismatches().stream()))
                 .as("state mismatches after the restart")
                 .isEmpty();
+        assertThat(cluster.haltCauses).singleElement().asString().contains("values of its fields");
+
+        cluster.restartNode(0, new FeeStage(0));
+        assertThat(cluster.readBalances()).containsExactly(910, 910, 910);
+    }
+
+    @Test
+    void fieldThatDiffersBetweenNodesPreventsNoStart() {
+        LedgerCluster cluster = new LedgerCluster(new LabeledStage("a"), new LabeledStage("b"), new LabeledStage("c"));
+        cluster.restartNode(0, new LabeledStage("d"));
+        cluster.sendAmounts(10);
+
+        assertThat(cluster.readBalances()).containsExactly(10, 10, 10);
+    }
+
+    @Test
+    @ExpectedFailure(issue = "KB12", message = "state mismatches after the restart")
+    void changedSettingBehindAnInterfaceCausesNoDivergence() {
+        LedgerCluster cluster = new LedgerCluster(createStage(() -> 0), createStage(() -> 0), createStage(() -> 0));
+        cluster.restartNode(0, createStage(() -> 1));
+        cluster.sendAmounts(10);
+
+        assertThat(cluster.machines.listRunningNodes().stream().flatMap(node -> node.listStateMismatches().stream()))
+                .as("state mismatches after the restart")
+                .isEmpty();
+    }
+
+    private static LedgerStage createStage(IntSupplier fee) {
+        return new LedgerStage() {
+            @Override
+            int computeBalance(KeyedView state, int balance, int amount) {
+                return balance + amount - fee.getAsInt();
+            }
+        };
+    }
+
+    /** Its results do not depend on {@code label}. */
+    private static final class LabeledStage extends LedgerStage {
+        private final String label;
+
+        LabeledStage(String label) {
+            this.label = label;
+        }
+
+        @Override
+        public String toString() {
+            return label;
+        }
     }
 }
