@@ -11,25 +11,37 @@ import io.stageflow.cluster.keyed.proto.BatchOutcome;
 import io.stageflow.cluster.keyed.proto.DeliveryBatch;
 import io.stageflow.cluster.keyed.proto.RoutedBatch;
 import io.stageflow.cluster.membership.ClusterMap;
+import io.stageflow.cluster.membership.Partitioning;
 import io.stageflow.cluster.partition.OutboxTable;
 import io.stageflow.control.ControlSettings;
 import io.stageflow.core.graph.KeyValueReader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one channel of an outbox, routes its items and sends them to their partitions. One batch is outstanding, and it
  * starts at the first item that is not known to be applied. Owned by the event loop.
+ *
+ * <p>After splits, a channel leads to several partitions. While some are unavailable, a second sender, the bypass,
+ * passes the later items to the others. Its progress is not recorded: this sender repeats those items, and their
+ * targets ignore them.
  */
 final class ChannelSender {
     private static final int MAX_BATCH_SIZE_BYTES = 32 * 1024;
 
     /** Items wait for the slowest stateless call among those that were loaded with them. */
     private static final int MAX_LOAD_ITEM_COUNT = 256;
+
+    /** The consecutive failures after which a bypass starts. */
+    private static final int BYPASS_FAILURE_COUNT = 2;
 
     private record ReadyRecord(int sourcePartitionId, ForwardedRecord record) {}
 
@@ -40,6 +52,13 @@ final class ChannelSender {
     private final OutboxSender sender;
     private final OutboxSender.ItemQueue queue;
     private final ArrayDeque<ReadyRecord> readyRecords = new ArrayDeque<>();
+
+    /** Empty unless this is a bypass. The ids belong to {@link #partitioning}. */
+    private final Set<Integer> skippedPartitionIds;
+
+    private final Partitioning partitioning;
+    private @Nullable ChannelSender bypass;
+    private boolean isClosed;
     private long readyBytes;
     private long loadedSequence;
     private int loadItemCount = MAX_LOAD_ITEM_COUNT;
@@ -48,6 +67,16 @@ final class ChannelSender {
     private boolean isSending;
 
     ChannelSender(OutboxSender sender, OutboxSender.ItemQueue queue, int targetPartitionId) {
+        this(sender, queue, targetPartitionId, Set.of());
+    }
+
+    private ChannelSender(
+            OutboxSender sender,
+            OutboxSender.ItemQueue queue,
+            int targetPartitionId,
+            Set<Integer> skippedPartitionIds) {
+        this.skippedPartitionIds = skippedPartitionIds;
+        this.partitioning = sender.forwarder.membership.getMap().partitioning();
         this.sender = sender;
         this.queue = queue;
         this.targetPartitionId = targetPartitionId;
@@ -59,6 +88,9 @@ final class ChannelSender {
     }
 
     void loadItems() {
+        if (bypass != null) {
+            bypass.loadItems();
+        }
         KeyValueReader state = isLoading || readyBytes >= MAX_BATCH_SIZE_BYTES ? null : queue.outbox.getState();
         if (state == null) {
             return;
@@ -73,8 +105,8 @@ final class ChannelSender {
                 items.stream().mapToLong(PendingItem::getSerializedSize).sum();
         isLoading = true;
         queue.addLoadedBytes(sizeBytes);
-        String name =
-                "outbox " + queue.position.getVertexName() + " " + queue.outbox.partitionId + " " + targetPartitionId;
+        String name = "outbox " + queue.position.getVertexName() + " " + queue.outbox.partitionId + " "
+                + targetPartitionId + (skippedPartitionIds.isEmpty() ? "" : " without " + skippedPartitionIds);
         ChannelLoad load = new ChannelLoad(queue.memory);
         Futures.handleResult(
                 sender.environment,
@@ -119,14 +151,15 @@ final class ChannelSender {
     /** Sends each partition its part of the batch. Unless all apply theirs, the whole batch is repeated. */
     private void submitParts(
             Map<Integer, ForwardedItems.Builder> itemsByPartitionId, int recordCount, boolean isUrgent) {
-        List<BatchOutcome> outcomes = new ArrayList<>();
-        Consumer<BatchOutcome> onOutcome = outcome -> {
-            outcomes.add(outcome);
-            if (outcomes.size() == itemsByPartitionId.size()) {
-                handleOutcomes(outcomes, recordCount);
-            }
-        };
+        Map<Integer, BatchOutcome> outcomes = new TreeMap<>();
         itemsByPartitionId.forEach((partitionId, items) -> {
+            Consumer<BatchOutcome> onOutcome = outcome -> {
+                outcomes.put(partitionId, outcome);
+                if (outcomes.size() == itemsByPartitionId.size() && !isClosed) {
+                    handleOutcomes(outcomes.values(), recordCount);
+                    updateBypass(outcomes);
+                }
+            };
             RoutedBatch batch = RoutedBatch.newBuilder()
                     .setPartitionId(partitionId)
                     .setBatch(DeliveryBatch.newBuilder()
@@ -151,9 +184,17 @@ final class ChannelSender {
     }
 
     private void addRecords(long startSequence, List<PendingItem> items, List<RoutedItems> routed) {
+        if (isClosed) {
+            return;
+        }
         for (int index = 0; index < routed.size(); index++) {
             PendingItem item = items.get(index);
             loadedSequence = startSequence + index;
+            if (!skippedPartitionIds.isEmpty()
+                    && skippedPartitionIds.contains(
+                            partitioning.findPartitionId(item.getItem().getKey()))) {
+                continue;
+            }
             ForwardedRecord record = ForwardedRecord.newBuilder()
                     .setCursor(ChannelCursor.newBuilder()
                             .setLossGeneration(item.getLossGeneration())
@@ -170,7 +211,39 @@ final class ChannelSender {
         scheduleNextSteps();
     }
 
-    private void handleOutcomes(List<BatchOutcome> outcomes, int recordCount) {
+    /**
+     * A target keeps only its last sequence, so a bypass skips a fixed set of keys, and starts at the first pending
+     * item.
+     */
+    private void updateBypass(Map<Integer, BatchOutcome> outcomes) {
+        Set<Integer> skippedIds = new TreeSet<>(skippedPartitionIds);
+        outcomes.keySet().stream()
+                .filter(partitionId -> outcomes.get(partitionId) == BatchOutcome.BATCH_FAILED)
+                .forEach(skippedIds::add);
+        if (bypass != null && !bypass.skippedPartitionIds.equals(skippedIds)) {
+            closeBypass();
+        }
+        if (bypass == null && failureCount >= BYPASS_FAILURE_COUNT) {
+            Partitioning current = sender.forwarder.membership.getMap().partitioning();
+            if (current.getRangeCount(targetPartitionId) > current.rootCount()) {
+                bypass = new ChannelSender(sender, queue, targetPartitionId, skippedIds);
+                bypass.loadedSequence = appliedSequence;
+                queue.requestLoad(targetPartitionId);
+            }
+        }
+    }
+
+    private void closeBypass() {
+        if (bypass != null) {
+            bypass.closeBypass();
+            bypass.isClosed = true;
+            bypass.readyRecords.clear();
+            bypass.addReadyBytes(-bypass.readyBytes);
+            bypass = null;
+        }
+    }
+
+    private void handleOutcomes(Collection<BatchOutcome> outcomes, int recordCount) {
         failureCount = outcomes.contains(BatchOutcome.BATCH_FAILED) ? failureCount + 1 : 0;
         boolean isApplied = failureCount == 0 && !outcomes.contains(BatchOutcome.BATCH_REJECTED);
         if (isApplied) {

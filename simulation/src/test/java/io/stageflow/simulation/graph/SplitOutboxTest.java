@@ -10,7 +10,6 @@ import io.stageflow.core.graph.Codec;
 import io.stageflow.core.graph.GraphBuilder;
 import io.stageflow.simulation.GraphSimulation;
 import io.stageflow.simulation.SimulatedCluster;
-import io.stageflow.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -36,7 +35,6 @@ class SplitOutboxTest {
     private final SimulatedCluster<ClusterNode<String>> machines = cluster.getMachines();
 
     @Test
-    @ExpectedFailure(issue = "KB56", message = "items of the available child partition")
     void unavailablePartitionDelaysNoItemOfItsChild() {
         int rootCount = getMap().getPartitionCount();
         machines.listRunningNodes().forEach(node -> node.getAdministration().setMinPartitionsPerNode(5));
@@ -72,6 +70,11 @@ class SplitOutboxTest {
         assertThat(countItems("end", childId))
                 .as("items of the available child partition")
                 .isEqualTo(2);
+
+        machines.startNodes();
+        sendItem(sourceId, childId);
+        assertThat(countItems("end", parentId)).isEqualTo(2);
+        assertThat(countItems("end", childId)).isEqualTo(3);
     }
 
     /** Returns two members of the parent, preferring those outside the child. Node 0 is the client, and never stops. */
